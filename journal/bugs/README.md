@@ -8,44 +8,33 @@ An open bug's test is expected to fail, and fails the build once it passes.
 
 | Bug | Ids | Test |
 |---|---|---|
-| [Bare hexadecimal can still burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
-| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.aPaymentSentToAValidatorThatIsCutOffIsServedOrRefusedWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [A deadline beats a call that was accepted in time but needs over one slice to arrive, and many timers fire late](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
-| [An even split takes 3 s or more to heal](even-split-heals-slowly.md) | N30 | none yet |
-| [Liars' reports of who is present are believed](false-reports-of-presence.md) | N32 | none yet |
-| [The witness's default run left out the rounds that failed, and some checks became looser after 0.3.0](fault-tests-loosened.md) | T1, T7, T8, T11 | none yet |
-| [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | none yet |
-| [A change of committee stops receipts for over 2 s in a large network](handover-pause.md) | N22 | none yet |
-| [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | none yet |
-| [A flood of large history reads makes other pages of history wait, or time out](history-reads-under-flood.md) | none | none yet |
-| [Two large programs fill a contract's list of names](large-programs-fill-a-list.md) | `programs/known-N15-large-programs-fill-a-list`, N15 | [`OpenBugsTest.twoLargeProgramsDoNotShutOutAThirdSubscriber`](../../calculus/machine/src/test/java/tollgate/machine/OpenBugsTest.java) |
-| [A lying leader can leave out a few lanes, or leave one region behind, for its whole term](leader-leaves-out-a-lane.md) | N31 | [`BoundsUnderFaultsTest.aLeaderCannotLeaveOutOneLaneForItsTerm`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [Lying or silent leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java) |
-| [Two members that flood a validator can keep its loop busy](members-fill-the-loop.md) | none | none yet |
-| [A reader who takes over 32 messages before putting any back takes over some of their deposits](reader-pays-for-wide-state.md) | `ledger/reader-pays-for-state` (its last remark) | [`HeldUpTest.aReaderWhoTakesFortyMessagesAtOnceLeavesThemTheirDepositors`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
-| [Under rules 4, a cut can still write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | N41 | [`HeavyTermsTest.whatACutWritesUnderRules4IsBounded`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
-| [Nothing bounds the time until a wiped validator is ready](slow-backfill.md) | N26 | none yet |
-| [While a slow clock's vote is needed, time that a stop has lost is not made up](slow-clock-after-a-stop.md) | N42 | [`SlowClockTest.norDoesOneThatRestartsMeanwhile`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
-| [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, N35 | none yet |
-| [A stranger's code that a call wakes can make that call wait for room](strangers-code-stops-a-run.md) | E | [`HeldUpTest.aStrangersCodeThatACallWakesDoesNotStopIt`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
-| [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, N2 | [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
-| [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [A TypeScript backend that follows thousands of idle purses stops paying](ts-followers-starve-backend.md) | `break-clients/ts-followers-starve-backend` | none yet |
-| [No whole run of the tests was made on 2 cores, and a cache hides repeated work at a handover](two-cores-untested.md) | N69 | none yet |
-| [One TypeScript process falls behind at the peak](typescript-falls-behind.md) | N44 | none yet |
-| [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | none yet |
+| [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [The witness's default run left out the rounds that failed, and some checks became looser after 0.3.0](fault-tests-loosened.md) | T1, T7, T8, T11 | [`LateDepositsTest`](../../tools/load/src/test/java/tollgate/load/audit/LateDepositsTest.java), [`AuditTest.anAcceptedRunFaultsForRoom`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java) |
+| [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
+| [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
+| [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.aHandoverOnBusyMachinesMakesNoSilenceOfTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
+| [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | [`NetworkFileTest.aCommitteeOf300CanChangeDailyForThreeYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java) |
+| [A flood of large history reads makes other pages of history wait, or time out](history-reads-under-flood.md) | none | [`LargePagesTest.aSmallPageIsServedBesideACrowdOfLargeOnes`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
+| [Lying or silent leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [Calls wait for lost state untold, if a contract passed it on from an inner body](lost-state-goes-unnoticed.md) | none | [`CollectorTest.soTheyAreIfItWasPassedOnFromAnInnerBody`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
+| [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
+| [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
+| [No whole run of the tests was made on 2 cores](two-cores-untested.md) | N69 | none yet |
+| [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
-| [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39 | none yet |
-| [Some of a cut's work cannot stop, so the dearest cut takes several times its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
+| [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39 | [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java), for N38 |
 
 ## Shown to have no fix
 
 | Bug | Ids | Test |
 |---|---|---|
+| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.aPaymentSentToAValidatorThatIsCutOffIsServedOrRefusedWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40 | [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5 | [`FloodTest.drawsThatAreBoundToBeRefusedAreThrottledFromManyKeys`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
-| [A few tokens stay in receives of programs that retired under rules 3](receives-left-by-rules-3.md) | N16 | none: it needs a history of rules 3 |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42 | [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
+| [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [The tools of release 0.3.0 give wrong verdicts on later data](tools-of-0.3.0.md) | N19 | none: the fault is in released builds |
 
 ## Fixed
@@ -54,13 +43,17 @@ An open bug's test is expected to fail, and fails the build once it passes.
 |---|---|---|
 | [Admitted deployments get no receipt, and those who wait are not told](admitted-deployments-vanish.md) | `guards/full-program-table-loses-admitted`, the first lead under "Door" | [`AdmittedTest.everyCallOfANewProgramRunsThoughTheLedgerHasNoRoomToKeepIt`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.aCrowdOfWaitersForOldReceiptsIsServedToTheLast`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`CrowdedOutTest.itsSenderIsToldWhenTheLaneGivesUp`](../../tools/sim/src/test/java/tollgate/sim/stories/CrowdedOutTest.java) |
 | [Rotating the only archive's key loses all old history](archive-key-rotation.md) | `upkeep/archive-key-rotation-strands-history`, `break-saved/leaver-that-missed-handover-strands-history` | [`BackfillTest.whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [Quotes in a text argument were moved before it was signed](arg-quotes-moved.md) | `users/arg-quotes-moved` | [`SignedAsShownTest.quotesStayWhereTheyWereTyped`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [Arguments make a body fault on every call, and tokens stay locked or go to the wrong party](arguments-always-fault.md) | `programs/known-N6-piece-goes-home`, `programs/known-N8-faulting-body-keeps-tokens`, `programs/known-N55-loop-faults-past-equality`, N6, N8, N55 | [`MeaningTest.argumentsThatMakeCodeAlwaysFaultAreRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The command signed other arguments than were typed](arguments-not-as-typed.md) | `commands/date-as-subtraction`, `commands/commas-split-amounts`, `commands/repeats-dropped`, `commands/java-surrogate`, `clients/arguments-rewritten` | [`LiteralsTest`](../../calculus/prover/src/test/java/tollgate/prover/LiteralsTest.java), [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`OneValidatorsWordTest.halfASurrogatePairIsNotSigned`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
+| [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
+| [A pool's map passed for its books, whatever it held](books-that-are-no-balances.md) | `contracts/dated-balances-lose-principal`, `break-prover/kept-rest-refunds-wrong-party` | [`SaversTest`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A stranger voids a proved contract with an ordinary value](caller-can-fault-missed.md) | `programs/escrow-voided-by-a-stranger`, `programs/caller-can-fault-missed`, `programs/long-text-voids-state`, `programs/sort-in-let-is-not-tested` | [`RewritesTest.noCallerVoidsAnEscrowThatProves`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Dismissing a censor gave the next leader more time](censor-stretches-timeouts.md) | F | [`BoundsUnderFaultsTest.aCensorBuysTheNextLeaderNoTime`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A cheap read waits behind a whole crowd of dear ones](cheap-reads-wait-behind-dear.md) | none | [`FloodTest.aCheapReadOvertakesACrowdOfDearOnesThatCameTogether`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [The prover finds a proof that the checker refuses](checker-refuses-and.md) | N56 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Clients failed at a handover, called honest validators liars, and never moved to the new committee](clients-at-a-handover.md) | `clients/reads-die-at-handover`, `clients/slow-link-cannot-follow-handover`, `clients/java-follow-committee-freezes`, D | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A clock that was 40 s ahead stopped histories, names and dry runs](clock-ahead-stops-reads.md) | none | [`HistoryTest.aClockThatIsAheadStopsNoRead`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.anOldCheckpointNeedsAQuorumsWord`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
 | [Calls are certified as executed, and dropped while their contract's state waits for room](collector-drops-waiting-calls.md) | `ledger/write-dropped-while-run-waits`, the lead on `Exits.takeStranded` | [`CollectorTest.callsWaitForStateThatWaitsForRoom`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [One heavy term stops the collector for everyone](collector-stuck.md) | `proofs/collector-stuck` | [`CollectorTest.aTermThatTakesACutsWholeShareToLoadStopsNoOne`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -69,8 +62,12 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`count` of a stack in a collection is taken too early](count-of-item-too-early.md) | `programs/count-of-collected-stack` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [One crash as a recovery ends leaves the network halted](crash-at-end-of-recovery.md) | `upkeep/crash-at-end-of-recovery-halts` | [`HandoverCrashTest.aLostDiskThatCrashesAsARecoveryEndsVotesInTheNextEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [Copies of a deployment that was crowded out add to its payer's load](crowded-copies-burden-payer.md) | the second lead under "Door" | [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
+| [One false cursor made a follower deaf for good](cursor-index-out-of-range.md) | `users/cursor-index-out-of-range` | [`HistoryTest.aCursorThatNoValidatorTakesIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a cursor that no validator takes" |
 | [A validator that finds its history damaged says that a payment never ran](damaged-history-denies-receipts.md) | `operator/damaged-newest-history-is-hidden`, `core/damage-answers-pruned` | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
+| [A start with no whole snapshot makes a whole vote log count as lost](damaged-state-counts-as-lost.md) | `operator/damaged-state-counts-as-lost` | [`StateOnDiskTest.oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
+| [A deadline beats a call that was accepted in time but needs over one slice to arrive](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`DeadlineTest.soDoesALongOneThatImportsTheContract`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) and the three after it |
 | [A declined direct debit still writes the "paid" state](declined-debit-erases-debt.md) | `break-programs/declined-debit-erases-debt`, `break-heap/declined-debit-still-erases-debt`, `break-heap/declined-debit-drops-earlier-payment` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [When a validator died, two fast clocks of four made time jump](denied-time-comes-back.md) | `core/two-fast-clocks-jump-time`, `break-core/slow-clocks-in-turn-stop-time` | [`ClockTest.norIsOneThatMoreThanMayBeFaultyHaveDeniedWhenOneOfThoseDies`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java), [`SlowClockTest.norDoTwoThatAreSlowInTurn`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [Adding two validators to a devnet, as documented, stops it for good](devnet-growth-stalls.md) | `record/devnet-growth-stalls` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A direct debit that is used up duplicates the state, or drops it](direct-debit-state.md) | `programs/allowance-duplicates-state`, `programs/allowance-loses-state`, `programs/long-text-voids-state` | [`RewritesTest.stateBesideDirectDebitsIsNeverLostAndNeverDoubled`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `direct-debits.txt`](../../calculus/machine/src/test/resources/scenarios/direct-debits.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The door calls a deployment `invalid` that runs after a switch of rules](door-calls-invalid-what-can-run.md) | `commands/x1-invalid-then-runs`, X1 | [`SwitchingRulesTest.aProgramThatOnlyTheNewCheckerReadsIsTurnedAwayUntilTheSwitch`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java), [`AdmittedTest.aProgramOfAVersionThatNoReleaseKnowsYetIsNotCalledInvalid`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
@@ -79,96 +76,151 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A dry run says `executed` of a deployment that can never run](dry-run-passes-what-cannot-run.md) | `guards/dry-run-passes-what-cannot-run` | [`HeavyRequestsTest.aDryRunRefusesWhatNoSignatureCouldMakeRun`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A dry run carried the signatures, so whoever saw it could make the payment](dry-run-pays.md) | `clients/dry-run-pays` | [`OneValidatorsWordTest.aDryRunCarriesNoSignature`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A dry run shows tokens as held that the real run returns](dry-run-shows-false-hold.md) | `ledger/dry-run-shows-false-hold`, `ledger/N17-dry-run-opened-and-closed-purse`, N17 | [`DryRunTest`](../../ledger/state/src/test/java/tollgate/state/DryRunTest.java) |
+| [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
+| [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
 | [The explorer named false counterparties, and stated what it did not know](explorer-false-statements.md) | the explorer's faults 1 to 6 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [A split that found too few tokens still emptied the item of a collection](failed-split-empties-item.md) | `contracts/failed-split-empties-item`, `break-prover/second-split-empties-item` | [`RightPartyTest.aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [After a failed sync, a restart trusts votes that never reached the disk](failed-sync-trusted.md) | N49, H | [`LogTest.whatAFailedSyncLeftInTheCacheIsNotTakenForDurable`](../../foundation/host/src/test/java/tollgate/host/LogTest.java), [`ThreadLoopTest.aDiskThatFailsAJobWhileTheLoopClosesIsReported`](../../network/node/src/test/java/tollgate/node/host/ThreadLoopTest.java) |
 | [A payment that ran, or could still run, was said never to have run](false-never-ran.md) | `clients/n21-false-expired`, `commands/x1-invalid-then-runs`, N21, X1 | [`HandoverTest.thoseWhoHaveLeftCannotCallAPaymentExpired`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`OneValidatorsWordTest.whatLaterRulesMayTakeIsNotInvalid`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's false pin bound a call to code that was not yet on the ledger](false-pin.md) | `commands/x13-false-pin`, X13 | [`OneValidatorsWordTest.aPinIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A fast clock's announcement of new rules outlived its validator](fast-clock-announces-for-long.md) | none | [`SwitchCertificateTest.aFastClocksAnnouncementCountsNoLongerThanAnyOther`](../../network/validator/src/test/java/tollgate/validator/rules/SwitchCertificateTest.java) |
 | [A run that prints much loses faults from its receipts](faults-lost-from-receipts.md) | `ledger/faults-lost-from-receipts`, X16 | [`ToldFaultsTest`](../../ledger/state/src/test/java/tollgate/state/ToldFaultsTest.java) |
 | [An epoch's first cut went through relays that might still be starting](first-cut-relayed.md) | G | [`FirstCutTest`](../../network/consensus/src/test/java/tollgate/consensus/FirstCutTest.java) |
-| [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`ShelfTest.historyPastItsBudgetLeavesRoomOnTheDisk`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
+| [After an upgrade, any fault in the first version destroys the state](first-version-loses-upgrades-state.md) | `contracts/first-version-loses-upgrades-state` | [`RightPartyTest.andOneInTheFirstVersionPutsBackWhatAnUpgradeLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`receipt` exited 0 for a refused payment of which only a follow-up was kept](follow-up-taken-for-outcome.md) | `core/pruned-refusal-exits-0` | [`UserCommandsTest.aFollowUpIsNotTakenForTheOutcome`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [After a fork, the chosen branch cannot go on if the other reached higher views](fork-runbook-never-resumes.md) | `operator/fork-runbook-never-resumes` | [`ForkTest.theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [A branch that is over 100 heights shorter never sees the fork](fork-unseen-by-the-shorter.md) | `operator/fork-unseen-runbook-halts` | [`ForkTest.oneThatHearsOfAFarLongerBranchKeepsComparingCertificates`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [Formatting keys that have voted starts a second history](format-starts-second-history.md) | `upkeep/format-starts-second-history` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.aVoteInAnyEpochOfThisNetworkShows`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
+| [Validators that had left were witnesses again once one said `pruned`](former-validators-bear-out.md) | none | [`HandoverTest.norCanTheyBearOutAnAnswerOnceALiarCallsItPruned`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "those who have left bear out nothing" |
 | [A full ledger refuses a payment to a purse whose tokens are all held](full-ledger-refuses-open-purse.md) | `ledger/full-ledger-refuses-existing-purse` | [`DepositTest.aFullLedgerPaysAPurseWhoseTokensAreAllHeld`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
 | [Validators give up a gap while its only holder is away, and certified receipts are then lost](gap-given-up.md) | `operator/gap-given-up-receipts-lost`, `record/gap-given-up-while-holder-is-down` | [`BackfillTest.peersThatAreFillingOrReplayingDoNotSpeakForOneThatIsAway`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.whatAQuorumHasPrunedIsGivenUpAndAskedForAgainWhenAPeerReturns`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [Generated contracts showed faults that the prover's checks did not know](generated-hostile-callers.md) | `generated/hostile-callers` | [`HostileCallersTest`](../../calculus/machine/src/test/java/tollgate/machine/HostileCallersTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A crash as an epoch ends leaves the next committee with no state, for good](handover-crash-loses-state.md) | `record/handover-crash-loses-state`, `operator/damage-at-handover-strands-validator` | [`HandoverCrashTest.thoseWhoStayHaveTheLastStateThoughAllCrashAndTheLeaverNeverReturns`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [A validator that leaves never answers those who wait for what it had admitted](handover-drops-waiters.md) | none | [`ChangingCommitteeTest.aLeaverTellsAllWhoWaitForWhatNoCutHasTaken`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [Each handover leaves the state's files open](handover-leaks-files.md) | `operator/handover-leaks-state-files` | [`DataFolderTest.closingItClosesTheStoresFiles`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
+| [A handover on the other branch of a fork is followed, and deletes the state](handover-of-another-branch.md) | `operator/fork-with-handover-destroys-branch` | [`ForkTest.aHandoverOnAnotherBranchStopsWhoeverHasGonePastItAndIsNeverFollowed`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [After enough changes of committee, every validator halts for good](handovers-outgrow-their-file.md) | `operator/handovers-outgrow-their-file` | [`NetworkFileTest.aFileWithAllTheHandoversThatThereIsRoomForCanBeRead`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java) |
+| [Heavy receives on open names faulted whoever sent there](heavy-squatter-voids-close.md) | `break-machine/heavy-squatter-voids-close` | [`HeavyTermsTest.heavyReceivesOnOpenNamesFaultNoOneWhoSendsThere`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Reading stored terms back runs a validator out of heap, or stops it for seconds](heavy-terms-fill-heap.md) | `ledger/nested-quotes-kill-network`, `proofs/nested-quotes-fill-heap`, `proofs/open-names-fill-heap`, `proofs/state-page-fills-heap`, `programs/state-query-kills-a-validator`, `proofs/quote-reload-stalls` | [`HeavyTermsTest`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`MergeLoadsTest`](../../ledger/state/src/test/java/tollgate/state/MergeLoadsTest.java) |
 | [One read's timer ends the wait of later reads for a full certificate](held-reads-released-early.md) | a lead on promise H17 | [`ShortReceiptsTest.eachReadWaitsItsOwnSecondForTheFullCertificate`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
+| [Rot in old receipts stays hidden, and a bad sector ends the validator](history-never-scrubbed.md) | none | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java), [`ShelfTest.aScrubFindsAFlippedBitAnywhereAndLeavesAWholeShelfAlone`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java), [`BackfillTest.whatRotsAfterAScrubIsMendedByTheNext`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [One lying or stale validator could repeat or hide receipts in a history or stream](history-on-one-word.md) | `clients/events-replayed`, `clients/cursor-poisoned`, `clients/events-stuck-on-stale`, `clients/events-hang-on-paused`, `clients/ts-stream-stuck-on-large-receipt`, `clients/history-hole-on-stale`, `clients/events-replays-from-stale`, `operator/left-validator-hides-history` | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A purse's list of holdings could leave places out in silence](holdings-incomplete.md) | N18 | [`HoldingsTest`](../../clients/java/src/test/java/tollgate/client/HoldingsTest.java) |
 | [`host start` drops an operator's settings, pins old ports, and reports a dead validator as started](host-start-settings.md) | `upkeep/host-start-discards-settings`, `operator/host-keeps-old-ports`, `operator/host-start-false-success`, `break-saved/host-start-drops-edited-listen` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`FoundingCommandsTest.aHostDoesNotTakeAnotherProcessAtItsPortForItsValidator`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
+| [A validator whose disk hangs says that it is ready, and does not vote](hung-disk-says-ready.md) | `operator/hung-disk-says-ready` | [`StateOnDiskTest.oneWhoseDiskHangsIsNotReadyUntilItAnswers`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [In a private join, `caller()` is whoever called first](join-names-earlier-caller.md) | `programs/join-names-an-earlier-caller` | [`RewritesTest.whoeverCalledIsTheCallerAtTheEndOfAnyChain`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
+| [With pruned history and one member down, new validators never become ready](joiners-never-ready.md) | `operator/joiners-never-ready` | [`DenialsTest`](../../network/validator/src/test/java/tollgate/validator/history/DenialsTest.java) |
 | [A joint purse's call to a contract that checks its caller and emits halts every validator](joint-caller-halts.md) | `proofs/caller-check-halts`, `ledger/joint-caller-halts-network` | [`PublishingTest`](../../calculus/machine/src/test/java/tollgate/machine/PublishingTest.java) |
 | [Batches of empty entries stall a validator, and then end it](junk-batches.md) | `guards/junk-batches-out-of-memory` | [`ReservationTest.leavingBuysNoMoreOfTheDoorsTime`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`CrossingTest`](../../network/api/src/test/java/tollgate/api/CrossingTest.java) |
+| [A pool paid one party twice when a share was kept and the rest dropped](kept-share-refunds-wrong-party.md) | `contracts/kept-share-refunds-wrong-party` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A large answer ends a validator, freezes its API, or is never sent](large-answers.md) | `guards/batch-answer-out-of-memory`, `guards/large-json-answer-dropped`, `guards/large-receipt-reads-freeze-api`, the lead on JSON `/v1/cuts` | [`HeavyRequestsTest.aBatchOfCopiesOfALargeReceiptGetsAnAnswerForEach`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`HeavyRequestsTest.receiptsWhoseJsonExceedsEveryBufferComeInAPageInAStreamAndWithTheirCuts`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`ReservationTest.answersAreMadeInTurnAndNotForThoseWhoHaveLeft`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
 | [A call with over 768 KiB of imports is never judged beside other traffic](large-imports-starved.md) | `core/large-imports-starved` | [`IntakeTest.aCallWhoseImportsOutweighACutStillRunsBesideOthers`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) |
+| [Two large programs fill a contract's list of names](large-programs-fill-a-list.md) | `programs/known-N15-large-programs-fill-a-list`, N15 | [`LimitsTest.aListHoldsTheNamesOfAnyProgramsAndACallLoadsFewOfThem`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java) |
 | [A lost disk never comes back once the state is over 1 GiB for each peer](large-state-never-fetched.md) | `storage/large-state-never-fetched` | [`PeersTest.aPeerIsServedHoweverMuchItHasHad`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java), [`SlowFetchTest.aFetchThatEveryServerInterruptsKeepsWhatItHasGot`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java), [`DiskTest.aLoaderGoesOnFromTheChunksOfUnfinishedOnes`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [A leader that was 1 s late in everything was not replaced](late-leader-kept.md) | N63 | [`BoundsUnderFaultsTest.aLeaderThatIsLateInEverythingIsReplaced`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [A lying leader could leave out a few lanes, or leave one region behind, for its whole term](leader-leaves-out-a-lane.md) | N31 | [`BoundsUnderFaultsTest.aLeaderCannotLeaveOutOneLaneForItsTerm`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItPassOverMostOfALane`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItLeaveARegionBehind`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`ObjectionsTest`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) |
 | [One liar and two slow validators make a history seem empty, or replay an old payment](liar-and-slow-link-empty-history.md) | `break-clients/liar-and-slow-link-empty-history` | [`HistoryTest.oneLiarAndTwoSlowValidatorsDoNotEndAHistory`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A liar could choose the height of an agreed page of state](liar-chooses-height-of-state.md) | none | [`OneValidatorsWordTest.aLiarDoesNotRaiseTheHeightOfAPageOfState`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "nor is a contract's state" |
+| [One liar hid all that only the archive keeps](liar-ends-archive-history.md) | `users/liar-ends-archive-history` | [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`HistoryTest.oneLiarHidesNothingThatTheOneArchiveHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar hides nothing that the one archive has" and the next |
+| [One liar made a follower of a quiet purse miss a payment](liar-holds-quiet-stream-until-pruned.md) | `users/liar-holds-quiet-stream-until-pruned` | [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who plays the archive" |
+| [One liar could keep a run from seeming to end](liar-shows-old-running.md) | none | [`HistoryTest.oneLiarDoesNotKeepARunFromEnding`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run" |
+| [A stranger's listener still held a call that began before rationing, and a retiring program's refunds](listener-holds-call-or-refunds.md) | `break-machine/listener-at-the-threshold-holds-call`, `break-machine/listener-holds-refunds` | [`HeldUpTest.notEvenIfThatCodeIsWhatStartsTheRationing`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItHoldWhatTheCallSendsHome`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
 | [Followers of `/v1/live` take the API's whole thread](live-streams.md) | `guards/live-streams-saturate-api` | [`HeavyRequestsTest.followersOfCutsShareEachEvent`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [`load` fails if no validator answers in its first three seconds](load-gives-up-at-start.md) | none; seen once in CI | [`OpeningsTest`](../../tools/load/src/test/java/tollgate/load/drive/OpeningsTest.java) |
+| [A stranger's long keys block everyone's short ones](long-keys-block-short-ones.md) | `contracts/long-keys-block-confirmations` | [`RightPartyTest.norDoReceivesThatAskForWhatHasNoKey`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A call that pins an ended deployment with a long window waits 30 s, and gets the wrong refusal](long-window-pin-never-ends.md) | `ledger/long-window-pin-never-ends` | [`LongWindowTest.aCallThatPinsOneWhichHasEndedIsRefusedAtOnce`](../../ledger/state/src/test/java/tollgate/state/LongWindowTest.java) |
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
+| [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
 | [A validator that misses a handover hangs unless it can reach its peers' APIs](missed-handover-needs-api.md) | N54 | [`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [After any handover, edited addresses in the network file are ignored in silence](move-ignored-after-handover.md) | `operator/move-ignored-after-handover` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [Rotating the key of an archive that has moved loses all old history](moved-archive-strands-history.md) | `operator/moved-archive-strands-history` | [`MovedValidatorsTest.aLeaverIsStillFoundWhereAnEditHadMovedIt`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
+| [A validator that missed the change which moved it cannot start](moved-away-cannot-start.md) | `operator/moved-away-cannot-start` | [`MovedValidatorsTest.oneThatMissedTheChangeWhichMovedItListensAtItsNewAddresses`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
+| [A liar with two addresses was both the archive and those who had pruned](moved-liar-counts-twice.md) | `users/moved-liar-counts-twice` | [`HistoryTest.aLiarWithTwoAddressesIsNotBothTheArchiveAndOneOfThoseWhoHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar with two addresses" |
+| [One liar put a hole in the newest page of a history](newest-page-has-a-hole.md) | `users/newest-page-has-a-hole` | [`HistoryTest.aLiarWhoIsAheadPutsNoHoleInTheNewestPage`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead" |
 | [A fault in a body that ends in `Nil` can retire the program](nil-retires-a-program.md) | the lead on `Proc.NIL` | [`CollectorTest.aFaultInABodyThatEndsInNilRetiresNothing`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [The advised look-up denied a payment that had run or would run](no-receipt-advice.md) | `clients/no-receipt-advice`, `clients/receipt-denied-by-cut-off`, `commands/wait-exits-0-running` | [`UserCommandsTest.aPaymentWithNoReceiptIsNotDeniedAndCanBeSettled`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`HistoryTest.staleValidatorsDoNotDenyAReceipt`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`OneValidatorsWordTest.aLedgerWhoseTimeLagsIsWaitedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java) |
+| [On a nearly full disk, a gap of one height is never mended](no-spare-never-ready.md) | `break-core/no-spare-never-ready` | [`SmallDiskTest.aSmallGapIsMendedWithNoSpaceToSpare`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
+| [A follower from now was given old payments](now-replays-old-payments.md) | `users/now-replays-old-payments` | [`HistoryTest.nowIsNotWhereALiarsOldReceiptsEnd`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [A long run acts at the time when it began, on what it learnt later](old-now.md) | `programs/sealed-auction-late-bid`, `programs/known-N58-countdown-runs-out`, N58 | [`RightPartyTest.aRunThatIsCarriedIsToldThePresent`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [One bad bit makes an archive delete 16 MiB of whole receipts](one-bit-deletes-a-volume.md) | `operator/one-bit-deletes-archived-receipts` | [`ShelfTest.aFlippedBitCostsAtMostItsOwnHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java), [`ShelfTest.anArchiveKeepsWhatLiesBeyondDamageThatItFindsAsItOpens`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
+| [One long run shuts out all payments on small disks, though its receipts fit](one-run-halts-small-disks.md) | `break-core/one-run-halts-small-disks` | [`SmallDiskTest.oneRunThatTakesHalfOfTheRoomHoldsUpNoPayment`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [With `--validator`, a contract cannot be called once its first receipt is pruned](one-validator-old-name.md) | `break-clients/one-validator-old-name` | [`OldNameTest`](../../tools/cli/src/test/java/tollgate/cli/user/OldNameTest.java) |
 | [One validator, or many reads, could freeze a client or fill its heap](one-validator-stops-a-client.md) | `clients/admitted-flood`, `clients/java-large-frame-exhausts-heap`, `clients/java-dns-freezes-client`, `clients/java-reads-starve-payments`, `clients/java-close-hangs`, N52 | [`EndpointTest`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`OneValidatorsWordTest.aFloodOfAnswersIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`SubmitTest.readsThatWaitLeaveRoomForPayments`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`SubmitTest.whatIsAskedOfAClosingClientEndsToo`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`PeerTest`](../../clients/java/src/test/java/tollgate/client/PeerTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A stranger could lock an `--only-program` purse for 2 tokens](only-program-locked.md) | `commands/only-program-locked` | [`SignedAsShownTest.aPurseIsNotBoundToAProgramThatAStrangerCanStop`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
+| [A stranger who waited on an open name faulted every body that used it](open-name-squatter.md) | `contracts/open-name-squatter-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Empty programs that declare a few open names hold up everyone who declares one](open-names-queue-stalls.md) | `break-heap/open-names-queue-stalls` | [`MergeLoadsTest`](../../ledger/state/src/test/java/tollgate/state/MergeLoadsTest.java) |
 | [A fifth of the open runs that are allowed fill the heap](open-runs-fill-heap.md) | `ledger/open-runs-fill-heap` | [`OpenRunsTest`](../../calculus/machine/src/test/java/tollgate/machine/state/OpenRunsTest.java), for the deposits. The receipts have only the find's script |
 | [A stranger passes `caller() == deployer()` through a send on the program's own name](own-name-speaks-for-deployer.md) | `programs/own-published-name-speaks-for-deployer` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anUpgradeDoesNotCallItsOwnProgramAsTheDeployerForAStranger`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A look-up leaves out follow-ups in silence, or calls a part of a run whole](partial-look-ups.md) | `storage/filling-hides-follow-ups`, `clients/verify-part-of-run` (the API) | [`WholeHistoryTest.aLookUpSaysWhenFollowUpsMayBeMissing`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`HeavyRequestsTest.aRunThatGoesOnIsNotShownAsWhole`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
+| [A read error that passes makes an archive drop whole files of receipts](passing-read-error-loses-history.md) | `break-core/passing-read-error-loses-history` | [`DamagedHistoryTest.readErrorsThatPassLoseNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [The status shows a paused validator as up](paused-peer-shown-as-up.md) | N53 | [`MeshTest.aPausedPeerIsFoundSilentThoughItsLinkStays`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
 | [A stranger at the peer port, or one member, can take a validator's whole loop](peers-burn-the-loop.md) | N46, N47 | [`MeshTest.aMemberGetsNoMoreThanItsShareOfTheLoop`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java), [`ThrottleTest`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java) |
 | [A deployment that has run is `pending` for days once its receipt is pruned](pending-after-pruning.md) | `storage/pruned-long-window-pending` | [`AdmittedTest.aJudgedIdThatHasOutlivedItsReceiptIsNotCalledPending`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [A change that was pending at a disaster wins over the recovery, which then shows nowhere](pending-change-hides-recovery.md) | `upkeep/pending-change-hides-recovery` | [`HandoverCrashTest.aChangeThatWasOnlyProposedAtTheDisasterGivesWayToTheRecovery`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java), [`HandoverCrashTest.afterAChangeThatWasFinalAtTheDisasterTheNextEpochIsRecovered`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [A piece of a pool went home in ways that the prover did not list](pieces-go-home-unseen.md) | `break-prover/piece-dropped-in-else`, `break-prover/piece-goes-home-unseen` | [`SaversTest.aPoolWithNoBooksIsPaidOutWholeOrStaysHeld`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java) |
 | [A pool pays one saver in another's tokens, and then refunds him too](pool-refunds-wrong-saver.md) | `programs/pool-refunds-wrong-saver`, `programs/known-N7-pool-passed-whole`, N7 | [the story `pool-interest.txt`](../../calculus/machine/src/test/resources/scenarios/pool-interest.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aPoolGoesWholeOnlyToAProgramThatCannotSplitIt`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.anUpgradeDoesNotLeaveAPieceOfAKeptPoolToGoHome`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [Past column 4,095, a direct debit takes from another party's purse](positions-as-identities.md) | `programs/long-line-draws-wrong-purse` | [`MeaningTest.aSourceOnOneLongLineIsTheSameProgram`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [A payment ran after its client had said that it would not](pruned-by-wrong-clock.md) | `users/pruned-by-wrong-clock` | [`SubmitTest.norThatItWillNotRunNow`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
 | [A client's read that throws, or that meets a damaged page, ends the validator](read-ends-process.md) | A | [`FailingReadsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [Asking where a purse's tokens are brought a shelved run back, and made the validator drift](read-unshelves-run.md) | none | [`HoldingsTest`](../../calculus/machine/src/test/java/tollgate/machine/HoldingsTest.java) |
 | [A caller who only reads is left holding the deposit for another's state](reader-pays-for-state.md) | `ledger/reader-pays-for-state` | [`DepositTest.aReaderWhoseRunSpansCutsLeavesTheStateItsDepositors`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
+| [A reader who takes several messages and puts them back moves their deposits](reader-pays-for-wide-state.md) | `ledger/reader-pays-for-state` (its last remark), `break-machine/wide-reader-waits-for-room` | [`HeldUpTest.aReaderWhoTakesFortyMessagesAtOnceLeavesThemTheirDepositors`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.eachRowThatIsPutBackKeepsItsOwnDepositorOverManyCuts`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.aReaderOfManyRowsThatAddsNothingDoesNotWaitForRoom`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
 | [A contract's state, a dry run and a purse's holdings were one validator's word](reads-without-proof.md) | N20 | [`OneValidatorsWordTest.aContractsStateIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A validator says `ready` with damaged state, and after a fetch never looks](ready-with-damaged-state.md) | `storage/scrub-abandoned-after-fetch`, B, N25 | [`StateOnDiskTest.aSlowDiskIsNotCalledReadyWithDamageInItWhetherItReplaysOrFetches`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [`committee recover` takes a wiped or restored disk for a survivor, and the recovery hangs](recover-accepts-lost-disk.md) | `upkeep/recover-accepts-wiped-survivor`, `break-saved/recover-accepts-restarted-wiped-survivor` | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
+| [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
+| [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
 | [A send is left out for its toll, and the rest of the deal goes on](send-left-out.md) | `programs/known-N14-N65-send-left-out`, N14, N65 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [`genesis` reads `1000,000` as 1,000 tokens, against `--decimal-mark .`](sheet-ignores-decimal-mark.md) | `operator/sheet-ignores-decimal-mark` | [`BalanceSheetTest.aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused`](../../network/node/src/test/java/tollgate/node/genesis/BalanceSheetTest.java) |
 | [A third of the validators' keys could forge the receipt that clients took by default](short-receipt-by-default.md) | N11, N12 | [`OneValidatorsWordTest.theFullFormIsTheDefault`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [`sign` showed different payments alike, vouched for false signatures, and lost true ones](sign-misleads.md) | `clients/sign-hides`, `commands/sign-unchecked`, `commands/sign-race` | [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A wiped validator pays a round trip for each 440 KiB of old receipts](slow-backfill.md) | N26 | [`BackfillTest.aLongGapTakesFewerRoundTripsThanAQuarterOfItsBatches`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [While a slow clock's vote was needed, time that a restart had lost was not made up](slow-clock-after-a-stop.md) | N42, `core/slow-clock-loses-time-in-a-stall` | [`SlowClockTest.norDoesOneWhoseLinksStall`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoesOneThatRestartsMeanwhile`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoHandovers`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`ClockTest.onSlowLinksOnlyAClockThatIsSlowIsNamed`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java) |
 | [One slow clock stopped the ledger's time when its vote was needed, and payments failed](slow-clock-holds-time.md) | `timing/N42-slow-clock`, N42 | [`SlowClockTest.aSlowClockWhoseVoteIsNeededHoldsNothingBack`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A slow head is not dropped after 20 s, and `HEAD` on a stream never ends](slow-head.md) | `guards/slow-head-outlasts-20-s`, the lead on `HEAD` | [`ReservationTest.aRequestsTimeRunsFromItsFirstByte`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.theHeadOfAStreamEnds`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
+| [Liars who serve a snapshot slowly keep a validator out for over a minute](slow-liars-hold-a-fetch.md) | N35 | [`SlowFetchTest.liarsWhoDripAreGivenUpEvenWithNoDisksToFallBackOn`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
+| [Over links of a second or more, a wiped validator never comes back](slow-links-never-fetch.md) | none | [`SlowFetchTest.aWipedValidatorComesBackOverLinksOfSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java), [`BackfillTest.aGapIsFilledOverTheSlowestLinks`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Links of 2 s each way gave no receipts, though 10 s is allowed](slow-links-stall.md) | `timing/N43-slow-links`, N43 | [`SlowLinksTest.receiptsComeWithinTwentyJourneysAndKeepComing`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |
 | [With a small history budget, a validator fetches and prunes one height without end](small-budget-never-ready.md) | `upkeep/small-budget-never-ready` | [`BackfillTest.aHeightThatIsPrunedAsSoonAsItIsFetchedIsNotFetchedAgain`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [Sound programs that 0.4.0 proved were refused, with advice that did not work](sound-programs-refused.md) | `contracts/sound-programs-refused` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A URL in the source makes an escrow pay a stranger](source-text-decides-caller.md) | `programs/url-in-source-pays-stranger`, N9 | [`SourceTest.aUrlInTheSourceChangesNothing`](../../calculus/machine/src/test/java/tollgate/machine/SourceTest.java), [`RightPartyTest.noProgramStartsWhoseMeaningRestsOnItsSource`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [A squatter on an open name still voided a close, by a toll that has no value](squatters-toll-voids-close.md) | `break-machine/squatters-toll-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [The prover missed places where a fault loses something](stakes-missed.md) | `contracts/close-in-a-contract-voided`, `contracts/item-payment-half-commits`, `contracts/private-join-bounces-entry`, `contracts/empty-entry-hides-custody`, `contracts/poisoned-state-locks-pot`, `break-prover/second-key-hides-custody`, `break-prover/full-log-locks-pot` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A validator that lacks the newest heights answers as if nothing were missing](stale-answers-pass-for-whole.md) | `operator/left-validator-hides-history`, `core/stale-page-skips-receipts`, `clients/history-hole-on-stale`, `clients/receipt-denied-by-cut-off`, `clients/events-replays-from-stale` | [`WholeHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`ApiTest.aStaleValidatorDoesNotSayWhatHeightIsNow`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [A channel that holds messages is listed as empty](state-channel-empty.md) | `commands/state-channel-empty`, `clients/state-channel-late-name` | [`ContentsTest`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [A large state uses up the process's file descriptors](state-log-uses-up-descriptors.md) | none; a lead from reading | [`StateLogTest`](../../network/validator/src/test/java/tollgate/validator/snapshot/StateLogTest.java) |
 | [`devnet down` and `host stop` can return while the data folder is still locked](stop-returns-too-soon.md) | none; a test that failed once | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A follower's cursor jumps over the receipts just under a damaged file](stranded-heights-skipped.md) | `core/damaged-file-stream-skips-receipts` | [`ShelfTest.heightsWhoseCertificateLiesInAGapArePartOfIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Strangers make an accepted run fault as `no-room`](strangers-cause-no-room.md) | `ledger/N1-strangers-cause-no-room`, N1 | [`CreditTest.howeverManyRunsWaitForRoomNoneFaultsAndOthersAreServed`](../../ledger/state/src/test/java/tollgate/state/CreditTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
+| [A stranger's code that a call wakes can make that call wait for room](strangers-code-stops-a-run.md) | E | [`HeldUpTest.aStrangersCodeThatACallWakesDoesNotStopIt`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItUseUpTheDepositFirstOrGetLost`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`RationedHistoriesTest.soItIsWhileStrangersListenAndTheirCodeAllRuns`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
 | [After trouble had ended, a paused leader still cost 3 to 8 s](timeouts-stay-stretched.md) | `core/timeouts-stay-stretched` | [`SlowLinksTest.onceLinksAreQuickAgainAPausedLeaderIsReplacedWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java), [`SlowLinksTest.soItIsOnceCutsAreNoLongerLost`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |
 | [TLS buffers lie outside the API's limits, and use up direct memory](tls-buffers.md) | `guards/tls-slow-readers-exhaust-direct-memory`, N48 | [`ReservationTest.halfSentTlsRecordsCountAndADroppedConnectionClosesAtOnce`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
+| [A deployment was sent although its tolls could not be tried](tolls-untried-in-silence.md) | none | [`SignedAsShownTest.aDeploymentWhoseTollsCannotBeTriedIsNotSent`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [A program that a later checker accepts would split a network that still runs rules 4](too-new-program-splits-rules-4.md) | C | [`OtherRulesTest.soItIsUnderLaterRulesThatKnowOnlyTheOlderVersion`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
+| [A TypeScript backend that follows thousands of idle purses stops paying](ts-followers-starve-backend.md) | `break-clients/ts-followers-starve-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "idle followers make few requests" and the two after it; [`HistoryTest.followersShareWhatAValidatorSaysOfItself`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`FloodTest.aCrowdThatAsksForTheStatusHoldsUpNoProbe`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [A key that runs in two places goes on voting](twins-go-on-voting.md) | N51 | [`RecoveryTest.aTwinStopsVotingUntilTheOtherHasGone`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`HostileTest.aTwinIsKnownByItsVoteInACertificate`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [Two payers' stacks in one join pass for one party's](two-payers-are-a-pool.md) | `break-heap/join-of-two-payers-is-no-pool` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [Validators that had just come back kept a dead leader, or unseated a sound one](unfit-keeps-a-dead-leader.md) | none | [`HealingTest.thoseWhoHaveJustRestartedHelpToReplaceADeadLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), [`HealingTest.oneThatIsCutOffObjectsToNoLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some nodes of a program cost no ticks, or far too few, so one run makes everyone wait](unmetered-nodes.md) | `proofs/empty-new-is-free`, `proofs/overweight-quote-undercharged` | [`TicksTest`](../../calculus/machine/src/test/java/tollgate/machine/TicksTest.java) |
+| [An upgrade whose imports named no source let a stranger pass as the deployer](upgrade-calls-as-deployer.md) | `contracts/upgrade-calls-first-version-as-deployer`, `break-prover/built-upgrade-speaks-as-deployer` | [`MeaningTest.anImportIsTheFirstVersionsUnlessItsSourceIsAnother`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.andUnlessItIsPinnedToAnotherDeployment`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [After an upgrade, one bad call empties the contract](upgrade-loses-the-pot.md) | `programs/upgrade-loses-the-pot` | [`RightPartyTest.aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`MeaningTest.anUpgradeIsCheckedForFaultsWithTheSortsOfTheFirstVersion`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [In an upgrade, anyone passes a test of the caller](upgrade-wrong-caller.md) | `programs/upgrade-wrong-caller` | [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
+| [Once a contract is upgraded, its deadline beats a long call again](upgrades-deadline-beats-call.md) | `break-machine/upgrades-deadline-beats-call` | [`DeadlineTest.andOneThatImportsWhatHasBeenUpgraded`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
+| [A used-up direct debit handed back a claim that had been paid](used-up-allowance-pays-twice.md) | `contracts/used-up-allowance-pays-twice`, `break-prover/declined-draw-pays-again` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [The prover missed values that a stranger can choose, and operations that they can break](values-missed.md) | `contracts/answer-voids-escrow`, `contracts/upgrade-state-unchecked`, `contracts/wrapped-text-voids-close`, `contracts/map-to-list-voids-close`, `contracts/interpolation-voids-close`, `contracts/event-with-a-stack-voids-close`, `contracts/large-bid-overflows-fee`, `break-prover/tuple-hides-growth`, `break-prover/literal-in-a-tuple-voids`, `break-prover/prover-takes-minutes` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.whatAnImportAnswersOrAnotherVersionKeptMayBeAStrangers`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.aFeeThatARichBidderCouldOverflowIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [`verify` passed fields that it had not checked, and a part of a run as the whole](verify-vouches-for-more.md) | `commands/verify-exact-forged`, `clients/verify-part-of-run` | [`UserCommandsTest.noFieldThatAReaderPrefersCanBeAddedToASavedReceipt`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
+| [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A worker that only the owner may start takes every stranger for the owner](worker-trusts-all.md) | `break-programs/owner-started-worker-trusts-all` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [With one validator dead, one wrong clock made a handover take 10 s](wrong-clock-stalls-handover.md) | `core/wrong-clock-stalls-handover` | [`SlowClockTest.aWrongClockWhoseVoteIsNeededStopsNoHandoverForLong`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A start can refuse a good vote log](zeros-pass-for-a-record.md) | N50 | [`LogTest.reservedZerosAreNoRecordAtAnyPosition`](../../foundation/host/src/test/java/tollgate/host/LogTest.java) |
 
 ## Not a bug
@@ -176,7 +228,10 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | Bug | Ids | Test |
 |---|---|---|
 | [`bench ledger` counts 174 `no-contract` faults](bench-no-contract.md) | N67 | none needed |
+| [An even split takes 3 s or more to heal](even-split-heals-slowly.md) | N30 | [`HealingTest.anEvenSplitHasHealedHalfASecondAfterItsLastLink`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), [`BoundsUnderFaultsTest.anEvenSplitHealsWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A joint purse that pays the fuel is taken for the caller](joint-purse-as-caller.md) | N59 | [`CompanyTest`](../../tools/load/src/test/java/tollgate/load/examples/CompanyTest.java) |
 | [With a third of the disks lost, the network halts until its operators recover it](lost-third-halts.md) | N36 | [`ChangingCommitteeTest.aWipedDiskDoesNotWinBackItsVoteByChangingEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), [`ChangingCommitteeTest.aRecoveryLosesNoReceiptThoughOnlyOneSurvivorSawTheLast`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [The witness reported that a minority had finalized](minority-check-misfired.md) | N62 | [`AgreementTest.neitherHalfOfAnEvenSplitFinalizes`](../../network/consensus/src/test/java/tollgate/consensus/AgreementTest.java) |
 | [A draw under a contract is refused without a total](pull-payment-needs-a-total.md) | N68 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [A few tokens stay in receives of programs that retired under rules 3](receives-left-by-rules-3.md) | N16 | [`OtherRulesTest.aReceiveThatOutlivedItsProgramUnderRules3IsServedAfterTheSwitchesAsBefore`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
+| [One TypeScript process falls behind at the peak](typescript-falls-behind.md) | N44 | none, since it is a matter of one process's CPU |

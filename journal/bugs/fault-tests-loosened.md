@@ -14,7 +14,16 @@ The witness also follows members who join and leave, in two more rounds, and hal
 It also passed over a run that faulted for room, and excused the payment and the refusals that followed. That is now the violation `never-aborts`. The tests failed before both changes.
 One difference from 0.3.0 stays, since the ledger's rule changed: calls, and payments that open a purse, take deposits and so may be refused for room.
 
-**Left.**
-- A third of 300 lanes that lie for 70 s became 16 doors for 10 s (T11).
+**Mended (T11).** `LyingLanesTest` has a third of 300 lanes lie for 70 s again, and passes. No one has seen it fail.
+
+**Left.** The witness's whole default run has not been made at its full rate. No one but their authors has checked these changed tests:
+
+| Area | Tests |
+|---|---|
+| Machine | `SmallHeapTest` in place of an allocation bound in `HeavyTermsTest`; that class's join of the heaviest messages; `LimitsTest` on names of other programs; two cases of `CollectorTest` |
+| Consensus | `LyingLanesTest`; the planted slow fetch of `PlantedBugsTest`, which has a new story |
+| Storage | `ShelfTest` on a full disk; the validator's `DoorTest`; the set-up of the healed split in `ShortReceiptsTest` |
+| Clients | `SubmitTest` and `network.test.ts` on a lone liar; "one that has left"; `EventsFromZeroTest` |
+| Prover, audit | `FuzzTest`, which has twice the mutants and asks for 100 proofs in place of 75; the cases of `AuditTest` on a fault for room |
 
 [The flood bounds](floods-get-more-in.md) are back.

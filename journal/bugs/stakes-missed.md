@@ -25,3 +25,5 @@ A second tester got round two of these. A key may now be any field, a literal or
 **Cost.** More safe programs are refused. Of some 300 sources (the examples, the manual's and every tester's), only these finds changed their verdicts for the worse, and one control that a stranger could indeed lock.
 
 **What remains.** A stranger can fill a collection, so that no one can add to it. No payout needs that, and the manual says to keep a message for each entry.
+An upgrade's body gets no check for a locked pot, and a name that is read from an import's answer is trusted: `BusinessTest` has sound programs that need both.
+These leads were not tried: a caller's name opened as a stack, an upgrade's stamping of payments, pools in upgrades, and a close that is made `crowded`.

@@ -7,6 +7,6 @@
 - Exposed: developers on small machines
 - Meanwhile: run the tests on more cores if one times out
 
-It changes no answer. The tests are meant to pass on 2 cores, and no one has run them all so.
+It changes no answer. The tests are meant to pass on 2 cores, and no one has run them all so. One try at `85343cbd` got as far as the simulator in 27 minutes. It stopped at two tests that then failed on 32 cores too.
 
 The same review found a static cache of decompressed keys, which gained nothing at [a handover](handover-pause.md). It is gone: a committee takes the keys of those who stay from the one before.
