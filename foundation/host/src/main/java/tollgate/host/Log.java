@@ -1,5 +1,6 @@
 package tollgate.host;
 
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class Log {
     void onRecord(long position, byte[] record);
   }
 
+  private static final System.Logger LOG = System.getLogger(Log.class.getName());
   private static final String VERSION = "-v1-";
 
   private final Disk disk;
@@ -38,6 +40,10 @@ public final class Log {
   // Guarded by this.
   private final List<Disk.File> unsynced = new ArrayList<>();
   private boolean hasUnsyncedNames;
+
+  /** The newest segment in which a read has met damage. It takes no more, so that it can go. */
+  private long damagedSegment = -1;
+
   private volatile long written;
   private volatile long synced;
 
@@ -91,7 +97,16 @@ public final class Log {
       throw new MalformedException(name + " no longer holds position " + position);
     }
     return RecordHeader.readRecord(segment.getValue(), segment.getKey(), position)
-        .orElseThrow(() -> new MalformedException(name + " is corrupt at position " + position));
+        .orElseThrow(() -> onCorrupt(segment.getKey(), position));
+  }
+
+  private MalformedException onCorrupt(long segment, long position) {
+    String complaint = name + " is corrupt at position " + position;
+    if (segment > damagedSegment) {
+      damagedSegment = segment;
+      LOG.log(Level.WARNING, complaint + ". That file will go once its records are old");
+    }
+    return new MalformedException(complaint);
   }
 
   /** Hands the buffer to the operating system, which outlives this process but not a power cut. */
@@ -104,7 +119,9 @@ public final class Log {
       taken = buffer;
       buffer = new Encoder(Math.min(taken.size(), 1 << 16));
     }
-    if (segments.isEmpty() || segments.lastEntry().getValue().size() >= segmentBytes) {
+    if (segments.isEmpty()
+        || segments.lastKey() == damagedSegment
+        || segments.lastEntry().getValue().size() >= segmentBytes) {
       segments.put(written, disk.open(fileName(written)));
       hasUnsyncedNames = true;
     }

@@ -67,6 +67,24 @@ final class LogTest {
   }
 
   @Test
+  void damageThatAReadHasMetGoesWithTheRecordsAroundIt() {
+    Log log = open();
+    long first = log.append("first".getBytes(UTF_8));
+    log.sync();
+    disk.corrupt(disk.names().getFirst(), 1);
+    assertThatThrownBy(() -> log.read(first)).isInstanceOf(MalformedException.class);
+    long second = log.append("second".getBytes(UTF_8));
+    log.sync();
+    log.append("third".getBytes(UTF_8));
+    log.sync();
+    log.dropBefore(second);
+
+    open();
+    assertThat(isDamaged).isFalse();
+    assertThat(read).containsExactly("second", "third");
+  }
+
+  @Test
   void aFlippedBitInSyncedDataIsDamageWhereverItLies() {
     for (int offset = 0; offset < 100; offset++) {
       disk.names().forEach(disk::delete);

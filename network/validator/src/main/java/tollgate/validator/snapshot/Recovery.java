@@ -1,6 +1,7 @@
 package tollgate.validator.snapshot;
 
 import static java.lang.System.Logger.Level.INFO;
+import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.Objects;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import tollgate.validator.peers.Peers;
 /** Decides where the ledger comes from: our own snapshot, the genesis, or a peer's snapshot. */
 public final class Recovery {
   private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
+  private static final long SCRUB_DELAY_MICROS_MAX = 600_000_000;
 
   /** The validator, as recovery sees it. */
   public interface Patient {
@@ -70,6 +72,7 @@ public final class Recovery {
   private boolean isChecked;
 
   private @Nullable Scrubber scrubber;
+  private long scrubByMicros;
   private @Nullable DamagedStateException damage;
 
   public Recovery(
@@ -166,6 +169,7 @@ public final class Recovery {
       isChecked = true;
     }
     if (state == State.RUNNING) {
+      heedDamageMetInServing();
       breakEven.onProgress(
           host.loop().nowMicros(), patient.executedHeight(), patient.networkHeight());
     }
@@ -204,6 +208,22 @@ public final class Recovery {
       state = State.UNDECIDED;
     } else {
       buildGenesis();
+    }
+  }
+
+  /**
+   * Finding the damage costs us our state. So the search waits for peers' fetches, which may need
+   * the whole parts of several damaged copies.
+   */
+  private void heedDamageMetInServing() {
+    long now = host.loop().nowMicros();
+    if (snapshots.takeDamage() && isChecked) {
+      LOG.log(WARNING, "a peer's fetch met damage in our state, which will be checked again");
+      isChecked = false;
+      scrubByMicros = now + SCRUB_DELAY_MICROS_MAX;
+    }
+    if (scrubber == null && (!snapshots.isServing() || now >= scrubByMicros)) {
+      scrubUnlessChecked();
     }
   }
 

@@ -157,6 +157,11 @@ public final class SavedSnapshots {
         });
   }
 
+  /** Whether a failed read met damage, and not a part that was freed. Any thread may ask. */
+  boolean isReal(DamagedStateException damage) {
+    return log.holds(damage.offset());
+  }
+
   void onDamage(DamagedStateException damage) {
     LOG.log(WARNING, damage.getMessage() + ". Dropping the snapshots that may need that part");
     log.endSegment();

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -54,6 +55,8 @@ public final class Snapshots {
   private final LiveSnapshots live;
   private final Announcer announcer;
   private final BitSet askers = new BitSet();
+  private final AtomicBoolean hasMetDamage = new AtomicBoolean();
+  private long servingUntilMicros = Long.MIN_VALUE;
 
   public Snapshots(Host host, Peers peers, SavedSnapshots saved) {
     this.saved = saved;
@@ -184,6 +187,7 @@ public final class Snapshots {
   public void onRequest(int peer, Message.PieceRequest request) {
     long height = request.height();
     int piece = request.piece();
+    servingUntilMicros = host.loop().nowMicros() + IN_USE_MICROS;
     live.reader(request)
         .or(() -> diskReader(request))
         .ifPresentOrElse(
@@ -191,6 +195,16 @@ public final class Snapshots {
                 peers.serve(
                     peer, () -> Optional.of(new Message.Piece(height, piece, unlessGone(reader)))),
             () -> peers.send(peer, new Message.Piece(height, piece, Bytes.EMPTY)));
+  }
+
+  /** Whether a peer seems to be in the middle of a fetch. */
+  boolean isServing() {
+    return host.loop().nowMicros() < servingUntilMicros;
+  }
+
+  /** Whether a read for a peer has met damage since the last call. */
+  boolean takeDamage() {
+    return hasMetDamage.getAndSet(false);
   }
 
   /** Makes a snapshot durable, and then offers it if it is to be offered. */
@@ -265,10 +279,11 @@ public final class Snapshots {
   }
 
   /** The snapshot may be damaged, or have been pruned while the request waited. */
-  private static Bytes unlessGone(Supplier<Bytes> reader) {
+  private Bytes unlessGone(Supplier<Bytes> reader) {
     try {
       return reader.get();
-    } catch (DamagedStateException gone) {
+    } catch (DamagedStateException damage) {
+      hasMetDamage.compareAndSet(false, saved.isReal(damage));
       return Bytes.EMPTY;
     }
   }

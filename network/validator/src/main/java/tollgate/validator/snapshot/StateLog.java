@@ -112,6 +112,12 @@ final class StateLog implements NodeLog {
     }
   }
 
+  /** Whether an offset lies in a segment that has not been deleted. */
+  boolean holds(long offset) {
+    Map.Entry<Long, Segment> segment = segments.floorEntry(offset);
+    return segment != null && offset < segment.getKey() + segment.getValue().size;
+  }
+
   long sizeBytes() {
     return segments.values().stream().mapToLong(segment -> segment.size).sum();
   }

@@ -135,6 +135,34 @@ class StateOnDiskTest {
     rig.assertHasAllSaved(1);
   }
 
+  /** Each server has bad chunks of its own, so none may let its state go during the fetch. */
+  @Test
+  void damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch() {
+    Rig rig = new Rig(10, 4, Rig.SETTINGS, LARGE);
+    rig.payFor(10);
+    rig.kill(0);
+    for (int member = 1; member < 4; member++) {
+      MemoryDisk disk = rig.member(member).disk();
+      String largest =
+          Collections.max(
+              rig.files(member, "state-"), Comparator.comparingLong(it -> disk.open(it).size()));
+      for (int place = member; place < 16; place += 3) {
+        disk.corrupt(largest, (int) disk.open(largest).size() / 16 * place);
+      }
+    }
+    rig.members().skip(1).forEach(member -> rig.offerLive(member, _ -> 0));
+    rig.wipe(0);
+    rig.await("the state is fetched", () -> rig.count(0, Count.SNAPSHOTS_FETCHED) > 0);
+    List<Integer> doubters =
+        rig.members().skip(1).filter(it -> !rig.at(it).status().isStateChecked()).boxed().toList();
+    assertThat(doubters).isNotEmpty();
+
+    rig.world.runFor(40 * SECOND);
+    assertThat(doubters).allMatch(member -> rig.count(member, Count.DAMAGED_STATES) > 0);
+    rig.members().forEach(rig::assertHasAllSaved);
+    assertThat(rig.members()).allMatch(member -> rig.at(member).status().isStateChecked());
+  }
+
   /** No two peers offer the same height, and the state is lost while one of them is down. */
   @Test
   void aStalledNetworkRecoversFromASnapshotThatOnlyOnePeerOffers() {
