@@ -15,9 +15,13 @@ import tollgate.schema.MediaType;
 
 /** Asks the API of a validator that no link reaches. Nothing that it says is verified here. */
 final class ApiQuery {
-  private static final int SILENCE_MS_MAX = 2_000;
+  private final URI api;
+  private final int silenceMsMax;
 
-  private ApiQuery() {}
+  ApiQuery(URI api, Duration silenceMax) {
+    this.api = api;
+    this.silenceMsMax = Math.toIntExact(silenceMax.toMillis());
+  }
 
   /**
    * A connection's timeouts are for each read, so a liar could drip its answer for ever. What ends
@@ -36,11 +40,11 @@ final class ApiQuery {
   }
 
   /** The binary answer, or none if it has been pruned. */
-  static Optional<byte[]> get(URI api, String path, int bytesMax) throws IOException {
+  Optional<byte[]> get(String path, int bytesMax) throws IOException {
     var http = (HttpURLConnection) URI.create(api + path).toURL().openConnection();
     http.setInstanceFollowRedirects(false);
-    http.setConnectTimeout(SILENCE_MS_MAX);
-    http.setReadTimeout(SILENCE_MS_MAX);
+    http.setConnectTimeout(silenceMsMax);
+    http.setReadTimeout(silenceMsMax);
     http.setRequestProperty("Accept", MediaType.BINARY);
     if (http.getResponseCode() == HttpURLConnection.HTTP_GONE) {
       http.disconnect();

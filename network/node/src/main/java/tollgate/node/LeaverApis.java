@@ -65,19 +65,23 @@ final class LeaverApis implements Leavers {
   }
 
   @Override
-  public void fetch(int leaver, long top, Consumer<Optional<List<CutRecord>>> answer) {
+  public void fetch(
+      int leaver, long top, Duration silenceMax, Consumer<Optional<List<CutRecord>>> answer) {
     Thread.ofVirtual()
         .start(
             () -> {
-              Optional<List<CutRecord>> records = attempt(apis.get(leaver), top);
+              Optional<List<CutRecord>> records = attempt(apis.get(leaver), top, silenceMax);
               loop.after(0, () -> answer.accept(records));
             });
   }
 
-  private Optional<List<CutRecord>> attempt(URI api, long top) {
+  private Optional<List<CutRecord>> attempt(URI api, long top, Duration silenceMax) {
+    ApiQuery query = new ApiQuery(api, silenceMax);
+    // Connecting takes a round trip too.
+    Duration timeMax = WINDOW_TIME_MAX.plus(silenceMax.multipliedBy(2));
     try {
       return Optional.of(
-          ApiQuery.within(WINDOW_TIME_MAX, () -> top == 0 ? genesis(api) : window(api, top)));
+          ApiQuery.within(timeMax, () -> top == 0 ? genesis(query) : window(query, top)));
     } catch (IOException silence) {
       LOG.log(Level.DEBUG, () -> api + " gave no history: " + silence);
       windowHeights = Math.max(1, windowHeights / 2);
@@ -85,13 +89,13 @@ final class LeaverApis implements Leavers {
     }
   }
 
-  private static List<CutRecord> genesis(URI api) throws IOException {
+  private static List<CutRecord> genesis(ApiQuery api) throws IOException {
     return get(api, 1, 1).map(bytes -> decode(bytes, 1).certified().checkpoint()).stream()
         .map(genesis -> new CutRecord(genesis, genesis, List.of(), null))
         .toList();
   }
 
-  private List<CutRecord> window(URI api, long top) throws IOException {
+  private List<CutRecord> window(ApiQuery api, long top) throws IOException {
     List<CutRecord> records = new ArrayList<>();
     Map<Long, Votes> votesByHeight = new HashMap<>();
     long heldBytes = 0;
@@ -120,8 +124,8 @@ final class LeaverApis implements Leavers {
         .toList();
   }
 
-  private static Optional<byte[]> get(URI api, long from, long limit) throws IOException {
-    return ApiQuery.get(api, "/v1/cuts?from=" + from + "&limit=" + limit, Backfill.BATCH_BYTES_MAX);
+  private static Optional<byte[]> get(ApiQuery api, long from, long limit) throws IOException {
+    return api.get("/v1/cuts?from=" + from + "&limit=" + limit, Backfill.BATCH_BYTES_MAX);
   }
 
   private static Cuts decode(byte[] page, long from) {

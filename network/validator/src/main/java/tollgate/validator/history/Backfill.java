@@ -3,6 +3,8 @@ package tollgate.validator.history;
 import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -152,6 +154,7 @@ public final class Backfill {
     }
     Batch batch = fetcher.oldestOwedBy(peer).orElse(null);
     if (batch == null || batch.top() != slice.top() || received.size() != slice.offset()) {
+      Optional.ofNullable(denialsByTop.get(slice.top())).ifPresent(it -> it.onLateAnswer(peer));
       return;
     }
     int size = received.raw(slice.bytes().array()).size();
@@ -301,9 +304,13 @@ public final class Backfill {
     fetcher.advance(1, 1);
   }
 
+  /** Most leavers are gone, and are worth the longest wait only where history may be lost. */
   private void askLeaver(int leaver, Batch batch) {
     isBusy = true;
-    leavers.fetch(leaver, batch.top(), answer -> onLeaver(leaver, batch, answer));
+    boolean isPatient = !batch.isProbe() && (leaver == testator || needsAll(batch.top()));
+    Duration silenceMax =
+        Duration.of(isPatient ? TIMEOUT_MICROS_MAX : timeoutMicros, ChronoUnit.MICROS);
+    leavers.fetch(leaver, batch.top(), silenceMax, answer -> onLeaver(leaver, batch, answer));
   }
 
   /** One that lies is taken to have denied, so that it is neither asked again nor waited for. */
@@ -383,7 +390,8 @@ public final class Backfill {
 
     @Override
     public long timeoutMicros(Batch batch, int attempt) {
-      return timeoutMicros;
+      int stretch = batch.isProbe() ? 1 : denialsOf(batch.top()).stretch();
+      return Math.clamp(stretch * TIMEOUT_MICROS, timeoutMicros, TIMEOUT_MICROS_MAX);
     }
 
     @Override

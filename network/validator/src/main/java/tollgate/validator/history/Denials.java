@@ -1,5 +1,6 @@
 package tollgate.validator.history;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import tollgate.crypto.Committee;
@@ -14,6 +15,8 @@ final class Denials {
   /** Once the height counts as pruned, a peer that fails so often is passed over. */
   private static final int FAILURES_MAX = 2;
 
+  private static final int DOUBLINGS_MAX = 4;
+
   private final Committee committee;
   private final boolean needsAll;
   private final BitSet settled = new BitSet();
@@ -22,11 +25,13 @@ final class Denials {
   private final BitSet askedLeavers = new BitSet();
   private final BitSet denyingLeavers = new BitSet();
   private final int[] failures;
+  private final int[] lateAnswers;
 
   Denials(Committee committee, boolean needsAll) {
     this.committee = committee;
     this.needsAll = needsAll;
     this.failures = new int[committee.size()];
+    this.lateAnswers = new int[committee.size()];
   }
 
   void onLack(int peer, Lack lack) {
@@ -43,6 +48,16 @@ final class Denials {
   void onFailure(int peer) {
     asked.set(peer);
     failures[peer]++;
+  }
+
+  /** It answered after it had been taken for silent. */
+  void onLateAnswer(int peer) {
+    lateAnswers[peer] = Math.min(failures[peer], Math.min(DOUBLINGS_MAX, lateAnswers[peer] + 1));
+  }
+
+  /** How many times the usual wait to allow. The one peer that has the height may be a slow one. */
+  int stretch() {
+    return 1 << Arrays.stream(lateAnswers).max().orElse(0);
   }
 
   void onLeaver(int leaver, boolean hasDenied) {

@@ -1,5 +1,6 @@
 package tollgate.validator.history;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -14,7 +15,8 @@ public interface Leavers {
         }
 
         @Override
-        public void fetch(int leaver, long top, Consumer<Optional<List<CutRecord>>> answer) {
+        public void fetch(
+            int leaver, long top, Duration silenceMax, Consumer<Optional<List<CutRecord>>> answer) {
           throw new IndexOutOfBoundsException(leaver);
         }
       };
@@ -25,5 +27,5 @@ public interface Leavers {
    * Asks for unchecked records from a height down, and answers once, on the loop. The list is empty
    * if the leaver lacks that height, and absent if it did not say.
    */
-  void fetch(int leaver, long top, Consumer<Optional<List<CutRecord>>> answer);
+  void fetch(int leaver, long top, Duration silenceMax, Consumer<Optional<List<CutRecord>>> answer);
 }

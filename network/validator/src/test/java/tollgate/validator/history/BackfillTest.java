@@ -2,9 +2,11 @@ package tollgate.validator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -154,21 +156,7 @@ class BackfillTest {
   void whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed() {
     joinAll(records, 90, 90);
     boolean[] isUp = {true};
-    backfills
-        .getFirst()
-        .inheritFrom(
-            new Leavers() {
-              @Override
-              public int count() {
-                return 1;
-              }
-
-              @Override
-              public void fetch(int leaver, long top, Consumer<Optional<List<CutRecord>>> answer) {
-                var one = Optional.of(List.of(records.all.get((int) top)));
-                world.after(100_000, () -> answer.accept(one.filter(_ -> isUp[0])));
-              }
-            });
+    inherit((top, _) -> Optional.of(List.of(records.all.get(top))).filter(_ -> isUp[0]));
     runSeconds(3);
     isUp[0] = false;
     runSeconds(60);
@@ -186,6 +174,19 @@ class BackfillTest {
     world.runFor(600_000_000);
     runSeconds(5);
     assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  @Test
+  void anArchiveWaitsForALeaverBehindTheSlowestLinks() {
+    joinAll(records, 90, 90);
+    Duration roundTrip = Duration.ofSeconds(20);
+    inherit(
+        (top, silenceMax) ->
+            Optional.of(records.all.subList(0, top + 1).reversed())
+                .filter(_ -> silenceMax.compareTo(roundTrip) > 0));
+    runSeconds(60);
+
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
   }
 
   @Test
@@ -288,6 +289,20 @@ class BackfillTest {
     assertThat(histories.getFirst().coverage().isWhole()).isTrue();
   }
 
+  /** A late answer may meet a later request by luck, so many delays are tried. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_400, 3_300, 5_000, 10_000})
+  void aGapIsFilledFromASlowSoleHolderWhileOthersDenyInTime(int journeyMs) {
+    lack = Lack.SEEKING;
+    List.of(0, 1, 2).forEach(member -> join(member, records.all.subList(90, 100)));
+    join(3, records.all);
+    links.setConditions((from, to, _) -> from == 3 || to == 3 ? journeyMs * 1_000L : 400_000);
+
+    runSeconds(90);
+
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
   @Test
   void peersThatWereOnceSilentAreAskedAgainWhileAnotherTrickles() {
     joinAll(records, 99, 0);
@@ -331,6 +346,28 @@ class BackfillTest {
     return all.stream()
         .filter(record -> record.height() < from || record.height() >= until)
         .toList();
+  }
+
+  /** Gives member 0 a leaver, which is told the wanted height and how long it may take. */
+  private void inherit(BiFunction<Integer, Duration, Optional<List<CutRecord>>> served) {
+    backfills
+        .getFirst()
+        .inheritFrom(
+            new Leavers() {
+              @Override
+              public int count() {
+                return 1;
+              }
+
+              @Override
+              public void fetch(
+                  int leaver,
+                  long top,
+                  Duration silenceMax,
+                  Consumer<Optional<List<CutRecord>>> answer) {
+                world.after(100_000, () -> answer.accept(served.apply((int) top, silenceMax)));
+              }
+            });
   }
 
   private void fill(int ownLow, int peersLow) {
