@@ -94,7 +94,7 @@ public final class HostFolder {
     return all.stream().map(files -> files.config().data()).toList();
   }
 
-  /** Starts the validators that are not running, and does not wait. */
+  /** Starts the members and the archives that are not running, and does not wait. */
   public Fleet start(Path logs, Options options, Class<?> main) throws IOException {
     List<Integer> cores = options.coresEach() == 0 ? List.of() : allowedCores();
     if (cores.size() < (long) options.coresEach() * members().size()) {
@@ -112,6 +112,7 @@ public final class HostFolder {
         TextFile.replace(validator.configFile(), updated(name, kept, options).toText());
       }
     }
+    startLeftArchives(real, main);
     Fleet fleet = fleet(logs);
     int firstCore = 0;
     for (ValidatorProcess validator : fleet.members()) {
@@ -119,6 +120,28 @@ public final class HostFolder {
       firstCore += options.coresEach();
     }
     return fleet;
+  }
+
+  /**
+   * Those whose keys, data and ports are still theirs. A successor may have yet to fetch what no
+   * one else has.
+   */
+  private void startLeftArchives(Path logs, Class<?> main) throws IOException {
+    List<Integer> taken = members().stream().flatMap(it -> portsOf(tenureOf(it).seat())).toList();
+    for (String name : tenures.keySet()) {
+      NodeConfig config = keptConfig(logs, name).orElse(null);
+      Tenure tenure = tenureOf(name);
+      if (tenure.hasLeft()
+          && config != null
+          && config.retention().isArchive()
+          && !DataFolder.isUnused(config.data())
+          && portsOf(tenure.seat()).noneMatch(taken::contains)) {
+        ValidatorProcess archive = validator(logs, name, config);
+        if (!archive.isRunning()) {
+          archive.start(main, List.of(), 1);
+        }
+      }
+    }
   }
 
   /** The validators that were started with this log folder. */
@@ -219,7 +242,11 @@ public final class HostFolder {
             network.founders().stream(),
             network.handovers().stream().flatMap(it -> NetworkFile.seatsOf(it.next()).stream()))
         .filter(seat -> seat.member().identity().equals(identity))
-        .flatMap(seat -> Stream.of(Addresses.parse(seat.peer()), Addresses.of(seat.api())))
+        .flatMap(HostFolder::portsOf);
+  }
+
+  private static Stream<Integer> portsOf(NetworkFile.Seat seat) {
+    return Stream.of(Addresses.parse(seat.peer()), Addresses.of(seat.api()))
         .map(InetSocketAddress::getPort);
   }
 

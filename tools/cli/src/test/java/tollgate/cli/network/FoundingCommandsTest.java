@@ -134,6 +134,25 @@ class FoundingCommandsTest {
   }
 
   @Test
+  void aHostStartsAnArchiveThatHasLeft() throws IOException {
+    inventory("host,region\nlocalhost,here\n", freePortPair(), 2);
+    Path data = dir.resolve("data");
+    Path logs = dir.resolve("logs");
+    host("format", "--data", data);
+    try {
+      host(
+          "start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--archive", "--ready");
+      change(2, "--remove", 0);
+      host("stop", "--logs", logs);
+      host("start", "--data", data, "--logs", logs, "--ready");
+      assertThat(DevnetCommandTest.states(host("status", "--logs", logs)))
+          .containsExactly("ready", "left");
+    } finally {
+      host("stop", "--logs", logs);
+    }
+  }
+
+  @Test
   void aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted() throws IOException {
     inventory("host,region\nlocalhost,here\n", freePortPair(), 1);
     Path data = dir.resolve("data");
@@ -207,7 +226,6 @@ class FoundingCommandsTest {
   private void addToTheHost(String name) throws IOException {
     Path host = dir.resolve("net/hosts/localhost");
     Path own = dir.resolve(name);
-    Path change = dir.resolve("change.json");
     int port = freePortPair();
     DevnetCommandTest.ok(
         "validator-key",
@@ -220,23 +238,17 @@ class FoundingCommandsTest {
         "--api",
         "http://localhost:" + (port + 1));
     Files.move(own.resolve("validator.key"), host.resolve(name + ".key"));
-    DevnetCommandTest.ok(
-        "committee",
-        "propose",
-        "--network",
-        host,
-        "--add",
-        own.resolve("card.json"),
-        "--out",
-        change);
-    DevnetCommandTest.ok(
-        "committee",
-        "approve",
-        change,
-        "--network",
-        host,
-        "--key",
-        host.resolve("validator-0.key"));
+    change(1, "--add", own.resolve("card.json"));
+  }
+
+  private void change(int approvals, String option, Object value) {
+    Path host = dir.resolve("net/hosts/localhost");
+    Path change = dir.resolve("change.json");
+    DevnetCommandTest.ok("committee", "propose", "--network", host, option, value, "--out", change);
+    for (int each = 0; each < approvals; each++) {
+      Path key = host.resolve("validator-" + each + ".key");
+      DevnetCommandTest.ok("committee", "approve", change, "--network", host, "--key", key);
+    }
     DevnetCommandTest.ok("committee", "submit", change, "--network", host);
   }
 
