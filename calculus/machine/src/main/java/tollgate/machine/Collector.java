@@ -10,7 +10,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.machine.edition.Gate;
-import tollgate.machine.flow.Lock;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
@@ -21,7 +20,6 @@ import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
-import tollgate.machine.value.Code;
 import tollgate.machine.value.Name;
 
 /**
@@ -37,13 +35,10 @@ final class Collector {
   /** A name that is examined loses a term however dear that was, and then lets others go first. */
   private static final Gate ALWAYS_ADVANCES = Gate.since(5);
 
-  /** Receives that wait while their program has work are examined again once it has none. */
-  private static final Gate DEFERS = Gate.since(5);
-
   /** A name counts as reachable if showing otherwise takes more. */
-  private static final long SEARCH_TICKS_MAX = 1 << 20;
+  static final long SEARCH_TICKS_MAX = 1 << 20;
 
-  private static final int VISIT_TICKS = 16;
+  static final int VISIT_TICKS = 16;
   private static final int RUN_TICKS = 1024;
 
   /** To send on a name, or to receive on it. */
@@ -56,7 +51,7 @@ final class Collector {
   private final References references;
   private final Books books;
   private final Leftovers leftovers;
-  private final Set<References.Key> lostLocks = new HashSet<>();
+  private final LostState lostState;
   private long endTicks;
   private boolean hasDropped;
   private boolean mayOverrun;
@@ -67,6 +62,7 @@ final class Collector {
     this.references = state.references();
     this.books = cut.books();
     this.leftovers = leftovers;
+    this.lostState = new LostState(cut, name -> isUsable(new Ability(name, Rights.SEND)));
   }
 
   /** Examines the suspects, the oldest first. Those that it has no time for are stored. */
@@ -139,8 +135,7 @@ final class Collector {
       return false;
     }
     mayOverrun = cut.has(ALWAYS_ADVANCES);
-    while (references.newestWith(name) instanceof Continuation parked
-        && waitsForLostState(parked)) {
+    while (lostState.nextWith(name) instanceof Continuation parked) {
       if (!drop(parked, true)) {
         return false;
       }
@@ -160,56 +155,6 @@ final class Collector {
       }
     }
     return true;
-  }
-
-  /** A live contract may hold the name of a program's state, and yet be unable to send it again. */
-  private boolean waitsForLostState(Continuation parked) {
-    if (parked.hasDeadline()) {
-      return false;
-    }
-    boolean hasWork = state.agenda().hasWork(parked.author().serial());
-    if (hasWork && !cut.has(DEFERS)) {
-      return false;
-    }
-    Code code = parked.author().code();
-    for (int bind = 0; bind < parked.ports().size(); bind++) {
-      Lock lock = parked.siteIn(code).lockOf(bind);
-      Port port = parked.ports().get(bind);
-      if (lock == null || !lacksMessage(port)) {
-        continue;
-      }
-      References.Key name = References.Key.of(Objects.requireNonNull(port.anchor()));
-      if (hasWork) {
-        references.defer(name);
-      } else if (isLost(lock, code, name)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Whether nothing that is parked could send a lock's missing message. */
-  private boolean isLost(Lock lock, Code code, References.Key name) {
-    if (lock.refillers().isEmpty() || lostLocks.contains(name)) {
-      return true;
-    }
-    long giveUpAt = cut.slice().ticks() + SEARCH_TICKS_MAX;
-    for (Iterator<Mention> all = references.termsWith(name); all.hasNext(); ) {
-      cut.meter().count(VISIT_TICKS);
-      if (!(all.next().term() instanceof Continuation parked)
-          || parked.hasDeadline()
-          || (parked.author().codeSource().programHash().equals(code.programHash())
-              && lock.refillers().contains(parked.siteIn(code)))
-          || cut.slice().ticks() > giveUpAt) {
-        return false;
-      }
-    }
-    lostLocks.add(name);
-    return true;
-  }
-
-  private boolean lacksMessage(Port port) {
-    return !state.space().channel(port).hasMessages();
   }
 
   private boolean hasTime() {
@@ -271,7 +216,7 @@ final class Collector {
       }
       List<Ability> senders = abilitiesFor(port, Rights.SEND);
       all.addAll(senders);
-      if (lacksMessage(port) && (lacking == null || senders.contains(sought))) {
+      if (state.space().lacksMessage(port) && (lacking == null || senders.contains(sought))) {
         lacking = senders;
       }
     }

@@ -16,8 +16,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Body;
 import tollgate.kernel.ChannelType;
@@ -94,25 +95,78 @@ class CollectorTest {
     assertThat(world.machine.held(World.address("ann"))).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lost-state-goes-unnoticed.md",
-      withExceptions = AssertionError.class)
-  void soTheyAreIfItWasPassedOnFromAnInnerBody() {
-    world = new World();
-    world.deploy(
-        "owner",
-        """
-        new add, state, keep in {
-          publish add | state!(0) | contract keep(@n: Int, @by: Int) = { state!(n + 1 / by) } |
-          contract add(@by: Int) = { for (@n: Int <- state) { new a in { a!() | for (<- a) { keep!(n, by) } } } }
-        }""");
-    world.settle();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new a in { a!() | for (<- a) { keep!(n, by) } }",
+        "new a in { a!() | for (<- a) { relay!(n, by) } }",
+        "keep!(n, by) at now() + 1",
+        "once!(n, by)",
+        "both!(n, by)"
+      })
+  void soTheyAreIfItWasPassedOnFromAnInnerBody(String passesOn) {
+    startCounting(passesOn);
     call("eve", "add", "0");
     Hash waits = call("ann", "add", "1");
     finish();
 
     assertThat(world.noticesOf(waits)).extracting(Notice::kind).containsExactly(Notice.Kind.DROP);
+    assertThat(world.machine.held(World.address("ann"))).isZero();
+  }
+
+  /** Meanwhile the state is in a receive that does not hold its name. */
+  @ParameterizedTest
+  @CsvSource({"keep, 0", "keep, 1", "relay, 0", "relay, 1", "both, 0", "both, 1"})
+  void butOnlyOnceAnAnswerThatItWaitedForHasLostIt(String next, int by) {
+    startCounting("for (<- @\"answer\") { %s!(n, by) }".formatted(next));
+    call("eve", "add", "" + by);
+    Hash waits = call("ann", "size", "");
+    call("bob", "watch", "");
+    world.settle();
+    assertThat(world.noticesOf(waits)).isEmpty();
+    Hash answer = world.deploy("oracle", "@\"answer\"!()");
+    world.settle();
+
+    assertThat(world.noticesOf(waits)).hasSize(1 - by);
+    assertThat(world.outputOf(answer)).hasSize(by);
+  }
+
+  @Test
+  void aRetirementLeavesNoRecordOfThatWait() {
+    startCounting("for (<- @\"answer\") { relay!(n, by) }");
+    call("eve", "add", "1");
+    call("ann", "add", "1");
+    call("owner", "quit", "");
+    world.cutAt(world.timeMs + Leftovers.RETIRED_MEMORY_MS);
+    world.settle();
+    World used = world;
+    startCounting("for (<- @\"answer\") { relay!(n, by) }");
+    call("owner", "quit", "");
+    world.cutAt(world.timeMs + Leftovers.RETIRED_MEMORY_MS);
+    world.settle();
+
+    assertThat(used.records).hasSameSizeAs(world.records);
+  }
+
+  /** {@code watch} leaves a receive that holds the state's name, and waits on another. */
+  private void startCounting(String passesOn) {
+    world = new World().restartingAfterEachCut();
+    world.deploy(
+        "owner",
+        """
+        new add, size, watch, quit, state, keep, relay, once, both, step, out(`rho:io:stdout`) in {
+          publish add | publish size | publish watch | publish quit | state!(0) | step!(1) |
+          contract add(@by: Int) = { for (@n: Int <- state) { %s } } |
+          contract size() = { for (@n: Int <- state) { state!(n) | out!(n) } } |
+          contract watch() = { for (<- @"never") { for (@n: Int <- state) { state!(n) } } } |
+          contract quit() = { retire() } |
+          contract relay(@n: Int, @by: Int) = { keep!(n, by) } |
+          contract keep(@n: Int, @by: Int) = { state!(n + 1 / by) } |
+          for (@n: Int, @by: Int <- once) { keep!(n, by) } |
+          for (@s: Int <= step & @n: Int, @by: Int <= both) { step!(s) | keep!(n, by) }
+        }"""
+            .formatted(passesOn));
+    world.settle();
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,14 +71,33 @@ public final class Lock {
     return arities.size() <= 1 && !hasTimer && !name.isPassedOn();
   }
 
-  private Set<Site> findRefillers() {
+  /**
+   * Whether all that is sent on it is known, and each of its names goes with one name of another
+   * lock's, since it is made in the same body or further in.
+   */
+  boolean isPrivateWithin(Lock other, LongConsumer work) {
+    Site site = maker;
+    for (; site != other.maker && !site.isRoot(); site = site.outer()) {
+      work.accept(1);
+    }
+    return site == other.maker && !name.isPassedOn();
+  }
+
+  /** The bodies that could send on it without first taking another lock's message. */
+  Set<Site> sendersWithout(Lock other, LongConsumer work) {
     Set<Site> found = new HashSet<>();
     for (Site sender : senders) {
       Site site = sender;
-      while (site != maker && !site.channels.contains(name) && found.add(site)) {
+      while (site != maker && !site.channels.contains(other.name) && found.add(site)) {
         site = site.outer();
       }
     }
+    work.accept(2L * (senders.size() + found.size()));
+    return found;
+  }
+
+  private Set<Site> findRefillers() {
+    Set<Site> found = sendersWithout(this, _ -> {});
     if (found.size() <= SITES_MAX) {
       found.removeIf(this::isOnlyCalledByTakers);
     }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 
@@ -95,6 +97,17 @@ public final class Site {
   public @Nullable Lock lockOf(int bind) {
     Lock lock = channels.get(bind).lock;
     return lock != null && lock.isInSight() ? lock : null;
+  }
+
+  /** Whether one of its binds is on a name that is only ever a channel, in a lock's scope. */
+  public boolean isPrivateWithin(int bind, Lock lock, LongConsumer work) {
+    Lock own = channels.get(bind).lock;
+    return own != null && own.isPrivateWithin(lock, work);
+  }
+
+  /** The bodies that could send to such a bind without first taking that lock's message. */
+  public Set<Site> sendersWithout(int bind, Lock lock, LongConsumer work) {
+    return Objects.requireNonNull(channels.get(bind).lock).sendersWithout(lock, work);
   }
 
   /** Whether all of its binds are on names that the program made with {@code new}. */

@@ -181,6 +181,15 @@ public final class Channel {
     return anyOn(MESSAGES) != null;
   }
 
+  /** The first term that is filed from here on under the same name, if that is a receive. */
+  @Nullable Continuation firstIfWaiting() {
+    Table.Entry first = table.first(keyAt(MESSAGES, Long.MIN_VALUE, 0), 1);
+    boolean isOfName = first != null && (first.key().b() ^ line) >> (ARITY_BITS + 1) == 0;
+    return first != null && isOfName && (first.key().b() & 1) == WAITING
+        ? (Continuation) termOf(first)
+        : null;
+  }
+
   public boolean isEmpty() {
     return !hasMessages() && anyOn(WAITING) == null;
   }

@@ -5,7 +5,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.TableKey.Part;
 import tollgate.machine.value.Bundle;
 import tollgate.machine.value.Name;
@@ -51,6 +54,8 @@ public final class References {
 
   public record Mention(Term term, Rights rights) {}
 
+  private static final Gate WATCHES = Gate.since(5);
+
   private static final Rights[] RIGHTS = Rights.values();
   private static final int RIGHTS_BITS = 2;
   private static final int NAME_TICKS = 16;
@@ -58,10 +63,12 @@ public final class References {
   private final Pager pager;
   private final Terms terms;
   private final Tally tally;
+  private final boolean watches;
   private List<Key> changed = new ArrayList<>();
   private int freshMentions;
 
-  References(Pager pager, Terms terms, Tally tally) {
+  References(Edition edition, Pager pager, Terms terms, Tally tally) {
+    this.watches = edition.has(WATCHES);
     this.pager = pager;
     this.terms = terms;
     this.tally = tally;
@@ -104,6 +111,9 @@ public final class References {
   /** The names whose terms have changed since this was last asked, and that terms still have. */
   public List<Key> takeChanged() {
     List<Key> names = new ArrayList<>();
+    if (watches) {
+      new TreeSet<>(changed).forEach(this::wakeWatchers);
+    }
     changed.sort(null);
     for (int i = 0; i < changed.size(); i++) {
       Key name = changed.get(i);
@@ -147,6 +157,21 @@ public final class References {
 
   public void undefer(Key name) {
     pager.table(name.owner()).remove(Part.DEFERRED.at(name.run(), name.index()));
+  }
+
+  /** Has a name count as changed the next time that another of its owner's does. */
+  public void watch(Key other, Key name) {
+    file(other, Part.WATCHED.at(other.run(), other.index(), name.run(), name.index()), 0, true);
+  }
+
+  private void wakeWatchers(Key name) {
+    TableKey from = Part.WATCHED.at(name.run(), name.index());
+    for (Iterator<Table.Entry> all = pager.table(name.owner()).from(from, 2);
+        pager.onIndexOnly(all::hasNext); ) {
+      TableKey watch = all.next().key();
+      file(name, watch, 0, false);
+      changed.add(new Key(name.owner(), watch.c(), watch.d()));
+    }
   }
 
   void forgetChanges() {

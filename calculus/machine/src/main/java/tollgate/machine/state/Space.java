@@ -34,6 +34,16 @@ public final class Space {
             edition, terms, pager.table(port.owner()), name.run(), name.index(), port.id().arity());
   }
 
+  public boolean lacksMessage(Port port) {
+    return !channel(port).hasMessages();
+  }
+
+  /** One of the receives on a fresh name, unless it has messages of their arity or a lower one. */
+  public @Nullable Continuation anyUnserved(References.Key name) {
+    return new Channel(edition, terms, pager.table(name.owner()), name.run(), name.index(), 0)
+        .firstIfWaiting();
+  }
+
   /** A port of an open name, with the shape of what waits on it if anything does. */
   public Port inUse(Port wanted) {
     Channel channel = channel(wanted.id());

@@ -60,7 +60,7 @@ public final class State {
     space = new Space(edition, pager, terms);
     agenda = new Agenda(edition, pager, terms, tally, this::touch);
     directory = new Directory(pager, terms);
-    references = new References(pager, terms, tally);
+    references = new References(edition, pager, terms, tally);
     made = new Made(pager, terms);
     importers = new Importers(pager);
     held = new Held(pager, records, tally);

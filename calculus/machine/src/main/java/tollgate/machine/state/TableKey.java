@@ -51,7 +51,9 @@ record TableKey(Part part, long a, long b, long c, long d) {
     /** A name's run and index: a suspect that cannot be judged until the owner has no work. */
     DEFERRED,
     /** A {@link DepositMark}'s channel and number, and the serial of the task that holds it. */
-    FREED;
+    FREED,
+    /** A name's run and index, and those of another that is a suspect once the first changes. */
+    WATCHED;
 
     private static final Part[] ALL = values();
     private static final TableKey[] FIRSTS =
