@@ -12,6 +12,7 @@ import tollgate.kernel.check.Instance;
  * @param imports one for each import in the program's header, from {@link Machine#published}
  * @param signers their addresses. The first is the deployer, under whom it publishes
  * @param company the joint purse that the signers speak for, if any
+ * @param hasBoundPurse whether one of its purses can be spent by no other program
  */
 public record Accepted(
     Hash id,
@@ -19,11 +20,12 @@ public record Accepted(
     List<Publication> imports,
     List<Hash> signers,
     @Nullable Hash company,
+    boolean hasBoundPurse,
     Deposit deposit) {
   /** One that speaks for its first signer alone. */
   public Accepted(
       Hash id, Instance instance, List<Publication> imports, List<Hash> signers, Deposit deposit) {
-    this(id, instance, imports, signers, null, deposit);
+    this(id, instance, imports, signers, null, false, deposit);
   }
 
   public Accepted {

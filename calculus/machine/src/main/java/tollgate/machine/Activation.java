@@ -41,7 +41,6 @@ final class Activation implements Patterns.Slots {
   static final int MADE_BYTES_MAX = 512 * 1024;
 
   private static final Gate TELLS_THE_PRESENT = Gate.since(5);
-  private static final Gate IGNORES_SOURCE = Gate.since(5);
 
   private static final int SPARE_SLOTS = 8;
   private static final int LOOK_UPS_MAX = 16;
@@ -136,9 +135,8 @@ final class Activation implements Patterns.Slots {
     return cut.has(TELLS_THE_PRESENT) ? cut.height() : run.height();
   }
 
-  /** Nothing checks a program's source, so none may start whose meaning that would change. */
   void requireMeaningInBytes() {
-    if (cut.has(IGNORES_SOURCE) && author.code().flow().restsOnSource()) {
+    if (run.isBarred()) {
       throw new Fault(
           Fault.Reason.NO_RIGHT,
           "only its source text says who is calling in one of its joins: build it again");

@@ -6,6 +6,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
@@ -18,6 +19,12 @@ import tollgate.machine.value.Value;
 
 /** Turns an accepted deployment into a run with one task: its root activation. */
 final class Launcher {
+  /**
+   * Nothing checks a program's source, so none may start whose meaning that would change. But a
+   * purse that is bound to one has no other way to be spent.
+   */
+  private static final Gate IGNORES_SOURCE = Gate.since(5);
+
   private Launcher() {}
 
   static Run launch(Accepted deployment, CutContext cut) {
@@ -43,6 +50,9 @@ final class Launcher {
             instance.labels(),
             deposit.growth());
     run.addNames(instance.labels().size());
+    if (cut.has(IGNORES_SOURCE) && !deployment.hasBoundPurse() && code.flow().restsOnSource()) {
+      run.bar();
+    }
     cut.state().add(run);
     cut.books().turnTo(run);
     cut.books().debit(demand);

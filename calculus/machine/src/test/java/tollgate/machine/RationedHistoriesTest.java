@@ -59,7 +59,9 @@ class RationedHistoriesTest {
   private long height;
 
   static LongStream seeds() {
-    return LongStream.range(0, Integer.getInteger("tollgate.seeds", 6));
+    // The last three once showed state whose loss went unnoticed.
+    LongStream first = LongStream.range(0, Integer.getInteger("tollgate.seeds", 6));
+    return LongStream.concat(first, LongStream.of(12, 14, 29)).distinct();
   }
 
   @ParameterizedTest

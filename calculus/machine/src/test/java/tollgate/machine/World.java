@@ -141,7 +141,13 @@ final class World {
     Instance instance = program.instantiate(List.of(arguments), purses).instanceOrThrow();
     Hash id = Hash.ofText("deployment " + demands.size());
     return new Accepted(
-        id, instance, imports, List.of(address(signer)), company, depositFor(instance, imports));
+        id,
+        instance,
+        imports,
+        List.of(address(signer)),
+        company,
+        false,
+        depositFor(instance, imports));
   }
 
   /** From now on signers speak for a joint purse. */

@@ -53,7 +53,9 @@ record Candidate(
       found.add(Objects.requireNonNull(imports.published(wanted.name())));
     }
     Hash company = call.intent().isJoint() ? call.parties().payer() : null;
-    return new Accepted(id, call.instance(), found, call.parties().signers(), company, deposit);
+    boolean isBound = call.intent().purses().stream().anyMatch(it -> it.policy().program() != null);
+    return new Accepted(
+        id, call.instance(), found, call.parties().signers(), company, isBound, deposit);
   }
 
   @Override

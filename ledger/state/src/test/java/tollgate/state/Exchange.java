@@ -152,9 +152,14 @@ final class Exchange {
   }
 
   CheckedCut.Entry deploy(int user, VerifiedProgram program, UnaryOperator<Intent.Builder> more) {
+    return deployFrom(main(user), user, program, more);
+  }
+
+  CheckedCut.Entry deployFrom(
+      Purse payer, int user, VerifiedProgram program, UnaryOperator<Intent.Builder> more) {
     Intent.Builder builder =
         Intent.builder(NETWORK, program.hash(), Window.starting(nowMs, lifetimeMs), nonce++);
-    builder.signer(key(user).publicKey()).purse(main(user));
+    builder.signer(key(user).publicKey()).purse(payer);
     program.program().header().purses().stream().skip(1).forEach(_ -> builder.purse(wallet(user)));
     return attach(Deployment.unsigned(more.apply(builder).build()).signedBy(key(user)), program);
   }

@@ -55,6 +55,7 @@ public final class Run implements Term {
   private long waitedTicks;
   private long lackingUnits;
   private long creditUnits;
+  private boolean isBarred;
   private boolean servesOthers;
   private long nextAuthor;
   private long nextActivations;
@@ -121,6 +122,7 @@ public final class Run implements Term {
       run.creditUnits = in.nat();
     }
     if (!isOfRules3 && in.remaining() > 0) {
+      run.isBarred = in.bool();
       run.servesOthers = in.bool();
       run.goOnIn(in.nat(), in.nat());
     }
@@ -137,8 +139,8 @@ public final class Run implements Term {
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
     out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks).nat(tasks);
     out.nat(lackingUnits).nat(creditUnits);
-    if (servesOthers || nextActivations > 0) {
-      out.bool(servesOthers).nat(nextAuthor).nat(nextActivations);
+    if (isBarred || servesOthers || nextActivations > 0) {
+      out.bool(isBarred).bool(servesOthers).nat(nextAuthor).nat(nextActivations);
     }
   }
 
@@ -266,6 +268,15 @@ public final class Run implements Term {
 
   public void addWaitedTicks(long ticks) {
     waitedTicks += ticks;
+  }
+
+  /** Whether its root is to fault at once, since its program's meaning rests on its source. */
+  public boolean isBarred() {
+    return isBarred;
+  }
+
+  public void bar() {
+    isBarred = true;
   }
 
   /** Whether its deployment's own code has taken up another's call in it. */
