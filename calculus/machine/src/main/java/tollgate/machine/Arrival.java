@@ -31,7 +31,13 @@ import tollgate.machine.value.Value;
  * match meet. A join takes the oldest match for each bind in turn, and never goes back on one.
  */
 final class Arrival {
-  /** The work that it may spend before its next match. Past that it is turned away. */
+  /**
+   * A search on a fresh name goes on for as long as it takes, in the queue of the name's owner.
+   * Before, a stranger who piled up what does not match could have a contract's state turned away.
+   */
+  static final Gate SEARCHES_GO_ON = Gate.since(5);
+
+  /** The work that it may spend anywhere else before its next match. */
   static final long SEARCH_TICKS_MAX = 1 << 15;
 
   /** And what it may spend on loading the terms that it passes over. */
@@ -86,6 +92,17 @@ final class Arrival {
   private final Leftovers leftovers;
   private final Term term;
   private final Run run;
+
+  /** The owner of its first name, if a search may go on there. */
+  private final long home;
+
+  /** Whether it is being served in that owner's queue. */
+  private final boolean isAtHome;
+
+  /** See {@link Task.Search}. */
+  private final List<Long> fromSerials;
+
+  private boolean hasPassedSome;
   private long from;
   private long parkedAt;
   private long firings;
@@ -108,10 +125,23 @@ final class Arrival {
     this.from = cursor.from();
     this.parkedAt = cursor.parkedAt();
     this.firings = cursor.firings();
+    this.fromSerials = new ArrayList<>(cursor.search().fromSerials());
+    this.wasNotMeant = cursor.search().wasNotMeant();
+    Port first = term.ports().getFirst();
+    this.home = cut.has(SEARCHES_GO_ON) && first.open() == null ? first.owner() : Port.NO_OWNER;
+    this.isAtHome = home != Port.NO_OWNER && cut.queues().isServing(home);
   }
 
   Cursor cursor() {
-    return new Cursor(from, parkedAt, firings);
+    return cursor(isAtHome ? fromSerials : List.of());
+  }
+
+  private Cursor cursor(List<Long> keptSerials) {
+    Task.Search search =
+        home == Port.NO_OWNER
+            ? Task.Search.NONE
+            : new Task.Search(List.copyOf(keptSerials), wasNotMeant);
+    return new Cursor(from, parkedAt, firings, search);
   }
 
   /** Goes as far as the slice allows, and returns whether that was all the way. */
@@ -125,17 +155,26 @@ final class Arrival {
       outcome = arrive();
     } catch (Fault overrun) {
       boolean couldHaveMore =
-          State.isOfLoads(overrun) ? loadTicks < LOAD_TICKS_MAX : searchTicks < SEARCH_TICKS_MAX;
-      if (overrun.reason() == Fault.Reason.WORK_LIMIT && couldHaveMore) {
+          State.isOfLoads(overrun) ? loadTicks < LOAD_TICKS_MAX : searchTicks < searchTicksMax();
+      boolean isOfWork = overrun.reason() == Fault.Reason.WORK_LIMIT;
+      if (isOfWork && (couldHaveMore || hasPassedSome)) {
         slice.cutShort();
         return false;
       }
-      outcome = turnAway(Fault.Reason.CROWDED, "too much that does not match waits on this name");
+      outcome =
+          isOfWork && home != Port.NO_OWNER && !isAtHome
+              ? queueUnder(home, Strangers.turnOfSearch(term, run, cut))
+              : turnAway(Fault.Reason.CROWDED, "too much that does not match waits on this name");
     }
     if (outcome != Outcome.PAUSED) {
       slice.advance();
     }
     return outcome != Outcome.PAUSED;
+  }
+
+  /** At home this bounds only the test of one term, since the search can stop after each. */
+  private long searchTicksMax() {
+    return isAtHome ? Worker.ACTIVATION_TICKS_MAX : SEARCH_TICKS_MAX;
   }
 
   private Outcome arrive() {
@@ -223,20 +262,45 @@ final class Arrival {
         return stop;
       }
       Continuation next =
-          search(() -> channel.firstWaiting(message.key(), from, it -> fits(it, message)));
+          search(() -> channel.firstWaiting(message.key(), from, it -> stopsAt(it, message)));
       // One that came after the message was parked has seen it already.
       if (next == null || (isParked() && next.serial() >= parkedAt)) {
         break;
       }
-      from = next.serial();
+      moveTo(next.serial());
       Outcome outcome = next.ports().size() > 1 ? offerToJoin(message, next) : hand(message, next);
       if (outcome != Outcome.PASSED) {
         return outcome;
       }
-      from++;
+      moveTo(from + 1);
       slice.advance();
     }
     return Outcome.PASSED;
+  }
+
+  private boolean stopsAt(Continuation continuation, Message message) {
+    boolean fits = fits(continuation, message);
+    if (!fits && isAtHome) {
+      moveTo(continuation.serial() + 1);
+      notePassed();
+    }
+    return fits;
+  }
+
+  /** Ends a search with its slice, now that the cursor is past one more term. */
+  private void notePassed() {
+    hasPassedSome = true;
+    slice.advance();
+    if (!slice.hasRoom()) {
+      throw new Fault(Fault.Reason.WORK_LIMIT, "the slice has ended");
+    }
+  }
+
+  private void moveTo(long serial) {
+    if (serial != from) {
+      fromSerials.clear();
+    }
+    from = serial;
   }
 
   private Outcome hand(Message message, Continuation continuation) {
@@ -279,16 +343,23 @@ final class Arrival {
    * @param offered the message that arrives, if the continuation is parked
    */
   private Outcome fireWhileMatched(Continuation continuation, @Nullable Message offered) {
-    long[] fromSerials = new long[continuation.ports().size()];
+    int binds = continuation.ports().size();
+    for (int bind = 0; bind < binds; bind++) {
+      if (bind == fromSerials.size()) {
+        fromSerials.add(0L);
+      } else if (!keepsPlaceOn(continuation, bind)) {
+        fromSerials.set(bind, 0L);
+      }
+    }
     do {
       Outcome stop = beginSearch();
       if (stop != null) {
         return stop;
       }
-      List<Message> messages = new ArrayList<>(fromSerials.length);
+      List<Message> messages = new ArrayList<>(binds);
       long bytes = continuation.values().bytes();
-      for (int bind = 0; bind < fromSerials.length; bind++) {
-        Message found = oldestMatch(continuation, bind, fromSerials[bind], messages);
+      for (int bind = 0; bind < binds; bind++) {
+        Message found = oldestMatch(continuation, bind, messages);
         if (found == null) {
           return Outcome.PASSED;
         }
@@ -299,7 +370,7 @@ final class Arrival {
         if (bind > 0 && bytes > JOIN_BYTES_MAX && cut.has(LIMITS_JOINS)) {
           return turnAway(Fault.Reason.SIZE_LIMIT, "a join and its messages may weigh 5 MiB");
         }
-        fromSerials[bind] = found.serial();
+        fromSerials.set(bind, found.serial());
         messages.add(found);
       }
       Task.Firing firing = new Task.Firing(continuation, messages);
@@ -317,17 +388,34 @@ final class Arrival {
       cut.queues().postpone(run, new Task.Delivery(List.of(term), cursor()));
       return Outcome.QUEUED;
     }
-    searchTicks = slice.allowance(SEARCH_TICKS_MAX);
+    searchTicks = slice.allowance(searchTicksMax());
     searchEndTicks = meter.ticks() + searchTicks;
     loadTicks = slice.allowance(LOAD_TICKS_MAX);
     return slice.hasRoom() ? null : Outcome.PAUSED;
   }
 
-  private @Nullable Message oldestMatch(
-      Continuation continuation, int bind, long fromSerial, List<Message> chosen) {
+  private @Nullable Message oldestMatch(Continuation continuation, int bind, List<Message> chosen) {
     Channel channel = state.space().channel(continuation.ports().get(bind));
-    Predicate<Message> test = next -> !isChosen(next, chosen) && matches(continuation, bind, next);
-    return search(() -> channel.firstMessage(continuation.key(bind), fromSerial, test));
+    Predicate<Message> test =
+        next -> {
+          boolean isUsed = isChosen(next, chosen);
+          if (!isUsed && matches(continuation, bind, next)) {
+            return true;
+          }
+          if (!isUsed && keepsPlaceOn(continuation, bind)) {
+            fromSerials.set(bind, next.serial() + 1);
+            notePassed();
+          }
+          return false;
+        };
+    return search(() -> channel.firstMessage(continuation.key(bind), fromSerials.get(bind), test));
+  }
+
+  /**
+   * Only on its home's names is it sure that no message slips in behind: see {@link Rendezvous}.
+   */
+  private boolean keepsPlaceOn(Continuation continuation, int bind) {
+    return isAtHome && continuation.ports().get(bind).owner() == home;
   }
 
   private <T extends @Nullable Term> T search(Supplier<T> forPartner) {
@@ -405,7 +493,11 @@ final class Arrival {
   }
 
   private Outcome queueUnder(long author) {
-    cut.queues().add(run, author, new Task.Delivery(List.of(term), cursor()));
+    return queueUnder(author, Task.Turn.USUAL);
+  }
+
+  private Outcome queueUnder(long author, Task.Turn turn) {
+    cut.queues().add(run, author, new Task.Delivery(List.of(term), cursor(List.of())), turn);
     return Outcome.QUEUED;
   }
 

@@ -135,7 +135,9 @@ final class Collector {
       return false;
     }
     mayOverrun = cut.has(ALWAYS_ADVANCES);
-    while (lostState.nextWith(name) instanceof Continuation parked) {
+    for (Term parked = lostState.nextWith(name);
+        parked != null;
+        parked = lostState.nextWith(name)) {
       if (!drop(parked, true)) {
         return false;
       }

@@ -15,7 +15,6 @@ import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.References;
-import tollgate.machine.state.References.Key;
 import tollgate.machine.state.References.Mention;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
@@ -41,15 +40,15 @@ final class LostState {
   private final CutContext cut;
   private final State state;
   private final References references;
-  private final Predicate<Key> hasSender;
-  private final Set<Key> lost = new HashSet<>();
+  private final Predicate<References.Key> hasSender;
+  private final Set<References.Key> lost = new HashSet<>();
 
   /**
    * For one cut.
    *
    * @param hasSender whether any term that could be woken has the right to send on a name
    */
-  LostState(CutContext cut, Predicate<Key> hasSender) {
+  LostState(CutContext cut, Predicate<References.Key> hasSender) {
     this.cut = cut;
     this.state = cut.state();
     this.references = state.references();
@@ -57,7 +56,7 @@ final class LostState {
   }
 
   /** A receive that has a name, and that waits for state which is lost. */
-  @Nullable Continuation nextWith(Key name) {
+  @Nullable Continuation nextWith(References.Key name) {
     if (!(references.newestWith(name) instanceof Continuation newest)) {
       return null;
     }
@@ -94,11 +93,11 @@ final class LostState {
   }
 
   /** Whether nothing that is parked could send a lock's missing message. */
-  private boolean isLost(Lock lock, Code code, Key name) {
+  private boolean isLost(Lock lock, Code code, References.Key name) {
     if (lock.refillers().isEmpty() || lost.contains(name)) {
       return true;
     }
-    Set<Key> relays = new TreeSet<>();
+    Set<References.Key> relays = new TreeSet<>();
     if (canBeSent(lock, code, name, relays)) {
       // What stands in the way need not hold the state's name, so its end would go unseen.
       relays.forEach(relay -> references.watch(relay, name));
@@ -113,7 +112,7 @@ final class LostState {
   }
 
   /** Searches depth first, and gathers the other names that it comes to. */
-  private boolean canBeSent(Lock lock, Code code, Key name, Set<Key> relays) {
+  private boolean canBeSent(Lock lock, Code code, References.Key name, Set<References.Key> relays) {
     long giveUpAt = cut.slice().ticks() + Collector.SEARCH_TICKS_MAX;
     ArrayDeque<Search> searches = new ArrayDeque<>();
     searches.push(new Search(references.termsWith(name), lock.refillers()));
@@ -136,7 +135,7 @@ final class LostState {
         if (bind < 0) {
           return true;
         }
-        Key relay = keyOf(parked.ports().get(bind));
+        References.Key relay = keyOf(parked.ports().get(bind));
         if (relays.add(relay)) {
           Set<Site> senders = parked.siteIn(code).sendersWithout(bind, lock, cut.meter()::count);
           searches.push(new Search(references.termsWith(relay), senders));
@@ -161,7 +160,7 @@ final class LostState {
     return -1;
   }
 
-  private static Key keyOf(Port port) {
-    return Key.of(Objects.requireNonNull(port.anchor()));
+  private static References.Key keyOf(Port port) {
+    return References.Key.of(Objects.requireNonNull(port.anchor()));
   }
 }

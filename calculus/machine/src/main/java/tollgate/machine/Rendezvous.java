@@ -3,6 +3,8 @@ package tollgate.machine;
 import java.util.ArrayList;
 import java.util.List;
 import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Message;
+import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Task.Cursor;
@@ -31,11 +33,29 @@ final class Rendezvous {
   void resume(Task.Delivery delivery, Run run) {
     Cursor cursor = delivery.cursor();
     for (Term term : delivery.terms()) {
-      // A message that has stopped half way through a channel must find it further on.
-      boolean isRenewed = term instanceof Continuation && paused.isEmpty();
-      arrive(isRenewed ? ((Continuation) term).as(cut.state().takeSerial()) : term, cursor, run);
+      arrive(paused.isEmpty() ? renewed(term, cursor) : term, cursor, run);
       cursor = Cursor.START;
     }
+  }
+
+  /** Takes a message back to its place, unless a search may have stopped past that. */
+  void giveBack(Message message, Run run) {
+    long owner = message.port().owner();
+    boolean keepsPlace =
+        !cut.has(Arrival.SEARCHES_GO_ON)
+            || owner == Port.NO_OWNER
+            || !cut.state().agenda().hasDeliveries(owner);
+    arrive(keepsPlace ? message : renewed(message, Cursor.START), run);
+  }
+
+  /** A partner that has stopped half way through the channel must find it further on. */
+  private Term renewed(Term term, Cursor cursor) {
+    if (term instanceof Continuation continuation) {
+      return continuation.as(cut.state().takeSerial());
+    }
+    return cut.has(Arrival.SEARCHES_GO_ON) && cursor.parkedAt() == Cursor.NOT_PARKED
+        ? ((Message) term).arriving(cut.state().takeSerial(), term.run())
+        : term;
   }
 
   /** Ends the task. */

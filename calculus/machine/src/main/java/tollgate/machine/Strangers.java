@@ -6,7 +6,9 @@ import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
+import tollgate.machine.state.Term;
 import tollgate.machine.value.Author;
+import tollgate.machine.value.Name;
 
 /**
  * Keeps a call from waiting for room that a stranger's code lacks. That is code which a contract
@@ -23,13 +25,25 @@ final class Strangers {
 
   /** The turn of a receive that a message wakes. */
   static Task.Turn turnOf(Continuation woken, Message message, Run run, CutContext cut) {
-    Author author = woken.author();
+    return turnOf(woken.author(), woken.run(), message, run, cut);
+  }
+
+  /** The turn of a long search on a name, whose owner may have piled up receives there. */
+  static Task.Turn turnOfSearch(Term arriving, Run run, CutContext cut) {
+    Name name = arriving.ports().getFirst().anchor();
+    return arriving instanceof Message message && name != null
+        ? turnOf(name.owner(), name.run(), message, run, cut)
+        : Task.Turn.USUAL;
+  }
+
+  private static Task.Turn turnOf(
+      Author author, long madeByRun, Message message, Run run, CutContext cut) {
     boolean isChosen =
         message.port().open() == null
             && message.sender().isMeant()
             && message.port().owner() == author.serial();
     return turnIf(
-        woken.run() != run.serial()
+        madeByRun != run.serial()
             && !isChosen
             && message.sender().author() != author.serial()
             && message.sender().author() != run.serial()

@@ -271,7 +271,7 @@ final class Worker {
             : null;
     if (taken != null && taken.canBeUnpaired()) {
       state.remove(task);
-      taken.state().forEach(message -> rendezvous.arrive(message, run));
+      taken.state().forEach(message -> rendezvous.giveBack(message, run));
       cut.queues().add(run, Task.NO_AUTHOR, new Task.Delivery(taken.callers(), Task.Cursor.START));
     } else if (run.isShortOfRoom()) {
       state.remove(task);

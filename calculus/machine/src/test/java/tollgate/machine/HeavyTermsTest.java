@@ -64,7 +64,7 @@ class HeavyTermsTest {
     assertThat(stage.mostTicks).isLessThan(CUT_TICKS_MAX);
     assertThat(stage.mostBytesByACut).isLessThan(cutMibMax * MIB);
     assertThat(stage.mostBytesByARead).isLessThan(32 * MIB);
-    assertThat(stage.notices).hasSize(terms == HeavyTerms.WRAPPED_QUOTES ? 1 : 0);
+    assertThat(stage.notices).isEmpty();
   }
 
   @ParameterizedTest

@@ -277,15 +277,23 @@ final class RecordReader {
       case FIRING -> new Task.Firing(continuation(), in.list(Limits.JOIN_MAX, _ -> message()));
       case ARRIVING_MESSAGE -> Task.Delivery.of(message());
       case ARRIVING_CONTINUATION -> Task.Delivery.of(continuation());
-      case DELIVERY ->
-          new Task.Delivery(
-              in.list(in.remaining(), _ -> in.bool() ? message() : continuation()),
-              new Task.Cursor(in.nat(), in.nat(), in.nat()));
+      case DELIVERY -> delivery(false);
+      case SEARCH -> delivery(true);
       case PAYMENT -> new Task.Payment(new Stack(rope()), optional());
       case RELEASE -> new Task.Release(new Stack(rope()), in.bool());
       case CLEANUP -> new Task.Cleanup();
       case WINDING_UP -> new Task.WindingUp();
     };
+  }
+
+  private Task.Delivery delivery(boolean hasSearch) {
+    return new Task.Delivery(
+        in.list(in.remaining(), _ -> in.bool() ? message() : continuation()),
+        new Task.Cursor(in.nat(), in.nat(), in.nat(), hasSearch ? search() : Task.Search.NONE));
+  }
+
+  private Task.Search search() {
+    return new Task.Search(in.list(Limits.JOIN_MAX, Decoder::nat), in.bool());
   }
 
   private Message message() {

@@ -46,7 +46,9 @@ final class RecordWriter {
     PAYMENT,
     CLEANUP,
     RELEASE,
-    WINDING_UP
+    WINDING_UP,
+    /** A delivery that has stopped in a search. */
+    SEARCH
   }
 
   enum PortForm {
@@ -247,8 +249,14 @@ final class RecordWriter {
         yield continuation(firing.continuation()).list(firing.messages(), (m, _) -> message(m));
       }
       case Task.Delivery(List<Term> terms, Task.Cursor cursor) -> {
-        out.tag(WorkForm.DELIVERY).list(terms, (term, _) -> arriving(term));
-        yield out.nat(cursor.from()).nat(cursor.parkedAt()).nat(cursor.firings());
+        Task.Search search = cursor.search();
+        boolean isPlain = search.equals(Task.Search.NONE);
+        out.tag(isPlain ? WorkForm.DELIVERY : WorkForm.SEARCH);
+        out.list(terms, (term, _) -> arriving(term));
+        out.nat(cursor.from()).nat(cursor.parkedAt()).nat(cursor.firings());
+        yield isPlain
+            ? out
+            : out.list(search.fromSerials(), (from, _) -> out.nat(from)).bool(search.wasNotMeant());
       }
       case Task.Payment payment -> {
         out.tag(WorkForm.PAYMENT);

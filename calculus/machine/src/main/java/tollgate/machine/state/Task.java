@@ -148,9 +148,19 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
    * @param parkedAt the next serial when a join had the message parked. It is then in its channel
    * @param firings how many activations it has queued since it last let them run
    */
-  public record Cursor(long from, long parkedAt, long firings) {
+  public record Cursor(long from, long parkedAt, long firings, Search search) {
     public static final long NOT_PARKED = 0;
-    public static final Cursor START = new Cursor(0, NOT_PARKED, 0);
+    public static final Cursor START = new Cursor(0, NOT_PARKED, 0, Search.NONE);
+  }
+
+  /**
+   * What a search has found so far.
+   *
+   * @param fromSerials for each bind of the receive in hand, the serial below which nothing matches
+   * @param wasNotMeant whether it passed a receive that matches, and wants a sender who meant it
+   */
+  public record Search(List<Long> fromSerials, boolean wasNotMeant) {
+    public static final Search NONE = new Search(List.of(), false);
   }
 
   /**

@@ -116,12 +116,17 @@ final class Blueprint {
             onNodes.accept(steps.size() / (Long.SIZE * Long.BYTES));
           }
         });
-    List<Value> parts = new ArrayList<>();
+    // A deep quote is copied at each level, and ticks allow for one copy.
+    int count = live.cardinality();
+    for (Map.Entry<Integer, Use> each : uses.entrySet()) {
+      count += each.getValue().spliceCount * spliced.getOrDefault(each.getKey(), List.of()).size();
+    }
+    List<Value> parts = new ArrayList<>(count);
     int ordinal = 0;
     for (int at = live.nextSetBit(0); at >= 0; at = live.nextSetBit(at + 1)) {
       switch (steps.get(at)) {
         case Splice(Expr.Var captured) ->
-            parts.addAll(spliced.getOrDefault(captured.slot(), List.of()));
+            spliced.getOrDefault(captured.slot(), List.of()).forEach(parts::add);
         case Splice literal -> parts.add(closure.valueOf(literal.atom()));
         case Send send -> {
           parts.add(send.in(closure));
