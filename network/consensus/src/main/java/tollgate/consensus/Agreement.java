@@ -315,6 +315,7 @@ final class Agreement {
     if (ballot.kind() == Kind.SKIP && certificates.currentView() > viewBefore) {
       lanes.rosters().onSkip(certificates.currentView(), certificate.votes().voters());
     }
+    order.clocks().onVoted(certificate.votes().voters());
     relay.onCertificate(certificate);
     ownVotes.onCertificate(ballot);
     if (ballot.kind() == Kind.CHECKPOINT) {

@@ -103,6 +103,7 @@ final class ClockWatch {
       clocks.onReport(peer, answer.clockMs());
       roundTrips.onAnswer(peer, answer.nonce()).ifPresent(micros -> clocks.onTimed(peer, micros));
       if (answer.nonce() == Message.Ask.POLL.nonce()) {
+        clocks.onStanding(peer, answer.standing());
         onPolled(peer);
       }
     }

@@ -1,6 +1,7 @@
 package tollgate.consensus;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
@@ -51,6 +52,9 @@ final class Clocks {
   /** The same, as each peer has told it. */
   private final long[] passedOffsetsMs;
 
+  /** Those who have said that they are not ready, and have been in no certificate since. */
+  private final BitSet abstaining = new BitSet();
+
   private @Nullable Cut lastTip;
   private long undeniedMicros = Peers.LONG_AGO;
   private boolean isDenied;
@@ -80,6 +84,14 @@ final class Clocks {
   void onTimed(int peer, long roundTripMicros) {
     ceilingOffsetsMs[peer] = offsetsMs[peer] + roundTripMicros / 1000;
     probedMicros[peer] = context.nowMicros() - roundTripMicros;
+  }
+
+  void onStanding(int peer, Standing standing) {
+    abstaining.set(peer, standing != Standing.READY);
+  }
+
+  void onVoted(BitSet voters) {
+    abstaining.andNot(voters);
   }
 
   void onCarried(int peer, long timeMs) {
@@ -195,25 +207,29 @@ final class Clocks {
   }
 
   /**
-   * The time for a cut of ours: what a quorum's clocks have reached.
+   * The time for a cut of ours: what the clocks of a quorum of voters have reached.
    *
    * @param needsEveryone whether to wait for the slowest, in case faster ones will not vote
    */
   long timeAfter(long parentMs, boolean needsEveryone) {
-    long[] readingsMs = sortedMs(this::votingMs);
-    int slowest = needsEveryone ? 0 : Math.max(0, readingsMs.length - context.committee().quorum());
-    long reachedMs = readingsMs[slowest];
+    long[] votersMs = voters().mapToLong(this::votingMs).sorted().toArray();
+    int spare = votersMs.length - context.committee().quorum();
+    long reachedMs = needsEveryone || spare < 0 ? sortedMs(this::votingMs)[0] : votersMs[spare];
     long ownMs = votingMs(context.self());
     // Reports are late by their journey, so our own clock is the better one if it is near.
     boolean isOwnNear = Math.abs(ownMs - reachedMs) <= EARLY_MS / 2;
     return Math.max(parentMs + 1, isOwnNear ? ownMs : reachedMs);
   }
 
-  /** Whether our own clock and those of a quorum have passed a time. */
+  /** Whether our own clock and those of a quorum of voters have passed a time. */
   boolean havePassed(long timeMs) {
     return ownMs() > timeMs
-        && known().filter(member -> readingMs(member) > timeMs).count()
+        && voters().filter(member -> readingMs(member) > timeMs).count()
             >= context.committee().quorum();
+  }
+
+  private IntStream voters() {
+    return known().filter(member -> !abstaining.get(member));
   }
 
   /** The time by which a known member votes. */

@@ -40,6 +40,7 @@ final class Proposer {
   private final NavigableSet<Long> forwardedViews = new TreeSet<>();
   private long proposedView;
   private long resentView;
+  private long waryView;
   private long notarizedMicros = Peers.LONG_AGO;
   private long proposedMicros = Peers.LONG_AGO;
   private long dueMicros = Peers.LONG_AGO;
@@ -182,9 +183,7 @@ final class Proposer {
                 view,
                 parent.link(),
                 parent.height() + 1,
-                order
-                    .clocks()
-                    .timeAfter(parent.timeMs(), order.certificates().hasFailedSinceFinal()),
+                order.clocks().timeAfter(parent.timeMs(), isWary(view)),
                 ids,
                 before.get().after(ids).orElseThrow().digest(),
                 attendance.present()));
@@ -196,6 +195,17 @@ final class Proposer {
     Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));
     List<Votes> justification = followsSkip ? order.certificates().frontier() : List.of();
     return Optional.of(new Proposal(cut, signature, justification, picker.toAttach(blocks), false));
+  }
+
+  /**
+   * After a skip we wait for the slowest clock, until a fence can have been passed. A time that is
+   * refused ends the term, so terms could otherwise stay too short for anyone to become ready.
+   */
+  private boolean isWary(long view) {
+    if (order.certificates().hasFailedSinceFinal()) {
+      waryView = context.terms().reachOf(context.terms().firstViewOf(context.terms().termOf(view)));
+    }
+    return order.certificates().finalView() < waryView;
   }
 
   private long emptyPaceMicros() {

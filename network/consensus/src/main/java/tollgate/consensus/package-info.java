@@ -65,8 +65,8 @@
  * Vote for a cut only if its time is its parent's plus 1 ms, or is later and within 500 ms of our
  * own clock. No peer's word counts. So a notarized cut's time either creeps, or has been reached by
  * the clocks of a quorum; and since a cut that creeps is always valid, no clock can stop cuts. A
- * leader proposes what a quorum of clocks is reported to have reached. Liars can report a clock and
- * then not vote, so from a skip until the next finalization it waits for the slowest.
+ * leader proposes what a quorum of voters' clocks is reported to have reached. Liars can report a
+ * clock and then not vote, so for the first k + 1 final cuts after a skip it waits for the slowest.
  *
  * <h2>Past the limit ({@link tollgate.consensus.SafetyWatch})</h2>
  *

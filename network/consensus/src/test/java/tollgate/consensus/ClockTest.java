@@ -120,6 +120,24 @@ final class ClockTest {
     }
   }
 
+  /** After a stop of all, the slow one cannot carry the time. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 13})
+  void theClocksOfThoseWhoAreCatchingUpDoNotStandInForASlowOne(int size) {
+    Cluster cluster = ready(size);
+    cluster.members.forEach(Cluster.Member::losePower);
+    cluster.world.runFor(20 * SECOND);
+    cluster.get(1).skewMicros = -HOUR_MS * 1000;
+    List<Cluster.Member> late = cluster.members.subList(cluster.committee.quorum(), size);
+    late.forEach(Cluster.Member::wipe);
+    late.forEach(member -> member.executableHeight = 0);
+    cluster.members.forEach(Cluster.Member::start);
+    cluster.isDoor = member -> !late.contains(member);
+    cluster.load(10, 10);
+
+    assertServesPromptly(cluster);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 10})
   void onSlowLinksOnlyAClockThatIsSlowIsNamed(int journeySeconds) {

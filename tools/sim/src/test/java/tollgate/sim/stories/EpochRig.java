@@ -51,10 +51,10 @@ import tollgate.validator.door.Admission;
  */
 final class EpochRig {
   static final long SECOND = Cluster.SECOND;
-  private static final int MACHINES = 10;
+  private static final int MACHINES_MAX = 32;
   private static final int USERS = 100;
   private static final Genesis GENESIS = Rig.genesisOf(2 * USERS);
-  private static final Committee EVERYONE = committeeOf(MACHINES);
+  private static final Committee EVERYONE = committeeOf(MACHINES_MAX);
 
   final World world;
   final List<Machine> machines = new ArrayList<>();
@@ -77,15 +77,19 @@ final class EpochRig {
   private OptionalLong moveJobMicros = OptionalLong.empty();
 
   EpochRig(long seed, int size) {
+    this(seed, size, 10);
+  }
+
+  EpochRig(long seed, int size, int machineCount) {
     world = new World(seed);
-    links = new FakeLinks(world, MACHINES);
+    links = new FakeLinks(world, machineCount);
     links.setConditions(
         (from, to, _) ->
             cutOff.get(from) || cutOff.get(to)
                 ? FakeLinks.LinkConditions.LOST
                 : world.random().nextLong(500, 20_000));
     committees.add(committeeOf(size));
-    IntStream.range(0, MACHINES).forEach(key -> machines.add(new Machine(key)));
+    IntStream.range(0, machineCount).forEach(key -> machines.add(new Machine(key)));
     machines.subList(0, size).forEach(Machine::join);
     awaitEpoch(0);
     pay();
@@ -223,7 +227,7 @@ final class EpochRig {
   }
 
   final class Machine {
-    private final int key;
+    final int key;
     private MemoryDisk disk = new MemoryDisk();
     private FakeLoop loop = new FakeLoop(world);
     private @Nullable Validator validator;
@@ -257,6 +261,14 @@ final class EpochRig {
 
     boolean isUp() {
       return loop.isAlive();
+    }
+
+    boolean hasJoined() {
+      return validator != null;
+    }
+
+    FakeLoop loop() {
+      return loop;
     }
 
     private boolean isJudged() {

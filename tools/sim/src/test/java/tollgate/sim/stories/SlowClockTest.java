@@ -11,6 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.consensus.Message;
+import tollgate.consensus.Standing;
+import tollgate.consensus.Status;
 import tollgate.validator.Phase;
 
 /** Wrong clocks while every vote is needed. Times here are simulated. */
@@ -77,6 +79,28 @@ class SlowClockTest {
       rig.awaitReady(turn % 3);
     }
     assertTimeGoesOn(rig);
+  }
+
+  /** Its clock makes a quorum of right ones, but it may not vote until cuts have run on a while. */
+  @Test
+  void oneThatLostItsDiskInAPowerCutEverywhereGetsReadyBesideASlowClock() {
+    Rig rig = stoppedWithASlowClock();
+    rig.wipe(3);
+    rig.payFor(15);
+
+    assertTimeGoesOn(rig);
+  }
+
+  @Test
+  void soDoAllThoughALiarShowsARightClockAndNeverVotes() {
+    Rig rig = stoppedWithASlowClock();
+    rig.start(3);
+    rig.member(3).corrupt((_, frame) -> isAnswer(frame) ? List.of(frame) : List.of());
+    rig.payFor(15);
+
+    assertThat(IntStream.range(0, 3).mapToObj(it -> rig.at(it).status().consensus()))
+        .extracting(Status::standing)
+        .containsOnly(Standing.READY);
   }
 
   /** The clocks in its peers' answers are old when they come, and must not pass for slow ones. */
@@ -200,6 +224,21 @@ class SlowClockTest {
     rig.payFor(30);
 
     assertThat(lagMs(rig, 2)).isBetween(0L, 2_500L);
+  }
+
+  /** In one place, where a cut is final before the next is made. All but the last start again. */
+  private static Rig stoppedWithASlowClock() {
+    Rig rig = new Rig(1);
+    rig.payFor(2);
+    rig.members().forEach(rig::kill);
+    rig.world.runFor(20 * SECOND);
+    rig.member(2).setClockSkewMicros(-HOUR);
+    IntStream.range(0, 3).forEach(rig::start);
+    return rig;
+  }
+
+  private static boolean isAnswer(byte[] frame) {
+    return frame[0] < Message.TAG_END && Message.fromFrame(frame) instanceof Message.Answer;
   }
 
   private static long lagMs(Rig rig, int member) {

@@ -1,0 +1,211 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.stories.EpochRig.SECOND;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.protocol.CommitteeChange;
+import tollgate.sim.faults.Lie;
+import tollgate.sim.faults.Nemesis;
+import tollgate.sim.stories.EpochRig.Machine;
+
+/** The committee changes every few seconds, under liars and faults that a seed draws. */
+final class RandomHandoversTest {
+  private static final int NEWCOMERS_MAX = 9;
+  private static final long TICK_MICROS = SECOND / 20;
+
+  private enum Harm {
+    KILL,
+    PAUSE,
+    POWER_CUT,
+    POWER_CUT_EVERYWHERE,
+    CUT_OFF,
+    WIPE,
+    CLOCK_SECONDS_OFF,
+    /** It is never set right. */
+    CLOCK_MINUTES_OFF
+  }
+
+  static Stream<Arguments> runs() {
+    return LongStream.range(0, Long.getLong("tollgate.epochSeeds", 1))
+        .boxed()
+        .flatMap(seed -> Stream.of(4, 7, 13).map(size -> Arguments.of(size, seed)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("runs")
+  void everyPaymentRunsOnceAndKeepsItsReceipt(int size, long seed) {
+    Story story = new Story(size, seed);
+    story.play();
+    story.rig.audit();
+    assertThat(story.rig.handovers).isNotEmpty();
+  }
+
+  private static final class Story {
+    private final EpochRig rig;
+    private final SplittableRandom random;
+    private final int faultsMax;
+    private final List<Runnable> undos = new ArrayList<>();
+    private final BitSet liars = new BitSet();
+    private final BitSet farOff = new BitSet();
+
+    /** Wiped or new, and not ready since. */
+    private final BitSet unsound = new BitSet();
+
+    private @Nullable CommitteeChange change;
+    private int nextKey;
+    private long proposalMicros;
+
+    Story(int size, long seed) {
+      rig = new EpochRig(seed, size, size + NEWCOMERS_MAX);
+      random = new SplittableRandom(seed * 31 + size);
+      faultsMax = Nemesis.faultsMax(size);
+      nextKey = size;
+      int count = anyOf(List.of(0, random.nextInt(faultsMax + 1), faultsMax));
+      shuffled(rig.members()).subList(0, count).forEach(this::turn);
+    }
+
+    void play() {
+      List<Harm> harms = shuffled(List.of(Harm.values())).subList(0, random.nextInt(2, 6));
+      int gapTicks = random.nextInt(8, 60);
+      for (int left = random.nextInt(300, 600); left > 0; left--) {
+        tick();
+        proposeIfDue();
+        if (random.nextInt(gapTicks) == 0) {
+          strike(anyOf(harms), anyOf(honest()));
+        }
+      }
+      List.copyOf(undos).forEach(this::undo);
+      long endMicros = rig.world.nowMicros() + 60 * SECOND;
+      while (change != null && rig.world.nowMicros() < endMicros) {
+        proposeIfDue();
+        tick();
+      }
+      assertThat(change).as("a change that has yet to take effect").isNull();
+    }
+
+    private void tick() {
+      rig.world.runFor(TICK_MICROS);
+      if (change != null && change.next().epoch() == rig.handovers.size()) {
+        change = null;
+        proposalMicros = rig.world.nowMicros() + random.nextLong(5 * SECOND);
+      }
+      for (Machine machine : rig.members()) {
+        if (!machine.hasJoined()) {
+          machine.join();
+          unsound.set(machine.key);
+        } else if (isReady(machine)) {
+          unsound.clear(machine.key);
+        }
+      }
+    }
+
+    private void proposeIfDue() {
+      if (rig.world.nowMicros() < proposalMicros) {
+        return;
+      }
+      proposalMicros = rig.world.nowMicros() + 2 * SECOND;
+      if (change == null) {
+        List<Integer> keys = shuffled(rig.members().stream().map(it -> it.key).toList());
+        if (nextKey < rig.machines.size() && hasRoomForAFault() && random.nextBoolean()) {
+          unsound.set(nextKey);
+          keys.set(0, nextKey++);
+        }
+        change = rig.change(keys);
+      }
+      Machine door = anyOf(honest());
+      if (isReady(door)) {
+        rig.propose(door.key, change);
+      }
+    }
+
+    private void strike(Harm harm, Machine victim) {
+      Runnable undo = inflict(harm, victim);
+      undos.add(undo);
+      long micros = random.nextLong(random.nextBoolean() ? SECOND / 2 : 8 * SECOND);
+      rig.world.after(micros, () -> undo(undo));
+    }
+
+    private void undo(Runnable undo) {
+      if (undos.remove(undo)) {
+        undo.run();
+      }
+    }
+
+    private Runnable inflict(Harm harm, Machine victim) {
+      List<Machine> victims = harm == Harm.POWER_CUT_EVERYWHERE ? honest() : List.of(victim);
+      switch (harm) {
+        case KILL -> victim.loop().kill();
+        case POWER_CUT, POWER_CUT_EVERYWHERE -> victims.forEach(Machine::losePower);
+        case WIPE -> {
+          if (hasRoomForAFault()) {
+            unsound.set(victim.key);
+            victim.wipe(victim.epoch());
+          }
+        }
+        case CLOCK_MINUTES_OFF -> {
+          if (farOff.cardinality() + liars.cardinality() < faultsMax) {
+            farOff.set(victim.key);
+            victim.setClockSkewMicros(random.nextLong(-600 * SECOND, 600 * SECOND));
+          }
+        }
+        case CLOCK_SECONDS_OFF -> {
+          victim.setClockSkewMicros(random.nextLong(-3 * SECOND, 3 * SECOND));
+          return () -> victim.setClockSkewMicros(0);
+        }
+        case PAUSE -> {
+          victim.loop().pause();
+          return victim.loop()::resume;
+        }
+        case CUT_OFF -> {
+          rig.cutOff.set(victim.key);
+          return () -> rig.cutOff.clear(victim.key);
+        }
+      }
+      return () -> victims.stream().filter(it -> !it.isUp()).forEach(Machine::start);
+    }
+
+    private void turn(Machine machine) {
+      Lie lie = anyOf(Stream.of(Lie.values()).filter(it -> it != Lie.TWINS).toList());
+      liars.set(machine.key);
+      machine.turn(lie);
+      if (lie == Lie.SKEW_TIME) {
+        machine.setClockSkewMicros(random.nextLong(-300 * SECOND, 300 * SECOND));
+      }
+    }
+
+    private boolean hasRoomForAFault() {
+      return liars.cardinality() + unsound.cardinality() < faultsMax;
+    }
+
+    private boolean isReady(Machine machine) {
+      return machine.isUp()
+          && machine.epoch() == rig.handovers.size()
+          && machine.validator().isReady();
+    }
+
+    private List<Machine> honest() {
+      return rig.members().stream().filter(it -> !liars.get(it.key)).toList();
+    }
+
+    private <T> T anyOf(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+
+    private <T> List<T> shuffled(List<T> items) {
+      List<T> copy = new ArrayList<>(items);
+      Collections.shuffle(copy, random);
+      return copy;
+    }
+  }
+}
