@@ -6,7 +6,7 @@ import { type News, pathOf, type Subject } from "./events.js";
 import { carry, type Job } from "./failover.js";
 import { Followers, type Following } from "./followers.js";
 import { Histories } from "./histories.js";
-import { type History, Pages } from "./history.js";
+import { type History, PAGE_ITEMS_MAX, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
 import type { Network } from "./network.js";
 import { parseJson, type Peer } from "./peer.js";
@@ -29,7 +29,6 @@ import { Testimony } from "./testimony.js";
 import { toAddress } from "./text.js";
 import { Waits } from "./waits.js";
 
-const PAGE_ITEMS_MAX = 200;
 /**
  * A short receipt's two pairings take longer than a cut. With more submissions open than this they
  * would queue, so the full form is then the quicker.
@@ -158,8 +157,13 @@ export class Client {
       return await this.#read(async (peer, signal) => {
         // That there is no final receipt counts only if the validator is current.
         const proof = await peer.fetch({ path }, signal).catch(async (thrown: unknown) => {
-          const isDenial = thrown instanceof ApiError && thrown.code === "unknown";
-          if (isDenial && thrown.reason !== "pending")
+          if (!(thrown instanceof ApiError)) throw thrown;
+          // These words invite another payment.
+          demand(
+            thrown.code !== "expired" && thrown.code !== "invalid",
+            "it judged a deployment by its id alone",
+          );
+          if (thrown.code === "unknown" && thrown.reason !== "pending")
             await demandCurrentOrPast(Infinity, peer, signal);
           throw thrown;
         });
@@ -188,7 +192,7 @@ export class Client {
       const leg = new Leg(`${oldest.height}.0`, false);
       const earlier = await this.#read(async (peer, signal) => {
         const pages = new Pages({ deployment: last.id }, this.#committee, peer, signal);
-        const { items } = await pages.unplaced(leg, `limit=${PAGE_ITEMS_MAX}`);
+        const { items } = await pages.unplaced(leg, PAGE_ITEMS_MAX);
         const page = items.map(({ receipt }) => receipt);
         const broken = page.findIndex((receipt, i) => !follows(page[i - 1] ?? oldest, receipt));
         if (page.length > 0 && broken !== 0) return broken < 0 ? page : page.slice(0, broken);

@@ -78,7 +78,7 @@ export class Histories {
       await demandCurrentOrPast(pastHeight, peer, request);
       const leftMs = Math.max(0, Math.floor(endMs - performance.now()));
       const pages = new Pages(subject, this.roster.committee, peer, request);
-      return pages.placed(leg, `limit=${limit}&waitMs=${leftMs}`).catch(async (thrown: unknown) => {
+      return pages.placed(leg, limit, leftMs).catch(async (thrown: unknown) => {
         if (!isPruned(thrown)) throw thrown;
         const end = peer.status(request).then((status) => leg.endOfLack(status));
         throw new Lack(thrown, await end.catch(() => leg.end));

@@ -1,3 +1,4 @@
+import { setImmediate } from "node:timers/promises";
 import { Decoder, demand } from "./codec.js";
 import { type Checkpoint, type Committee, decodeCheckpoint } from "./committee.js";
 import { isAbout, type News, pathOf, type Subject } from "./events.js";
@@ -7,6 +8,7 @@ import { ApiError } from "./problem.js";
 import { readPlacedReceipt } from "./proofs.js";
 import { decodeReceipt } from "./receipt.js";
 
+export const PAGE_ITEMS_MAX = 200;
 const VERSION = 1;
 const REQUESTS_AT_ONCE = 8;
 
@@ -35,8 +37,8 @@ export class Pages {
   ) {}
 
   /** Each receipt is past the one before, under the only cursor that its Merkle path allows. */
-  async placed(leg: Leg, query: string): Promise<History> {
-    const page = await this.unplaced(leg, query);
+  async placed(leg: Leg, limit: number, waitMs: number): Promise<History> {
+    const page = await this.unplaced(leg, limit, waitMs);
     let last = leg.from;
     for (const { cursor } of page.items) {
       demand(leg.isPast(parseCursor(cursor), last), "the receipts are out of order");
@@ -58,15 +60,24 @@ export class Pages {
   }
 
   /** Throws unless the committee issued each receipt, and each is about the subject. */
-  async unplaced({ cursor, isForward }: Leg, query: string) {
+  async unplaced({ cursor, isForward }: Leg, limit: number, waitMs = 0) {
     const from = cursor === "" ? "" : `&cursor=${cursor}`;
     const order = isForward ? "&order=oldest" : "";
-    const path = `${pathOf(this.subject)}/history?${query}${order}${from}`;
-    return Decoder.whole(await this.peer.fetch({ path }, this.signal), (page) => {
-      page.version(VERSION, "the history");
-      const items = page.list(() => this.#readItem(page));
-      return { items, cursor: page.text(), more: page.bool(), retainedFromHeight: page.nat() };
-    });
+    const path = `${pathOf(this.subject)}/history?limit=${limit}&waitMs=${waitMs}${order}${from}`;
+    const page = new Decoder(await this.peer.fetch({ path }, this.signal));
+    page.version(VERSION, "the history");
+    const count = page.nat();
+    demand(count <= Math.min(limit, PAGE_ITEMS_MAX), "the page is longer than was asked for");
+    const items: Item[] = [];
+    while (items.length < count) {
+      items.push(this.#readItem(page));
+      // Each may have cost a pairing, and payments share this thread.
+      await setImmediate();
+      this.signal.throwIfAborted();
+    }
+    const rest = { cursor: page.text(), more: page.bool(), retainedFromHeight: page.nat() };
+    demand(page.isAtEnd, "bytes follow the end");
+    return { items, ...rest };
   }
 
   #readItem(from: Decoder): Item {

@@ -1,12 +1,11 @@
 import { toHex } from "./codec.js";
+import { type Denial, Denials } from "./denials.js";
 import { afterReading, Itinerary, type Timing } from "./failover.js";
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 import { Agreement, type Tally } from "./tally.js";
 
-/** "Not here" proves nothing however many say it, so a few are as good as all. */
-const DENIALS_MAX = 3;
 const PAUSE_MS_MIN = 25;
 const PAUSE_MS_MAX = 500;
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -44,13 +43,12 @@ class Inquiry<T> {
   readonly #awaited = new Set<AbortController>();
   // By key, since one that has moved has two addresses.
   readonly #witnesses = new Set<string>();
-  readonly #denials = new Set<string>();
-  readonly #prunings = new Set<string>();
+  readonly #denials = new Denials();
+  readonly #prunings = new Denials();
   readonly #answered: Peer[] = [];
   readonly #toAskAgain: Peer[] = [];
   readonly #timers = new Set<NodeJS.Timeout>();
-  #bestProblem = new ApiError("unreachable", "no validator answered in time");
-  #pruned: ApiError | undefined;
+  #setback = new ApiError("unreachable", "no validator answered in time");
   #pauseMs = PAUSE_MS_MIN;
   #isPausing = false;
   #isOver = false;
@@ -81,22 +79,19 @@ class Inquiry<T> {
 
   get #haveOthersPruned(): boolean {
     return (
-      this.#prunings.size > 0 &&
-      this.#prunings.size + this.#witnesses.size >= this.roster.witnessesMin
+      this.#prunings.count > 0 &&
+      this.#prunings.count + this.#witnesses.size >= this.roster.witnessesMin
     );
   }
 
   /** @param patienceMs how long those whom it now asks may take before they are overdue */
   #advance(patienceMs: number): void {
-    const denialsMax = Math.min(DENIALS_MAX, this.roster.witnessesMin);
-    if (
-      this.#tally.wanted === 0 ||
-      (this.#witnesses.size === 0 && this.#denials.size >= denialsMax)
-    ) {
+    const isDenied = this.#witnesses.size === 0 && this.#isBorneOut(this.#denials.commonest);
+    if (this.#tally.wanted === 0 || isDenied) {
       this.#finish();
       return;
     }
-    while (this.#awaited.size < this.#tally.wanted + this.#prunings.size) {
+    while (this.#awaited.size < this.#tally.wanted + this.#prunings.count) {
       const peer = this.#itinerary.next();
       if (peer === undefined) {
         this.#onAllAsked();
@@ -109,7 +104,7 @@ class Inquiry<T> {
   #onAllAsked(): void {
     const isVain =
       (this.#toAskAgain.length === 0 && !this.#tally.asksAgain) ||
-      this.#denials.size + this.#prunings.size >= this.roster.witnessesMin ||
+      this.#denials.count + this.#prunings.count >= this.roster.witnessesMin ||
       (this.#haveOthersPruned && this.#tally.verdict(true) !== undefined);
     if (
       (this.#open.size === 0 && isVain) ||
@@ -175,26 +170,34 @@ class Inquiry<T> {
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
     const isDenial = !isOwnFault && !problem.needsArchive && peer.standing !== "left";
     if (isOwnFault && problem.code !== "false-answer") this.#toAskAgain.push(peer);
-    if (isDenial) this.#denials.add(identity);
-    const best = this.#bestProblem;
-    if (problem.needsArchive) {
-      if (peer.standing !== "left") {
-        this.#prunings.add(identity);
-        this.#tally.hearOfLack?.(problem, identity);
-      }
-      // One that has a gap says more than one that has only the present.
-      if (this.#pruned?.reason !== "gap") this.#pruned = problem;
-    } else if (best.reason !== "pending" && (isDenial || best.code === "unreachable")) {
-      this.#bestProblem = problem;
+    if (isDenial) {
+      this.#denials.hear(identity, problem);
+    } else if (problem.needsArchive && peer.standing !== "left") {
+      this.#prunings.hear(identity, problem);
+      this.#tally.hearOfLack?.(problem, identity);
+    } else if (isOwnFault && this.#setback.code === "unreachable") {
+      this.#setback = problem;
     }
+  }
+
+  /** A few are enough, as for a page, but they cannot end a search for an archive. */
+  #isBorneOut(denial: Denial | undefined): boolean {
+    const { fewWitnesses, witnessesMin } = this.roster;
+    const wanted = Math.min(Math.max(this.#prunings.count + 1, fewWitnesses), witnessesMin);
+    return denial !== undefined && denial.count >= wanted;
   }
 
   /** A reader who is told `pruned` skips ahead, so that takes as many as a page does. */
   get #problem(): ApiError {
-    if (this.#denials.size > 0) return this.#bestProblem;
-    if (this.#pruned && this.#prunings.size >= this.roster.witnessesMin) return this.#pruned;
-    return this.#witnesses.size === 0
-      ? this.#bestProblem
+    const isLacked = this.#prunings.count >= this.roster.witnessesMin;
+    const lack = isLacked ? this.#prunings.commonest?.problem : undefined;
+    const denial = this.#denials.commonest;
+    // `unknown` proves nothing, so it takes no second witness, unless it would hide `pruned`.
+    const isHarmless = denial?.problem.code === "unknown" && lack?.code !== "pruned";
+    if (denial && (this.#isBorneOut(denial) || isHarmless)) return denial.problem;
+    if (lack) return lack;
+    return this.#witnesses.size === 0 && denial === undefined
+      ? this.#setback
       : new ApiError("not-ready", "too few validators bear out the answer", "unconfirmed");
   }
 

@@ -8,6 +8,7 @@ import { runInNewContext } from "node:vm";
 import { Encoder } from "../src/codec.js";
 import { SEATS } from "../src/followers.js";
 import { Histories } from "../src/histories.js";
+import { Pages } from "../src/history.js";
 import {
   address,
   type Client,
@@ -180,6 +181,39 @@ test("all that is kept begins with the oldest that any validator has", async (t)
   const standIns = [pruned, pruned, pruned, keepingFrom(heightAt(0))];
   const { client } = await clientOf(net.network, t, standIns);
   assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
+});
+
+test("one validator does not choose the error of a read", async (t) => {
+  const lies = ["expired", "bad-request", "unknown"].flatMap((code) =>
+    ["pending", "maybe-pruned"].map((reason) => saying(400, code, reason)),
+  );
+  const pruned = keepingFrom(heightAt(0));
+  for (const lie of lies) {
+    const late: StandIn = (...asked) => sleep(100).then(() => lie(...asked));
+    for (const liar of [lie, late].map((each) => onlyAt(/history/, each))) {
+      const { client } = await clientOf(net.network, t, [liar, pruned, pruned, pruned]);
+      await assert.rejects(client.events(payee.address, 0).next(), { code: "pruned" });
+      assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
+    }
+  }
+});
+
+test("no look-up says that a payment never ran", async (t) => {
+  for (const code of ["expired", "invalid"]) {
+    const { client } = await clientOf(net.network, t, Array<StandIn>(4).fill(saying(410, code)));
+    await assert.rejects(client.receipt(at(all, 0).receipt.id), { code: "false-answer" });
+  }
+});
+
+test("a page is no longer than was asked for, and other work goes on while it is checked", async () => {
+  const committee = new Committee(net.network);
+  const peer = new Peer(at(net.network.validators, 0));
+  peer.fetch = () => Promise.resolve(page(all, "0"));
+  const pages = new Pages(payee.address, committee, peer, new AbortController().signal);
+  await assert.rejects(pages.unplaced(new Leg("0", true), all.length - 1), /longer than was asked/);
+  const reading = pages.unplaced(new Leg("0", true), all.length);
+  assert.equal(await Promise.race([reading, setImmediate("other work")]), "other work");
+  assert.equal((await reading).items.length, all.length);
 });
 
 test("a liar with two addresses is one witness", async (t) => {

@@ -22,9 +22,6 @@ import tollgate.schema.Problem;
  * behind, until patience runs out.
  */
 final class Inquiry<T> implements Dispatch.Job {
-  /** "Not here" proves nothing however many say it, so a few are as good as all. */
-  private static final int DENIALS_MAX = 3;
-
   private static final long PAUSE_MS_MIN = 25;
   private static final long PAUSE_MS_MAX = 500;
   private static final Problem UNCONFIRMED =
@@ -52,13 +49,12 @@ final class Inquiry<T> implements Dispatch.Job {
 
   // By key, since one that has moved has two addresses.
   private final Set<PublicKey> witnesses = new HashSet<>();
-  private final Set<PublicKey> denials = new HashSet<>();
-  private final Set<PublicKey> prunings = new HashSet<>();
+  private final Denials denials = new Denials();
+  private final Denials prunings = new Denials();
   private final List<Peer> answered = new ArrayList<>();
   private final Queue<Peer> toAskAgain = new ArrayDeque<>();
   private @Nullable ScheduledFuture<?> deadline;
-  private Problem bestProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
-  private @Nullable Problem pruned;
+  private Problem setback = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private long pauseMs = PAUSE_MS_MIN;
   private boolean isPausing;
   private int open;
@@ -96,12 +92,13 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** {@code patienceMs} is how long those whom it now asks may take before they are overdue. */
   private void advance(long patienceMs) {
-    boolean isDenied = witnesses.isEmpty() && denials.size() >= Math.min(DENIALS_MAX, enough());
+    boolean isDenied =
+        witnesses.isEmpty() && denials.commonest().filter(this::isBorneOut).isPresent();
     if (result.isDone() || tally.wanted() == 0 || isDenied) {
       giveUp();
       return;
     }
-    while (awaited.size() < tally.wanted() + prunings.size()) {
+    while (awaited.size() < tally.wanted() + prunings.count()) {
       Optional<Peer> next = itinerary.next();
       if (next.isEmpty()) {
         onAllAsked();
@@ -114,7 +111,7 @@ final class Inquiry<T> implements Dispatch.Job {
   private void onAllAsked() {
     boolean isVain =
         (toAskAgain.isEmpty() && !tally.asksAgain())
-            || denials.size() + prunings.size() >= enough()
+            || denials.count() + prunings.count() >= enough()
             || (haveOthersPruned() && tally.verdict(true).isPresent());
     boolean willDo = tally.verdict(false).isPresent();
     if ((open == 0 && isVain) || (awaited.isEmpty() && willDo)) {
@@ -196,26 +193,25 @@ final class Inquiry<T> implements Dispatch.Job {
       toAskAgain.add(peer);
     }
     if (isDenial) {
-      denials.add(peer.identity());
-    }
-    if (needsArchive) {
+      denials.hear(peer.identity(), problem);
+    } else if (needsArchive) {
       itinerary.preferArchives();
       if (dispatch.isWitness(peer) && !result.isDone()) {
-        prunings.add(peer.identity());
+        prunings.hear(peer.identity(), problem);
         tally.hearOfLack(peer.identity(), ApiException.endOfLackIn(thrown));
       }
-      // One that has a gap says more than one that has only the present.
-      pruned = pruned != null && pruned.reason().equals(Problem.GAP) ? pruned : problem;
-      return;
-    }
-    boolean isPending = bestProblem.reason().equals(Problem.PENDING.reason());
-    if (!isPending && (isDenial || bestProblem.code() == ErrorCode.UNREACHABLE)) {
-      bestProblem = problem;
+    } else if (isOwnFault && setback.code() == ErrorCode.UNREACHABLE) {
+      setback = problem;
     }
   }
 
+  /** A few are enough, as for a page, but they cannot end a search for an archive. */
+  private boolean isBorneOut(Denials.Denial denial) {
+    return denial.count() >= Math.clamp(prunings.count() + 1L, dispatch.fewWitnesses(), enough());
+  }
+
   private boolean haveOthersPruned() {
-    return !prunings.isEmpty() && prunings.size() + witnesses.size() >= enough();
+    return prunings.count() > 0 && prunings.count() + witnesses.size() >= enough();
   }
 
   private int enough() {
@@ -238,12 +234,14 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** A reader who is told {@code pruned} skips ahead, so that takes as many as a page does. */
   private Problem problem() {
-    if (!denials.isEmpty()) {
-      return bestProblem;
-    }
-    if (pruned != null && prunings.size() >= enough()) {
-      return pruned;
-    }
-    return witnesses.isEmpty() ? bestProblem : UNCONFIRMED;
+    Optional<Denials.Denial> lack = prunings.commonest().filter(_ -> prunings.count() >= enough());
+    // `unknown` proves nothing, so it takes no second witness, unless it would hide `pruned`.
+    boolean isPruned = lack.filter(it -> it.problem().code() == ErrorCode.PRUNED).isPresent();
+    return denials
+        .commonest()
+        .filter(it -> isBorneOut(it) || (it.problem().code() == ErrorCode.UNKNOWN && !isPruned))
+        .or(() -> lack)
+        .map(Denials.Denial::problem)
+        .orElse(witnesses.isEmpty() && denials.count() == 0 ? setback : UNCONFIRMED);
   }
 }

@@ -122,8 +122,15 @@ public final class ValidatorApi {
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
     Call call = Call.get("/v1/deployments/" + id + "?waitMs=" + waitMs);
     return certified(
-        binary(call, waitMs, CertifiedReceipt::decode),
+        binary(call, waitMs, CertifiedReceipt::decode).exceptionallyCompose(this::doubted),
         claim -> verified(believe(claim, claim.receipt().id().equals(id))));
+  }
+
+  /** These words invite another payment, and no validator can know them of an id alone. */
+  private <T> CompletableFuture<T> doubted(Throwable thrown) {
+    ErrorCode code = ApiException.problemOf(thrown).code();
+    return CompletableFuture.failedFuture(
+        code == ErrorCode.EXPIRED || code == ErrorCode.INVALID ? falseAnswer() : thrown);
   }
 
   /** The same. That there is no final receipt counts only if the validator is current. */

@@ -7,6 +7,7 @@ import static tollgate.client.MockNetwork.says;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -85,6 +86,34 @@ class OneValidatorsWordTest {
     network.all(says(ErrorCode.PRUNED));
     Fate.Unknown fate = (Fate.Unknown) client.submit(network.deployment().build()).join().fate();
     assertThat(fate.lastProblem().code()).isNotEqualTo(ErrorCode.PRUNED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PRUNED, pruned", "UNKNOWN, unknown", "UNKNOWN, maybe-pruned", "BEHIND, behind"})
+  void oneValidatorDoesNotChooseTheErrorOfARead(ErrorCode code, String reason) {
+    IntStream.range(1, 4).forEach(i -> network.get(i).refuseReads(new Problem(code, reason, "")));
+    for (ErrorCode lie : ErrorCode.values()) {
+      for (String finer : List.of("pending", Problem.MAYBE_PRUNED, Problem.GAP)) {
+        reopen(Options.DEFAULT);
+        network.get(0).refuseReads(new Problem(lie, finer, "so I say"));
+        for (List<Integer> order : List.of(List.of(0), List.of(1, 0), List.of(1, 2, 3))) {
+          assertThat(errorOf(client.read(order, validator -> validator.balance(TRUE_PIN, 0))))
+              .as("%s, %s, %s", lie, finer, order)
+              .isEqualTo(code);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EXPIRED", "INVALID"})
+  void noLookUpSaysThatAPaymentNeverRan(ErrorCode lie) {
+    IntStream.range(0, 4).forEach(i -> network.get(i).refuseReads(new Problem(lie, "so I say")));
+    assertThat(errorOf(client.receipt(TRUE_PIN, 0))).isEqualTo(ErrorCode.FALSE_ANSWER);
+  }
+
+  private static ErrorCode errorOf(CompletableFuture<?> read) {
+    return read.handle((_, thrown) -> ApiException.problemOf(thrown).code()).join();
   }
 
   @Test

@@ -76,10 +76,15 @@ final class ReceiptCommand implements Action {
     }
   }
 
-  /** A validator's own words for {@code unknown} would read as final. */
+  /** A validator's own words could read as final. */
   private static Failure failureOf(Problem problem, Hash id) {
+    if (problem.code() == ErrorCode.PRUNED) {
+      return Failure.of("pruned", "it may have run, but no validator that answered has its receipt")
+          .with("reason", problem.reason())
+          .explained("Only an archive can tell how it ended.");
+    }
     if (problem.code() != ErrorCode.UNKNOWN) {
-      return Session.failureOf(problem);
+      return Unsettled.advise(Session.failureOf(problem), id);
     }
     String found =
         problem.reason().equals(Problem.PENDING.reason())
