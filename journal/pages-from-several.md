@@ -23,8 +23,9 @@ Two stale validators would bear each other out, and a page of 0.4.0 does not say
 
 ## Where others have pruned
 
-An archive may be the only witness. A validator that says `pruned` also says, in its status, where it has receipts again. The page may go on with fewer witnesses only while k of those lack each height, and fewer than k have it again.
-So a liar who plays the archive hides nothing that two honest validators of four keep. `PageTallyTest` tries 20,000 random mixes of pruning, silence and lies.
+An archive may be the only witness. A validator that says `pruned` also says, in its status, where it has receipts again. The page may go on with fewer witnesses only while k of those lack each height, and none has it again.
+A liar could then name the next height each time, and make a reader crawl. So after an empty page the client goes on at once, and no longer heeds those who named that place.
+A liar who plays the archive hides nothing that an honest validator keeps. `PageTallyTest` tries 20,000 random mixes of pruning, silence and lies.
 
 An honest page that ends with no receipt has reached the present, a gap or its oldest height. So on this stretch only pages with receipts hold the others back, and a liar can slow a reader only by showing it true receipts.
 

@@ -4,7 +4,7 @@ import { type History, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
 import { Lack, PageTally } from "./page-tally.js";
 import { formatCursor, Leg, parseCursor } from "./place.js";
-import { demandCurrentOrPast, type Present } from "./present.js";
+import { demandCurrentOrPast, isStalePast, type Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 
@@ -67,24 +67,36 @@ export class Histories {
     return new PageTally(leg, () => this.roster.fewWitnesses, limit);
   }
 
-  async #read(subject: Subject, tally: PageTally, waitMs = 0, signal?: AbortSignal) {
+  async #read(
+    subject: Subject,
+    tally: PageTally,
+    waitMs = 0,
+    signal?: AbortSignal,
+  ): Promise<History> {
     // A subject that is no address is the caller's mistake, and no validator's.
     pathOf(subject);
     const { leg, limit } = tally;
     const pastHeight = leg.isForward ? Infinity : leg.from[0];
     if (pastHeight === Infinity) await this.present.recent(signal);
     const endMs = performance.now() + waitMs;
+    const leftMs = () => Math.max(0, Math.floor(endMs - performance.now()));
     const ask: Read<History> = async (peer, request) => {
-      await demandCurrentOrPast(pastHeight, peer, request);
-      const leftMs = Math.max(0, Math.floor(endMs - performance.now()));
+      // One that is not current may be the only archive, but its page must not seem the last.
+      const isOld = leg.isForward && (await isStalePast(leg.from[0], peer, request));
+      if (!isOld) await demandCurrentOrPast(pastHeight, peer, request);
       const pages = new Pages(subject, this.roster.committee, peer, request);
-      return pages.placed(leg, limit, leftMs).catch(async (thrown: unknown) => {
-        if (!isPruned(thrown)) throw thrown;
-        const end = peer.status(request).then((status) => leg.endOfLack(status));
-        throw new Lack(thrown, await end.catch(() => leg.end));
-      });
+      const page = await pages
+        .placed(leg, limit, isOld ? 0 : leftMs())
+        .catch(async (thrown: unknown) => {
+          if (!isPruned(thrown)) throw thrown;
+          const end = peer.status(request).then((status) => leg.endOfLack(status));
+          throw new Lack(thrown, await end.catch(() => leg.end));
+        });
+      return { ...page, more: page.more || isOld };
     };
-    return inquire({ ask, tally, waitMs, signal }, this.roster, this.timing);
+    const page = await inquire({ ask, tally, waitMs, signal }, this.roster, this.timing);
+    const next = tally.after(page);
+    return next ? this.#read(subject, next, leftMs(), signal).catch(() => page) : page;
   }
 }
 

@@ -1,6 +1,6 @@
 import type { News } from "./events.js";
 import type { History } from "./history.js";
-import { FIRST, formatCursor, type Leg, parseCursor, type Place } from "./place.js";
+import { FIRST, formatCursor, Leg, parseCursor, type Place } from "./place.js";
 import { LAG_HEIGHTS_MAX } from "./present.js";
 import { ApiError } from "./problem.js";
 import type { Tally } from "./tally.js";
@@ -19,7 +19,7 @@ export class Lack extends ApiError {
  * Makes one page of several validators' pages. It goes as far as all its witnesses have searched,
  * and has every receipt up to there that any of them showed. So it is whole if one of them is
  * honest. If they differ it wants more, until those that hold it back are outnumbered. Fewer are
- * believed only of heights that as many others lack.
+ * believed only of heights that all others lack.
  */
 export class PageTally implements Tally<History> {
   /** Those that reach furthest come first. */
@@ -31,6 +31,8 @@ export class PageTally implements Tally<History> {
     readonly leg: Leg,
     private readonly witnesses: () => number,
     readonly limit: number,
+    /** Those who said that they have receipts from where this leg or an earlier one starts. */
+    private readonly tried: readonly string[] = [],
   ) {}
 
   get wanted(): number {
@@ -47,10 +49,18 @@ export class PageTally implements Tally<History> {
 
   /** Where the validators that have pruned this page have receipts again, nearest first. */
   get endsOfLack(): Place[] {
-    return [...this.#lacking]
-      .filter(([lacker]) => this.#pages.every(({ validator }) => validator !== lacker))
-      .map(([, end]) => end)
-      .sort((a, b) => this.leg.compare(a, b));
+    return this.#lackers.map(([, end]) => end).sort((a, b) => this.leg.compare(a, b));
+  }
+
+  /**
+   * The tally to go on with, if an empty page ends where a validator says it has receipts again. So
+   * each can hold a reader back only once for each receipt.
+   */
+  after({ cursor, items, more }: History): PageTally | undefined {
+    const keepers = this.#untried.filter(([, end]) => formatCursor(end) === cursor);
+    if (keepers.length === 0 || items.length > 0 || !more) return undefined;
+    const tried = [...this.tried, ...keepers.map(([validator]) => validator)];
+    return new PageTally(new Leg(cursor, this.leg.isForward), this.witnesses, this.limit, tried);
   }
 
   /** Whether every page begins with this receipt. */
@@ -80,6 +90,16 @@ export class PageTally implements Tally<History> {
     return this.leg.isPast(reach, this.leg.from) ? { result: this.#merged(reach) } : undefined;
   }
 
+  get #lackers() {
+    return [...this.#lacking].filter(([lacker]) =>
+      this.#pages.every(({ validator }) => validator !== lacker),
+    );
+  }
+
+  get #untried() {
+    return this.#lackers.filter(([lacker]) => !this.tried.includes(lacker));
+  }
+
   /** The pages of the committee's members. */
   get #vouched() {
     return this.#pages.filter(({ validator }) => validator !== undefined);
@@ -99,7 +119,10 @@ export class PageTally implements Tally<History> {
     // Up to here, enough validators lack each height, and too few have said that they keep it.
     const [ends, witnesses] = [this.endsOfLack, this.witnesses()];
     const lacked = ends[Math.min(witnesses - 1, ends.length - witnesses)] ?? this.leg.from;
-    return [lacked, ...reaches].reduce((a, b) => (this.leg.isPast(a, b) ? b : a), this.#furthest);
+    return [lacked, ...this.#untried.map(([, end]) => end), ...reaches].reduce(
+      (a, b) => (this.leg.isPast(a, b) ? b : a),
+      this.#furthest,
+    );
   }
 
   #further(a: Place, b: Place): Place {

@@ -12,6 +12,7 @@ import { Agreement } from "./tally.js";
 const AGE_MS_MAX = 30_000;
 /** More than a validator that is current can be behind. */
 export const LAG_HEIGHTS_MAX = 200;
+const CURRENT_PHASES = ["ready", "filling"];
 
 function isRecent(timeMs: number): boolean {
   return Date.now() - timeMs <= AGE_MS_MAX;
@@ -31,11 +32,17 @@ export function demandRecent(what: string, timeMs: number): void {
 export async function demandCurrentOrPast(height: number, peer: Peer, signal: AbortSignal) {
   const status = await (height === Infinity ? peer.lateStatus.get(signal) : peer.status(signal));
   const [phase, own] = [status.get("phase").text(), status.get("height").nat()];
-  const isCurrent = phase === "ready" || phase === "filling";
-  if (own < height && !(isCurrent && height - own > LAG_HEIGHTS_MAX)) {
+  if (own < height && !(CURRENT_PHASES.includes(phase) && height - own > LAG_HEIGHTS_MAX)) {
     const message = `${peer.validator.api}: it is ${phase} at height ${own}, so it may lack receipts`;
     throw new ApiError("not-ready", message, phase);
   }
+}
+
+/** Whether the validator says that it is not current, but is far past this height. */
+export async function isStalePast(height: number, peer: Peer, signal: AbortSignal) {
+  const status = await peer.lateStatus.get(signal);
+  const [phase, own] = [status.get("phase").text(), status.get("height").nat()];
+  return !CURRENT_PHASES.includes(phase) && own - height > LAG_HEIGHTS_MAX;
 }
 
 /**

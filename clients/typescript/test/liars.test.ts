@@ -176,6 +176,21 @@ test("a liar who plays the archive skips nothing that others keep", async (t) =>
   assert.deepEqual(await heardBy((await clientOf(net.network, t, standIns)).client), cursors);
 });
 
+test("nor what only one of them keeps", async (t) => {
+  const pruned = keepingFrom(heightAt(all.length - 1) + 1);
+  const standIns = [lying([], "999999999999"), keepingFrom(heightAt(0)), pruned, pruned];
+  const { client } = await clientOf(net.network, t, standIns);
+  assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
+});
+
+test("an archive that is cut off still gives what it has", async (t) => {
+  const height = heightAt(all.length - 1);
+  const stale = onlyAt(/status/, sending(JSON.stringify({ phase: "stale", height: 1e9 })));
+  const standIns = [stale, ...Array<StandIn>(3).fill(keepingFrom(height + 1))];
+  const { client } = await clientOf(net.network, t, standIns);
+  assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
+});
+
 test("all that is kept begins with the oldest that any validator has", async (t) => {
   const pruned = keepingFrom(heightAt(all.length - 1) + 1);
   const standIns = [pruned, pruned, pruned, keepingFrom(heightAt(0))];
@@ -252,7 +267,9 @@ test("a liar who is ahead puts no hole in the newest page", async (t) => {
     (response, asked) =>
       isNewest(asked.url) ? response.end(page(items, "0.0")) : passingOn(response, asked);
   const standIns = [first([newest, oldest]), first([oldest]), first([oldest]), first([oldest])];
-  const { items } = await (await clientOf(net.network, t, standIns)).client.history(payee.address);
+  // If the liar were passed over as slow, those who are behind would rightly agree.
+  const { client } = await clientOf(net.network, t, standIns, { hedgeMs: 60_000 });
+  const { items } = await client.history(payee.address);
   assert.deepEqual(items.map(({ cursor }) => cursor).toReversed(), cursors);
 });
 

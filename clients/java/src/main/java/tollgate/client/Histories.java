@@ -9,6 +9,10 @@ import tollgate.schema.Problem;
 
 /** Reads a subject's receipts from several validators, so that no one of them can hide any. */
 final class Histories {
+  private interface Question {
+    CompletableFuture<History> put(ValidatorApi validator, Place from);
+  }
+
   private final Dispatch dispatch;
 
   Histories(Dispatch dispatch) {
@@ -82,12 +86,18 @@ final class Histories {
   }
 
   private CompletableFuture<History> page(Subject subject, String cursor, int limit) {
+    Question older =
+        (validator, from) ->
+            validator
+                .currentOrPast(from.height())
+                .thenCompose(
+                    _ ->
+                        validator.history(
+                            subject, from.equals(Place.END) ? "" : from.toString(), limit));
     return CompletableFuture.completedFuture(cursor)
         .thenApply(it -> new PageTally(Leg.before(it), dispatch::fewWitnesses, Math.max(1, limit)))
         .thenCompose(
-            tally ->
-                read(tally, 0, validator -> validator.history(subject, cursor, limit))
-                    .thenCompose(page -> level(page, tally, subject, limit)));
+            tally -> read(tally, 0, older).thenCompose(page -> level(page, tally, subject, limit)));
   }
 
   /**
@@ -113,25 +123,28 @@ final class Histories {
     return read(
         tally,
         waitMs,
-        validator -> {
+        (validator, from) -> {
           long leftMs = TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
-          return validator.news(subject, tally.leg().from().toString(), Math.max(0, leftMs));
+          return validator.currentNews(subject, from, Math.max(0, leftMs));
         });
   }
 
-  private CompletableFuture<History> read(
-      PageTally tally, long waitMs, Function<ValidatorApi, CompletableFuture<History>> question) {
+  private CompletableFuture<History> read(PageTally tally, long waitMs, Question question) {
     Leg leg = tally.leg();
-    long pastHeight = leg.isForward() ? Long.MAX_VALUE : leg.from().height();
-    Function<ValidatorApi, CompletableFuture<History>> ifCurrent =
+    Function<ValidatorApi, CompletableFuture<History>> ask =
         validator ->
-            validator
-                .currentOrPast(pastHeight)
-                .thenCompose(_ -> question.apply(validator))
+            question
+                .put(validator, leg.from())
                 .exceptionallyCompose(thrown -> withEndOfLack(thrown, validator, leg));
     return dispatch
-        .onceCommitteeIsKnown(pastHeight == Long.MAX_VALUE)
-        .thenCompose(_ -> dispatch.read(List.of(), waitMs, ifCurrent, tally));
+        .onceCommitteeIsKnown(leg.isForward() || leg.from().equals(Place.END))
+        .thenCompose(_ -> dispatch.read(List.of(), waitMs, ask, tally))
+        .thenCompose(
+            page ->
+                tally
+                    .after(page)
+                    .map(next -> read(next, waitMs, question).exceptionally(_ -> page))
+                    .orElseGet(() -> CompletableFuture.completedFuture(page)));
   }
 
   private static CompletableFuture<History> withEndOfLack(

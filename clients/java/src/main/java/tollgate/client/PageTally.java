@@ -3,10 +3,12 @@ package tollgate.client;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -17,7 +19,7 @@ import tollgate.schema.History;
  * Makes one page of several validators' pages. It goes as far as all its witnesses have searched,
  * and has every receipt up to there that any of them showed. So it is whole if one of them is
  * honest. If they differ it wants more, until those that hold it back are outnumbered. Fewer are
- * believed only of heights that as many others lack.
+ * believed only of heights that all others lack.
  */
 final class PageTally implements Tally<History> {
   private final Leg leg;
@@ -33,6 +35,9 @@ final class PageTally implements Tally<History> {
   private final Map<PublicKey, Place> vouched = new HashMap<>();
 
   private final Map<PublicKey, Place> lacking = new HashMap<>();
+
+  /** Those who said that they have receipts from where this leg or an earlier one starts. */
+  private final Set<PublicKey> tried = new HashSet<>();
 
   PageTally(Leg leg, IntSupplier witnesses, int limit) {
     this.leg = leg;
@@ -65,11 +70,31 @@ final class PageTally implements Tally<History> {
 
   /** Where the validators that have pruned this page have receipts again, nearest first. */
   List<Place> endsOfLack() {
-    return lacking.entrySet().stream()
-        .filter(each -> !vouched.containsKey(each.getKey()))
-        .map(Map.Entry::getValue)
-        .sorted(leg.order())
-        .toList();
+    return lackers().map(lacking::get).sorted(leg.order()).toList();
+  }
+
+  /**
+   * The tally to go on with, if an empty page ends where a validator says it has receipts again. So
+   * each can hold a reader back only once for each receipt.
+   */
+  Optional<PageTally> after(History page) {
+    Place end = reachOf(page);
+    List<PublicKey> keepers = untried().filter(it -> lacking.get(it).equals(end)).toList();
+    if (keepers.isEmpty() || !page.items().isEmpty() || !page.more()) {
+      return Optional.empty();
+    }
+    PageTally next = new PageTally(new Leg(end, leg.isForward()), witnesses, limit);
+    next.tried.addAll(tried);
+    next.tried.addAll(keepers);
+    return Optional.of(next);
+  }
+
+  private Stream<PublicKey> lackers() {
+    return lacking.keySet().stream().filter(it -> !vouched.containsKey(it));
+  }
+
+  private Stream<PublicKey> untried() {
+    return lackers().filter(it -> !tried.contains(it));
   }
 
   /** Whether every page begins with this receipt. */
@@ -121,9 +146,11 @@ final class PageTally implements Tally<History> {
     }
     // Up to here, enough validators lack each height, and too few have said that they keep it.
     Place lacked = ends.get(Math.min(witnesses() - 1, ends.size() - witnesses()));
-    return Stream.concat(
+    return Stream.of(
             Stream.of(lacked, reachOf(pages.getFirst())),
+            untried().map(lacking::get),
             pages.stream().filter(page -> !page.items().isEmpty()).map(this::reachOf))
+        .flatMap(places -> places)
         .min(leg.order())
         .orElseThrow();
   }

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import tollgate.client.http.Call;
 import tollgate.client.http.Response;
 import tollgate.codec.Bytes;
@@ -97,22 +96,23 @@ public final class ValidatorApi {
    * say that it keeps up with the network.
    */
   CompletableFuture<Status> currentOrPast(long height) {
-    Supplier<CompletableFuture<Status>> ask =
-        () -> json(Call.get("/v1/status")).thenApply(Status::fromJson);
-    return (height == Long.MAX_VALUE ? line.lateStatus(ask) : ask.get())
-        .thenApply(
-            status -> {
-              long shortBy = height - status.height();
-              if (shortBy <= 0
-                  || (shortBy > LAG_HEIGHTS_MAX && CURRENT_PHASES.contains(status.phase()))) {
-                return status;
-              }
-              String message =
-                  "it is %s at height %d, so it may lack receipts"
-                      .formatted(status.phase(), status.height());
-              throw new ApiException(
-                  new Problem(ErrorCode.NOT_READY, status.phase(), base() + ": " + message));
-            });
+    return (height == Long.MAX_VALUE ? line.lateStatus(this::claimedStatus) : claimedStatus())
+        .thenApply(status -> ifCurrentOrPast(status, height));
+  }
+
+  private CompletableFuture<Status> claimedStatus() {
+    return json(Call.get("/v1/status")).thenApply(Status::fromJson);
+  }
+
+  private Status ifCurrentOrPast(Status status, long height) {
+    long shortBy = height - status.height();
+    if (shortBy <= 0 || (shortBy > LAG_HEIGHTS_MAX && CURRENT_PHASES.contains(status.phase()))) {
+      return status;
+    }
+    String message =
+        "%s: it is %s at height %d, so it may lack receipts"
+            .formatted(base(), status.phase(), status.height());
+    throw new ApiException(new Problem(ErrorCode.NOT_READY, status.phase(), message));
   }
 
   /**
@@ -218,6 +218,25 @@ public final class ValidatorApi {
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
     String query = "/history?order=oldest&waitMs=" + waitMs + "&cursor=" + encode(cursor);
     return page(subject, query, waitMs).thenCompose(page -> placed(page, Leg.after(cursor)));
+  }
+
+  /**
+   * The same. One that is not current may be the only archive, so it is asked for what is old, but
+   * its page never seems the last.
+   */
+  CompletableFuture<History> currentNews(Subject subject, Place from, long waitMs) {
+    return line.lateStatus(this::claimedStatus)
+        .thenCompose(
+            status -> {
+              boolean isOld = status.height() - from.height() > LAG_HEIGHTS_MAX;
+              if (CURRENT_PHASES.contains(status.phase()) || !isOld) {
+                ifCurrentOrPast(status, Long.MAX_VALUE);
+                return news(subject, from.toString(), waitMs);
+              }
+              return news(subject, from.toString(), 0)
+                  .thenApply(
+                      it -> new History(it.items(), it.cursor(), true, it.retainedFromHeight()));
+            });
   }
 
   /** By this validator's word. See {@link Client#published}. */

@@ -278,6 +278,36 @@ class HistoryTest {
   }
 
   @Test
+  void norWhatOnlyOneOfThemKeeps() {
+    ledger.serveFrom(network.get(1), 3);
+    IntStream.range(2, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    ledger.serve(network.get(0), _ -> new History(List.of(), "5", false, 0));
+    assertThat(followed("0.0")).isEqualTo(all.subList(1, all.size()));
+  }
+
+  @Test
+  void aLiarWhoAlwaysKeepsTheNextHeightHoldsAReaderBackOnce() {
+    PageTally tally = new PageTally(Leg.after("7"), () -> 2, 50);
+    for (int liarsEnd : new int[] {8, 9}) {
+      tally.hear(DevelopmentPurses.key(0).publicKey(), new History(List.of(), "999", false, 0));
+      for (int i = 1; i < 4; i++) {
+        Place end = Place.endOf(i == 1 ? liarsEnd : 500);
+        tally.hearOfLack(DevelopmentPurses.key(i).publicKey(), Optional.of(end));
+      }
+      History page = tally.verdict(true).orElseThrow();
+      assertThat(page.cursor()).isEqualTo(liarsEnd == 8 ? "8" : "500");
+      tally = tally.after(page).orElseThrow();
+    }
+  }
+
+  @Test
+  void anArchiveThatIsCutOffStillGivesWhatItHas() {
+    ledger.serve(network.get(0), "stale", 999, identity());
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    assertThat(followed("0.0")).isEqualTo(all);
+  }
+
+  @Test
   void aLiarWithTwoAddressesIsNotBothTheArchiveAndOneOfThoseWhoHavePruned() {
     PageTally tally = new PageTally(Leg.after("7"), () -> 2, 50);
     tally.hearOfLack(DevelopmentPurses.key(0).publicKey(), Optional.empty());

@@ -33,7 +33,7 @@ class PageTallyTest {
   }
 
   @Test
-  void aPageHasAllThatTwoHonestValidatorsKeepAndMovesIfOneKeepsWhatFollows() {
+  void aPageHasAllThatAnHonestValidatorKeepsAndMovesIfOneKeepsWhatFollows() {
     for (int round = 0; round < 20_000; round++) {
       List<Integer> lows = random.ints(3, 1, TOP).sorted().boxed().toList();
       Leg leg = new Leg(anyPlace(TOP - 1), random.nextBoolean());
@@ -54,6 +54,8 @@ class PageTallyTest {
         }
       }
 
+      // What only a silent validator keeps, no one can know of.
+      int low = heard == 4 ? lows.getFirst() : lows.get(1);
       String story = "round " + round + ": " + leg + " with " + lows;
       Optional<History> page = tally.verdict(true);
       Place reach = page.map(it -> Place.parse(it.cursor())).orElse(leg.from());
@@ -63,7 +65,7 @@ class PageTallyTest {
           .doesNotHaveDuplicates()
           .containsAll(
               past(leg).stream()
-                  .filter(it -> placeOf(it).height() >= lows.get(1))
+                  .filter(it -> placeOf(it).height() >= low)
                   .filter(it -> !leg.isPast(placeOf(it), reach))
                   .toList());
       assertThat(reach.height()).as(story).isLessThanOrEqualTo(TOP);

@@ -46,6 +46,11 @@ final class EventsCommand implements Action {
       // The first page does not wait, so that "now" is fixed before any failover.
       for (long waitMs = 0; count > 0; waitMs = WAIT_MS) {
         History page = next(session, subject, waitMs, console);
+        if (cursor.equals(OLDEST_KEPT) && page.retainedFromHeight() > 1) {
+          console.progress(
+              "the validators that answered have pruned the heights below "
+                  + page.retainedFromHeight());
+        }
         for (History.Item item : page.items()) {
           String text = about.summarize(item.receipt().receipt(), address);
           if (!console.stream(item.toJson(), text) || --count == 0) {
