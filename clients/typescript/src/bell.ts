@@ -92,14 +92,16 @@ export class Bell {
     try {
       this.stop.throwIfAborted();
       for await (const chunk of body) {
-        connection.signal.throwIfAborted();
-        const lines = (rest + Buffer.from(chunk).toString("latin1")).split("\n");
-        rest = lines.pop()?.slice(0, LINE_CHARS_MAX) ?? "";
-        silence.refresh();
-        for (const line of lines) {
-          if (line.startsWith("id: ")) this.#hear(parseCursor(line.slice("id: ".length)), hasData);
-          hasData = line.startsWith("data:");
-        }
+        await peer.streams.take(chunk, connection.signal, () => {
+          const lines = (rest + Buffer.from(chunk).toString("latin1")).split("\n");
+          rest = lines.pop()?.slice(0, LINE_CHARS_MAX) ?? "";
+          silence.refresh();
+          for (const line of lines) {
+            if (line.startsWith("id: "))
+              this.#hear(parseCursor(line.slice("id: ".length)), hasData);
+            hasData = line.startsWith("data:");
+          }
+        });
       }
       peer.avoid();
     } catch (thrown) {

@@ -2,6 +2,7 @@ import { Buffer } from "node:buffer";
 import { demand } from "./codec.js";
 import { Json } from "./json.js";
 import type { Validator } from "./network.js";
+import { Pace } from "./pace.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
 import { Shared } from "./shared.js";
 
@@ -22,6 +23,7 @@ export class Peer {
   standing: "member" | "moved" | "left" = "member";
   /** Thousands of reads may want to know whether it is current. */
   readonly lateStatus = new Shared((signal) => this.status(signal));
+  readonly streams = new Pace();
   #avoidedUntilMs = 0;
   #silentUntilMs = 0;
   #heardMs = -Infinity;

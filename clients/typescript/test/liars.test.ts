@@ -5,6 +5,7 @@ import { after, test, type TestContext } from "node:test";
 import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
+import { Bell } from "../src/bell.js";
 import { Encoder } from "../src/codec.js";
 import { SEATS } from "../src/followers.js";
 import { Histories } from "../src/histories.js";
@@ -408,6 +409,24 @@ test("a follower with no seat is told when the others find no validator", TIMED,
   // Those who are ahead of it get the seats, and keep them.
   for (const poll of polls) poll(saying(400, "bad-request"));
   await assert.rejects(unseated, { code: "bad-request" });
+});
+
+test("streams that come as fast as they are read leave the thread to other work", async (t) => {
+  const stop = new AbortController();
+  t.after(() => stop.abort());
+  const peer = new Peer(at(net.network.validators, 0));
+  const marks = Buffer.from("id: 1\n\n".repeat(10_000));
+  let read = 0;
+  const flood = async function* () {
+    while (read++ < 1_000) yield await Promise.resolve(marks);
+  };
+  for (let i = 0; i < 5; i++) {
+    const stream = { peer, body: flood(), connection: new AbortController() };
+    new Bell(new Leg("7", true), () => Promise.resolve(stream), 60_000, stop.signal).listen();
+  }
+  await setImmediate();
+  assert.ok(read < 20, `${read} pieces were read at once`);
+  while (read < 20) await sleep(10);
 });
 
 test("a body that hangs can be aborted after a collection", { timeout: 60_000 }, async (t) => {
