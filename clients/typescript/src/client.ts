@@ -237,9 +237,11 @@ export class Client {
       path: `${pathOf(name)}/state?${queryText(query)}`,
       accept: "application/json",
     };
-    return this.#borneOut(async (peer, signal) =>
-      readState(parseJson(await peer.fetch(request, signal))),
-    );
+    return this.#borneOut(async (peer, signal) => {
+      const state = readState(parseJson(await peer.fetch(request, signal)));
+      demand(state.height >= (query.minHeight ?? 0), "the state is older than was asked for");
+      return state;
+    });
   }
 
   /**

@@ -102,14 +102,16 @@ class Inquiry<T> {
   }
 
   #onAllAsked(): void {
+    const haveTheFewAnswered = this.#haveOthersPruned && this.#tally.verdict(true) !== undefined;
+    // A slow validator may be the true archive, so it is waited for unless it has already failed.
+    const willDo =
+      this.#tally.verdict(false) !== undefined ||
+      (haveTheFewAnswered && [...this.#open.values()].every((peer) => peer.isUnreachable));
     const isVain =
       (this.#toAskAgain.length === 0 && !this.#tally.asksAgain) ||
       this.#denials.count + this.#prunings.count >= this.roster.witnessesMin ||
-      (this.#haveOthersPruned && this.#tally.verdict(true) !== undefined);
-    if (
-      (this.#open.size === 0 && isVain) ||
-      (this.#awaited.size === 0 && this.#tally.verdict(false))
-    ) {
+      haveTheFewAnswered;
+    if ((this.#open.size === 0 && isVain) || (this.#awaited.size === 0 && willDo)) {
       this.#finish();
     } else if (!this.#isPausing && !isVain) {
       this.#isPausing = true;

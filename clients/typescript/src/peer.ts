@@ -24,6 +24,8 @@ export class Peer {
   /** Thousands of reads may want to know whether it is current. */
   readonly lateStatus = new Shared((signal) => this.status(signal));
   readonly streams = new Pace();
+  /** A request failed for want of an answer, and none has come since. */
+  isUnreachable = false;
   #avoidedUntilMs = 0;
   #silentUntilMs = 0;
   #heardMs = -Infinity;
@@ -54,6 +56,7 @@ export class Peer {
   /** Names what went wrong, and avoids the validator if it is to blame. */
   judge(thrown: unknown): ApiError {
     const problem = ApiError.of(thrown, this.validator.api);
+    this.isUnreachable = problem.code === "unreachable";
     if (problem.isValidatorsFault)
       this.avoid(problem.code === "false-answer" ? LIAR_MS : SUSPECT_MS);
     return problem;
@@ -80,6 +83,7 @@ export class Peer {
       signal,
       ...(body && { method: "POST", body: Uint8Array.from(body) }),
     });
+    this.isUnreachable = false;
     demand(response.body !== null, "the answer has no body");
     if (response.status === 200) return response.body;
     throw problemIn(response.status, await collect(response.body));

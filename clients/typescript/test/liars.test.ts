@@ -21,7 +21,7 @@ import {
   SigningKey,
 } from "../src/index.js";
 import { inquire } from "../src/inquiry.js";
-import { PageTally } from "../src/page-tally.js";
+import { Lack, PageTally } from "../src/page-tally.js";
 import { Peer } from "../src/peer.js";
 import { Leg, parseCursor } from "../src/place.js";
 import type { Present } from "../src/present.js";
@@ -246,6 +246,23 @@ test("a liar with two addresses is one witness", async (t) => {
     const page = news.after(payee.address, new Leg("0", true), 0, new AbortController().signal);
     await assert.rejects(page, { needsArchive: false });
   }
+});
+
+test("the archive's pages do not wait for a validator that has already timed out", async () => {
+  const roster = new Roster(new Committee(net.network), [0, 1, 2, 3]);
+  const [archive, paused] = [at(roster.peers, 0), at(roster.peers, 1)];
+  paused.judge(new Error("timed out"));
+  let wasWaitedFor = false;
+  const ask = async (peer: Peer, signal: AbortSignal) => {
+    if (peer === archive) return { items: [], cursor: "999", more: false, retainedFromHeight: 0 };
+    if (peer !== paused) throw new Lack(new ApiError("pruned", "ask an archive"), [500, 0]);
+    await once(signal, "abort");
+    wasWaitedFor = true;
+    throw new Error("timed out");
+  };
+  const tally = new PageTally(new Leg("7", true), () => 2, 50);
+  const read = inquire({ ask, tally }, roster, { hedgeMs: 50, patienceMs: 60_000 });
+  assert.equal(await read.then(() => wasWaitedFor), false);
 });
 
 test("those who have left bear out nothing, though a liar calls it pruned", async () => {
@@ -502,6 +519,11 @@ test("nor is a contract's state, or what a dry run foretells", async (t) => {
   });
   const misled = await clientOf(net.network, t, [ahead, first], { hedgeMs: 60_000 });
   assert.ok((await misled.client.state(name, { minHeight })).height < 1e12);
+  const behind = onlyAt(/state/, async (response, { url }) => {
+    response.end(JSON.stringify({ ...((await (await fetch(url)).json()) as object), height: 1 }));
+  });
+  const lowered = await clientOf(net.network, t, [behind], { hedgeMs: 60_000 });
+  assert.ok((await lowered.client.state(name, { minHeight })).height >= minHeight);
   const tried = payment();
   assert.equal((await client.dryRun(tried)).id, tried.id);
 });

@@ -44,6 +44,8 @@ final class Inquiry<T> implements Dispatch.Job {
   private final boolean needsOneOnly;
   private final CompletableFuture<T> result = new CompletableFuture<>();
 
+  private final Set<Request> open = new HashSet<>();
+
   /** The open requests that are not overdue. */
   private final Set<Request> awaited = new HashSet<>();
 
@@ -57,7 +59,6 @@ final class Inquiry<T> implements Dispatch.Job {
   private Problem setback = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private long pauseMs = PAUSE_MS_MIN;
   private boolean isPausing;
-  private int open;
 
   /** {@code waitMs} is how long a validator may wait before it answers. */
   Inquiry(
@@ -109,12 +110,16 @@ final class Inquiry<T> implements Dispatch.Job {
   }
 
   private void onAllAsked() {
+    boolean haveTheFewAnswered = haveOthersPruned() && tally.verdict(true).isPresent();
     boolean isVain =
         (toAskAgain.isEmpty() && !tally.asksAgain())
             || denials.count() + prunings.count() >= enough()
-            || (haveOthersPruned() && tally.verdict(true).isPresent());
-    boolean willDo = tally.verdict(false).isPresent();
-    if ((open == 0 && isVain) || (awaited.isEmpty() && willDo)) {
+            || haveTheFewAnswered;
+    // A slow validator may be the true archive, so it is waited for unless it has already failed.
+    boolean willDo =
+        tally.verdict(false).isPresent()
+            || (haveTheFewAnswered && open.stream().noneMatch(it -> it.peer.isTrusted()));
+    if ((open.isEmpty() && isVain) || (awaited.isEmpty() && willDo)) {
       giveUp();
     } else if (!isPausing && !isVain) {
       isPausing = true;
@@ -134,13 +139,13 @@ final class Inquiry<T> implements Dispatch.Job {
   }
 
   private void ask(Request request, long patienceMs) {
-    open++;
+    open.add(request);
     awaited.add(request);
     CompletableFuture.completedFuture(request.peer.api())
         .thenCompose(question)
         .whenCompleteAsync(
             (answer, thrown) -> {
-              open--;
+              open.remove(request);
               awaited.remove(request);
               if (thrown == null) {
                 onAnswer(request.peer, answer);

@@ -252,7 +252,9 @@ public final class ValidatorApi {
 
   /** A page of a contract's state, by this validator's word. */
   public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
-    return json(Call.get(query.target(minHeight))).thenApply(ContractState::fromJson);
+    return json(Call.get(query.target(minHeight)))
+        .thenApply(ContractState::fromJson)
+        .thenApply(state -> believe(state, state.height() >= minHeight));
   }
 
   /** The type of an open name such as {@code @"x"} while it is in use, by this validator's word. */

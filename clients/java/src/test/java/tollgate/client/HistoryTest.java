@@ -308,6 +308,24 @@ class HistoryTest {
   }
 
   @Test
+  void theArchivesPagesDoNotWaitForAValidatorThatHasAlreadyFailed() throws Exception {
+    IntStream.range(1, 3).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    var routes = network.get(3).routes;
+    network.get(3).routes = uri -> routes.apply(uri).filter(_ -> uri.getQuery() == null);
+    network.get(3).refuseReads(new Problem(ErrorCode.INTERNAL, "it broke"));
+    client.news(SUBJECT, "0", 0).join();
+    CompletableFuture<Optional<byte[]>> paused = new CompletableFuture<>();
+    network.get(3).routes =
+        uri -> uri.getPath().endsWith("history") ? paused.join() : routes.apply(uri);
+    try {
+      // Its request would time out only after this wait.
+      assertThat(client.news(SUBJECT, "0", 600_000).get(1, TimeUnit.MINUTES).items()).isNotEmpty();
+    } finally {
+      paused.complete(Optional.empty());
+    }
+  }
+
+  @Test
   void aLiarWithTwoAddressesIsNotBothTheArchiveAndOneOfThoseWhoHavePruned() {
     PageTally tally = new PageTally(Leg.after("7"), () -> 2, 50);
     tally.hearOfLack(DevelopmentPurses.key(0).publicKey(), Optional.empty());

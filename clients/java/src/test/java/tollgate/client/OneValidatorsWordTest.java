@@ -164,6 +164,15 @@ class OneValidatorsWordTest {
   }
 
   @Test
+  void norLowerItPastTheLeastThatWasAskedFor() {
+    IntStream.range(1, 4).forEach(i -> network.get(i).onRead = stateOf(TRUE_PIN));
+    network.get(0).onRead =
+        Json.toBytes(Json.object("height", 0, "deployment", TRUE_PIN, "messages", List.of()));
+    assertThat(IntStream.range(0, 100).mapToObj(_ -> client.state(StateQuery.of(NAME), 1).join()))
+        .allMatch(state -> state.height() == 1);
+  }
+
+  @Test
   void stateThatKeepsChangingIsAskedForUntilTwoAgree() {
     for (int i = 0; i < 4; i++) {
       Hash own = Hash.ofText("as of validator " + i);
