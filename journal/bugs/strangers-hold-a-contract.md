@@ -15,11 +15,11 @@
 A payer can buy a run that never waits: a parameter `spareBytes` adds that much to the deposit, and what is not used comes back.
 `roomBytes` was not used for it. 0.4.0 says that it is ignored, so signed deployments may carry any value there.
 
-While room is rationed, a call that takes state and does not put it back in the same body is rehearsed: the activations that would follow in that program are evaluated, and nothing is published.
+While room is rationed, [every call](wait-for-room-splits-a-call.md) is rehearsed: the activations that would follow in that program are evaluated, and nothing is published.
 If they lack room, the call waits before it takes the state. If not, they are its run's next tasks, so the caller's own code cannot use the room up in between.
-The first version took any send on a state's channel for all of it, and a model tester took two rows and put one back. Rows now go by their keys.
+The first version stopped once the state seemed to be back, and a model tester took two rows and put one back.
 
-**Cost.** While room is rationed, such a call evaluates those bodies twice, for up to 32,768 ticks, and that counts as its work.
+**Cost.** While room is rationed, a call evaluates those bodies twice, for up to 32,768 ticks, and that counts as its work.
 
 **What is left.** Nothing that was signed bounds what a run stores, and the disk is finite, so some run must wait. Others wait with it if the state is out by then.
 A rehearsal cannot foresee another program's answer, which may come days later from another deployment. Nor can such a call be undone, since others have seen its question.

@@ -450,7 +450,12 @@ final class Arrival {
     return isAdmitted;
   }
 
-  static boolean matchesPatterns(
+  static boolean canTake(Continuation continuation, int bind, Message message, Meter meter) {
+    return matchesPatterns(continuation, bind, message, meter)
+        && Callers.admits(continuation, bind, message);
+  }
+
+  private static boolean matchesPatterns(
       Continuation continuation, int bind, Message message, Meter meter) {
     meter.charge(CANDIDATE_TICKS);
     List<Pattern> fields = continuation.receive().binds().get(bind).patterns();

@@ -97,7 +97,8 @@ final class Precedence {
 
   /** The task in its author's queue that a due timer waits for. */
   @Nullable Task ahead(Alarm alarm) {
-    return ahead(alarm.author(), Run.rankOfTimer(alarm.dueMs()), Long.MAX_VALUE, Tier.LONG);
+    return ahead(
+        alarm.author(), Run.rankOfTimer(alarm.dueMs()), Long.MAX_VALUE, Tier.LONG, PATIENCE_MS);
   }
 
   private @Nullable Task ahead(long author, Run run) {
@@ -107,18 +108,20 @@ final class Precedence {
           case LONG -> Tier.LONG;
           default -> Tier.LONG_UNDER_WAY;
         };
-    return ahead(author, run.rank(), run.serial(), last);
+    // Those who wait for room all grow old together, and would cut into one another's calls.
+    long patienceMs = run.hasWaitedForRoom() ? Long.MAX_VALUE : PATIENCE_MS;
+    return ahead(author, run.rank(), run.serial(), last, patienceMs);
   }
 
   /** The first task before a place, of those in the tiers up to a last one. */
-  private @Nullable Task ahead(long author, long rank, long serial, Tier last) {
+  private @Nullable Task ahead(long author, long rank, long serial, Tier last, long patienceMs) {
     Task underWay = agenda.first(author, Tier.SHORT_UNDER_WAY);
     if (underWay != null) {
       return underWay;
     }
     Task earlier = ifBefore(agenda.first(author, Tier.SHORT), rank, serial);
     long waitingSinceMs = Run.timeOf(earlier == null ? rank : agenda.runOf(earlier).rank());
-    if (last == Tier.SHORT || cut.timeMs() - waitingSinceMs >= PATIENCE_MS) {
+    if (last == Tier.SHORT || cut.timeMs() - waitingSinceMs >= patienceMs) {
       return earlier;
     }
     underWay = agenda.first(author, Tier.LONG_UNDER_WAY);

@@ -6,35 +6,29 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Continuation;
-import tollgate.machine.state.DepositMark;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Fault;
-import tollgate.machine.value.Name;
 import tollgate.machine.value.Stack;
 
 /**
- * Finds out, before a call takes a contract's state, whether it has the room to put that back. If
- * not it waits at once, and others are served meanwhile.
+ * Finds out, before a call begins in a contract, whether it has the room to end. If not it waits at
+ * once, with no state taken and nothing half done, and others are served meanwhile.
  *
  * <p>It evaluates the activations that would follow in the contract's own code, and publishes
  * nothing. Where it cannot go on, it goes by what it has seen.
  */
 final class Rehearsal {
-  private static final Gate BEFORE_TAKING_STATE = Gate.since(5);
-
   private static final long TICKS_MAX = 1 << 15;
   private static final long LOAD_TICKS_MAX = 1 << 17;
 
   private final CutContext cut;
   private final Run run;
   private final long author;
-  private final List<Message> stateOut = new ArrayList<>();
   private final ArrayDeque<Task.Work> due = new ArrayDeque<>();
   private final List<Message> sent = new ArrayList<>();
   private final List<Continuation> parked = new ArrayList<>();
@@ -58,15 +52,12 @@ final class Rehearsal {
   static long lackingUnits(Activation first, Task.Work work) {
     CutContext cut = first.cut();
     Run run = first.run();
-    if (!cut.has(BEFORE_TAKING_STATE)
-        || first.author().id().equals(run.deployment())
+    if (!cut.has(WholeCalls.DESPITE_WAITS)
+        || (first.author().id().equals(run.deployment()) && !WholeCalls.actsOnAbsence(work))
         || first.author().serial() == run.nextAuthor()) {
       return 0;
     }
     Rehearsal rehearsal = new Rehearsal(first);
-    if (!rehearsal.leavesStateOut(first, work)) {
-      return 0;
-    }
     long namesBefore = run.namesMade();
     rehearsal.count(first, work);
     try {
@@ -79,7 +70,7 @@ final class Rehearsal {
       cut.deposits().keepRoom(run);
       run.goOnIn(rehearsal.author, rehearsal.activations);
     }
-    return rehearsal.lackingUnits;
+    return rehearsal.activations > 1 ? rehearsal.lackingUnits : 0;
   }
 
   private Rehearsal playOn(Activation first) {
@@ -90,9 +81,6 @@ final class Rehearsal {
         break;
       }
       count(next, work);
-      if (!leavesStateOut(next, work)) {
-        break;
-      }
       next.effects().forEach(effect -> apply(effect, next));
     }
     return this;
@@ -111,36 +99,6 @@ final class Rehearsal {
     }
     lackingUnits = Math.max(lackingUnits, growth - cut.deposits().roomAfter(steps, run));
     run.addNames(activation.namesMade());
-  }
-
-  private boolean leavesStateOut(Activation activation, Task.Work work) {
-    Taken messages = work instanceof Task.Firing firing ? Taken.by(firing, cut) : null;
-    if (messages != null && messages.canBeUnpaired()) {
-      for (Message state : messages.state()) {
-        Name name = state.port().anchor();
-        if (name == null || name.run() != run.serial()) {
-          stateOut.add(state);
-        }
-      }
-    }
-    for (Effect effect : activation.effects()) {
-      if (effect instanceof Effect.Send send) {
-        notePutBack(send);
-      }
-    }
-    return !stateOut.isEmpty();
-  }
-
-  /** A row of a book is known by its key, and a channel's only message may change in any way. */
-  private void notePutBack(Effect.Send send) {
-    cut.meter().count(stateOut.size());
-    List<Message> out =
-        stateOut.stream().filter(it -> it.port().id().equals(send.port().id())).toList();
-    boolean isSole = out.size() == 1 && !cut.state().space().channel(send.port()).hasMessages();
-    out.stream()
-        .filter(it -> isSole || send.mark().equals(DepositMark.of(it, true)))
-        .findFirst()
-        .ifPresent(back -> stateOut.removeIf(it -> it.serial() == back.serial()));
   }
 
   private void apply(Effect effect, Activation activation) {
@@ -181,7 +139,7 @@ final class Rehearsal {
               isThere(it)
                   && it.port().id().equals(port.id())
                   && messages.stream().noneMatch(other -> other.serial() == it.serial())
-                  && Arrival.matchesPatterns(receive, at, it, cut.meter());
+                  && Arrival.canTake(receive, at, it, cut.meter());
       Message stored = cut.state().space().channel(port).firstMessage(receive.key(bind), 0, fits);
       Message found = stored != null ? stored : sent.stream().filter(fits).findFirst().orElse(null);
       if (found == null) {

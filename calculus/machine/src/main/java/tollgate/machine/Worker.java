@@ -180,7 +180,15 @@ final class Worker {
   }
 
   private void perform(Task task, Run run) {
+    if (WholeCalls.requeues(task, run, cut)) {
+      slice.advance();
+      return;
+    }
     switch (task.work()) {
+      case Task.Firing firing when WholeCalls.isOutOfDate(firing, run, cut) -> {
+        state.remove(task);
+        rendezvous.resume(Task.Delivery.of(firing.continuation()), run);
+      }
       case Task.Start _, Task.Firing _ -> activate(task, run);
       case Task.Delivery delivery -> {
         state.remove(task);

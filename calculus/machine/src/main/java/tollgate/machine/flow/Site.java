@@ -20,6 +20,7 @@ public final class Site {
   boolean mayRetire;
   boolean isContract;
   boolean hasFields;
+  boolean testsAbsence;
   int at;
 
   /**
@@ -85,6 +86,11 @@ public final class Site {
     }
     return (isInContract && !picksItsCaller)
         || captures.stream().anyMatch(captured -> captured.callerOf != null);
+  }
+
+  /** Whether its deadline is {@code now()}, or its {@code else} sends what it waited for. */
+  public boolean testsAbsence() {
+    return testsAbsence;
   }
 
   /** Whether one of its binds takes the program's state. */

@@ -150,6 +150,7 @@ final class Tracer {
   private void send(Proc.Send send) {
     Variable channel = evaluate(send.channel());
     flow.channels.put(send, channel);
+    channel.sends++;
     for (int bind = 0; bind < site.channels.size(); bind++) {
       if (site.channels.get(bind).equals(channel)) {
         site.refilled.set(bind);
@@ -188,9 +189,16 @@ final class Tracer {
     finish(inner, receive.body().proc());
     Proc.Deadline deadline = receive.deadline();
     if (deadline != null) {
-      value(deadline.timeMs());
+      boolean isNow =
+          value(deadline.timeMs()).definition instanceof Expr.Apply time && time.op() == Op.NOW;
+      int sendsBefore = sendsTo(inner.site);
       inner.site.mayRetire |= finish(enter(receive.body()), deadline.otherwise());
+      inner.site.testsAbsence = isNow || sendsTo(inner.site) > sendsBefore;
     }
+  }
+
+  private static int sendsTo(Site receive) {
+    return receive.channels.stream().mapToInt(channel -> channel.sends).sum();
   }
 
   /** Notes whether a receive is one whose sender {@code caller()} names. */

@@ -21,6 +21,9 @@ final class Variable {
   /** Present if it is a new name. */
   @Nullable Lock lock;
 
+  /** How many of the sends that were walked so far go to it. */
+  int sends;
+
   boolean isDeposited;
   boolean isPublished;
 

@@ -56,6 +56,7 @@ public final class Run implements Term {
   private long lackingUnits;
   private long creditUnits;
   private boolean isBarred;
+  private boolean hasWaitedForRoom;
   private boolean servesOthers;
   private long nextAuthor;
   private long nextActivations;
@@ -123,6 +124,7 @@ public final class Run implements Term {
     }
     if (!isOfRules3 && in.remaining() > 0) {
       run.isBarred = in.bool();
+      run.hasWaitedForRoom = in.bool();
       run.servesOthers = in.bool();
       run.goOnIn(in.nat(), in.nat());
     }
@@ -139,8 +141,12 @@ public final class Run implements Term {
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
     out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks).nat(tasks);
     out.nat(lackingUnits).nat(creditUnits);
-    if (isBarred || servesOthers || nextActivations > 0) {
-      out.bool(isBarred).bool(servesOthers).nat(nextAuthor).nat(nextActivations);
+    if (isBarred || hasWaitedForRoom || servesOthers || nextActivations > 0) {
+      out.bool(isBarred)
+          .bool(hasWaitedForRoom)
+          .bool(servesOthers)
+          .nat(nextAuthor)
+          .nat(nextActivations);
     }
   }
 
@@ -241,6 +247,14 @@ public final class Run implements Term {
   void setLacking(long units, long newTurn) {
     lackingUnits = units;
     turn = newTurn;
+  }
+
+  public boolean hasWaitedForRoom() {
+    return hasWaitedForRoom;
+  }
+
+  public void noteWaitedForRoom() {
+    hasWaitedForRoom = true;
   }
 
   /** The room that it was lent, and has yet to use. */

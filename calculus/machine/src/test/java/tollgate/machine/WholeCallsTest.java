@@ -1,0 +1,111 @@
+package tollgate.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.machine.edition.Edition;
+
+/** A wait for room lets no other call in between what a call found and what it does about that. */
+class WholeCallsTest {
+  private static final int MEMBERS = 3;
+
+  /** Each finds {@code who} among the members, or else adds it. */
+  private static final List<String> LOOK_UPS =
+      List.of(
+          "for (@=who, _ <- members) { members!(who, true) } until now() else { ADD }",
+          "for (@=who, _ <- members) { members!(who, true) } until now() + 50 else { ADD }",
+          "for (@=who, _ <- members) { members!(who, true) } until now() else { add!(who, large) }",
+          """
+          for (@=who, _ <- members & <- turn) { members!(who, true) | turn!() }
+          until now() else { for (<- turn) { turn!() | ADD } }""",
+          """
+          members!(who, false) | for (@=who, @isIn: Bool <- members) {
+            if (isIn) { for (@=who, _ <- members) { members!(who, true) } } else { ADD }
+          }""");
+
+  private World world;
+
+  static Stream<Arguments> histories() {
+    return IntStream.range(0, Integer.getInteger("tollgate.seeds", 4))
+        .boxed()
+        .flatMap(seed -> LOOK_UPS.stream().map(lookUp -> Arguments.of(seed, lookUp)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("histories")
+  void aMissingEntryIsAddedOnce(int seed, String lookUp) {
+    Random random = new Random(new Random(seed).nextLong());
+    int slice = random.nextInt(40, 400);
+    start(
+        seed % 2 == 0
+            ? Budget.DEFAULT
+            : new Budget(slice, 16 * slice, 250 * slice, 8 * slice, 9, 200),
+        """
+        new enrol, add, members, turn in {
+          publish enrol | turn!() | contract add(@who: Int, @large: Bool) = { ADD } |
+          contract enrol(@who: Int, @large: Bool) = { %s }
+        }"""
+            .formatted(lookUp)
+            .replace("ADD", "if (large) { @\"copies\"!(text) } | members!(who, true) | emit(who)"));
+    for (int call = 0; call < 8 * MEMBERS; call++) {
+      boolean isLarge = call < 4 * MEMBERS || random.nextBoolean();
+      String enrol = "import enrol\nenrol!(%d, %b)".formatted(call % MEMBERS, isLarge);
+      world.deploy("user " + random.nextInt(4), enrol);
+      if (random.nextInt(3) == 0) {
+        world.cutAt(world.timeMs + random.nextInt(10, 1_000));
+      }
+    }
+    finish();
+
+    assertThat(world.history).flatMap(Progress::notices).isEmpty();
+    assertThat(world.history).flatMap(Progress::events).hasSize(MEMBERS);
+  }
+
+  @Test
+  void aDeadlineThatWaitsForRoomStillBeatsALaterCall() {
+    Hash owner =
+        start(
+            Budget.DEFAULT,
+            """
+            new confirm, confirmed, out(`rho:io:stdout`) in {
+              publish confirm | contract confirm() = { confirmed!() } |
+              for (<- confirmed) { out!("paid") } until 500 else { @"copies"!(text, text) | out!("late") }
+            }""");
+    world.cutAt(500);
+    assertThat(world.outputOf(owner)).isEmpty();
+    world.deploy("ann", "import confirm\nconfirm!()");
+    finish();
+
+    assertThat(world.history).flatMap(Progress::output).containsExactly("\"late\"");
+  }
+
+  /** The program puts up nothing, so callers' deposits do not foresee its copies. */
+  private Hash start(Budget budget, String source) {
+    world = new World(Edition.NEWEST, budget, CollectorTest.SCARCE).restartingAfterEachCut();
+    Data text = new Data.Text("x".repeat(20_000));
+    Hash owner = world.deploy("owner", "param text: String\n" + source, text);
+    world.settle();
+    world.deploy("hog", CollectorTest.HOG, new Data.Text("x".repeat(9_000)));
+    world.settle();
+    world.takingDeposits();
+    return owner;
+  }
+
+  private void finish() {
+    int cuts = 0;
+    do {
+      assertThat(cuts++).as("cuts that it took for all to end").isLessThan(9_000);
+      // Time leaps for lending, but no call that has room may take as long as others' patience.
+      world.cutAt(world.timeMs + (cuts % 4 == 0 ? 4_000 : 10));
+    } while (world.machine.carried() > 0 || world.machine.nextTimerMs().isPresent());
+  }
+}

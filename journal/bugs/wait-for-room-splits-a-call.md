@@ -1,0 +1,26 @@
+# A wait for room lets several calls find one entry missing
+
+- Ids: `money/missing-entry-pays-twice`
+- Status: fixed
+- Found by: a model tester
+- Test: [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java)
+
+**How it showed.** A club paid a bonus in the `else` of `until now()`, where it also wrote the member's entry. Once a stranger had got room rationed, three calls got three bonuses.
+
+**Cause.** A call could wait for room between what it had found and what it did about that, and others were served meanwhile. The manual's other test for a missing entry, which sends an empty one, broke in the same way.
+
+**Fix (rules 5).**
+
+- While room is rationed every call is rehearsed to its end, and not only while it has state out. So it waits before it begins.
+- It comes back into its author's queue, and passes no call that is under way. Runs that wait for room are all over 10 s old, so they used to cut into one another.
+- A deadline has passed before its `else` begins. So one that was held up looks again, if it asks whether an entry is missing: its deadline is `now()`, or it sends on the name that it waited on.
+
+| Rejected | Why |
+|---|---|
+| Looking again at every deadline | A confirmation that came too late would beat a refund |
+| Holding the author's later deadlines and calls | Whoever rations room could stop the contract |
+| Parking the receive again | Its next run would lack the room that this one was lent, and wait for ever |
+
+**Cost.** While room is rationed, each call to another deployment is evaluated twice, for up to 32,768 ticks.
+
+**What remains.** A call can still be parted [where a rehearsal ends](strangers-hold-a-contract.md), if rationing begins in the middle of it, or once it has held others up for 10 s.
