@@ -14,5 +14,3 @@ A pool that went whole to another program, or to an upgrade, was one party's pay
 So is a pool sent to an import that may split it, and a piece that an upgrade puts back where the first version may retire.
 
 **Cost.** Four tokens for such a withdrawal. Splitting pro rata was weighed and dropped: it still refunds Ann only 7/12 of what is left.
-
-**What remains.** In a pool of over 4,096 payments the machine looks for a reserve only among the first 512 parties.

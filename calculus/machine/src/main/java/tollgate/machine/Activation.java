@@ -226,7 +226,8 @@ final class Activation implements Patterns.Slots {
     Account account = run.account();
     List<Hash> purses = account == null ? List.of() : account.purses();
     Meter meter = cut.meter();
-    return Pool.take(stack, amount, Parties.of(lookUps, frame, purses, amount, meter), meter);
+    Parties parties = Parties.of(lookUps, frame, purses, amount, meter);
+    return Pool.take(stack, amount, parties, cut.state().edition(), meter);
   }
 
   /** The hand as it was at the start. */

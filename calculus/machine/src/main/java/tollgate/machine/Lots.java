@@ -73,6 +73,20 @@ final class Lots {
     return merged;
   }
 
+  /** The lots that some parties have in a long stack, in order. */
+  static List<Lot> ofOnly(Stack ordered, Set<Hash> parties, Meter meter) {
+    List<Lot> lots = new ArrayList<>();
+    int to = 0;
+    for (Hash party : new TreeSet<>(parties)) {
+      int from = bisect(ordered, to, ordered.runCount(), party, false, meter);
+      if (from < ordered.runCount() && ordered.run(from).owner().equals(party)) {
+        lots.add(lotAt(ordered, from, meter));
+        to = lots.getLast().to();
+      }
+    }
+    return lots;
+  }
+
   /** In order: each run of a short stack, or a long one's first lots and those of some parties. */
   static List<Lot> of(Stack stack, Set<Hash> parties, Meter meter) {
     List<Lot> lots = new ArrayList<>();
@@ -120,9 +134,19 @@ final class Lots {
 
   /** Gallops from an index, so that a near answer loads few records. */
   private static int firstPast(Stack ordered, int from, Hash owner, boolean pastOwn, Meter meter) {
+    return firstPast(ordered, from, ordered.runCount(), 1, owner, pastOwn, meter);
+  }
+
+  /** The same for an answer that may be anywhere between two indexes. */
+  static int bisect(Stack ordered, int from, int to, Hash owner, boolean pastOwn, Meter meter) {
+    return firstPast(ordered, from, to, to, owner, pastOwn, meter);
+  }
+
+  private static int firstPast(
+      Stack ordered, int from, int to, int firstStride, Hash owner, boolean pastOwn, Meter meter) {
     int low = from;
-    int high = ordered.runCount();
-    for (long stride = 1; low < high; stride = Math.min(2 * stride, high)) {
+    int high = to;
+    for (long stride = firstStride; low < high; stride = Math.min(2 * stride, high)) {
       meter.charge(RUN_TICKS);
       int probe = (int) Math.min(low + stride - 1, (low + high) >>> 1);
       int order = ordered.run(probe).owner().compareTo(owner);

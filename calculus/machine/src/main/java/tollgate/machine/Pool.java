@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import tollgate.codec.Hash;
 import tollgate.machine.Lots.Lot;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
@@ -20,6 +23,9 @@ import tollgate.machine.value.Stack;
  * signs of whose share it is serve programs that were proved before it checked.
  */
 final class Pool {
+  /** Rules 4 looked for a long pool's surplus only among its first parties. */
+  private static final Gate FINDS_ANY_SURPLUS = Gate.since(5);
+
   private static final int MOVE_TICKS = 64;
 
   /** How well a lot fits what is taken, the best first. */
@@ -52,22 +58,30 @@ final class Pool {
 
   private long missing;
 
-  private Pool(Stack stack, long amount, Parties parties, Meter meter) {
+  private Pool(Stack stack, long amount, Parties parties, boolean isSearched, Meter meter) {
     this.amount = amount;
     this.missing = amount;
     this.parties = parties;
     parties.lookedUp().forEach(party -> ranks.putIfAbsent(party, ranks.size()));
     this.lookedUp = ranks.size();
     parties.named().forEach(party -> ranks.putIfAbsent(party, ranks.size()));
-    this.lots = Lots.of(stack, ranks.keySet(), meter);
+    this.lots =
+        isSearched
+            ? Lots.ofOnly(stack, ranks.keySet(), meter)
+            : Lots.of(stack, ranks.keySet(), meter);
     parties.owed().forEach((party, owed) -> spare.put(party, -owed));
     lots.forEach(lot -> spare.merge(partyOf(lot), lot.count(), Long::sum));
   }
 
   /** Takes so many tokens: what one party can spare, then what any can, and then the first. */
-  static Stack.Halves take(Stack stack, long amount, Parties parties, Meter meter) {
-    Pool pool = new Pool(stack, amount, parties, meter);
-    if (pool.spare.size() == 1) {
+  static Stack.Halves take(
+      Stack stack, long amount, Parties parties, Edition edition, Meter meter) {
+    boolean isSearched =
+        edition.has(FINDS_ANY_SURPLUS)
+            && stack.runCount() > Stack.UNORDERED_RUNS_MAX
+            && !parties.owed().isEmpty();
+    Pool pool = new Pool(stack, amount, parties, isSearched, meter);
+    if (pool.spare.size() == 1 && !isSearched) {
       return stack.split(amount);
     }
     Claim best = pool.bestClaim();
@@ -78,7 +92,12 @@ final class Pool {
     if (!parties.owed().isEmpty()) {
       pool.choose(_ -> true);
     }
-    return pool.takeTheChosen(stack, meter);
+    Stack.Halves taken = takeOut(pool.chosen(), stack, meter);
+    if (isSearched && pool.missing > 0) {
+      List<Lot> surplus = Surplus.upTo(pool.missing, taken.rest(), parties.owed(), meter);
+      taken = with(taken, takeOut(surplus, taken.rest(), meter), meter);
+    }
+    return with(taken, taken.rest().split(amount - taken.first().tokens()), meter);
   }
 
   private Claim bestClaim() {
@@ -122,18 +141,32 @@ final class Pool {
     }
   }
 
-  private Stack.Halves takeTheChosen(Stack stack, Meter meter) {
+  /** Each with the number of its tokens that leave. */
+  private List<Lot> chosen() {
+    List<Lot> chosen = new ArrayList<>();
+    leaving.forEach(
+        (index, count) -> {
+          Lot lot = lots.get(index);
+          chosen.add(new Lot(lot.from(), lot.to(), lot.home(), lot.owner(), count));
+        });
+    return chosen;
+  }
+
+  private static Stack.Halves takeOut(List<Lot> shares, Stack stack, Meter meter) {
     Rope chosen = Rope.EMPTY;
     Rope others = stack.runs();
-    for (Map.Entry<Integer, Long> each : leaving.descendingMap().entrySet()) {
+    for (Lot lot : shares.reversed()) {
       meter.charge(MOVE_TICKS);
-      Lot lot = lots.get(each.getKey());
-      Stack.Halves halves = new Stack(others.slice(lot.from(), lot.to())).split(each.getValue());
+      Stack.Halves halves = new Stack(others.slice(lot.from(), lot.to())).split(lot.count());
       chosen = halves.first().runs().concat(chosen);
       Rope after = halves.rest().runs().concat(others.slice(lot.to(), others.size()));
       others = others.slice(0, lot.from()).concat(after);
     }
-    Stack.Halves front = new Stack(others).split(missing);
-    return new Stack.Halves(Lots.join(new Stack(chosen), front.first(), meter), front.rest());
+    return new Stack.Halves(new Stack(chosen), new Stack(others));
+  }
+
+  /** Adds what was split off the rest. */
+  private static Stack.Halves with(Stack.Halves taken, Stack.Halves more, Meter meter) {
+    return new Stack.Halves(Lots.join(taken.first(), more.first(), meter), more.rest());
   }
 }

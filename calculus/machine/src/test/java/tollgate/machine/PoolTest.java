@@ -7,9 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
@@ -36,7 +40,12 @@ class PoolTest {
       } else if (paidIn.getOrDefault(party, 0L) > 0) {
         long amount = 1 + random.nextLong(paidIn.get(party));
         Stack.Halves halves =
-            Pool.take(pool, amount, new Parties(List.of(party), List.of(), Map.of()), meter);
+            Pool.take(
+                pool,
+                amount,
+                new Parties(List.of(party), List.of(), Map.of()),
+                Edition.NEWEST,
+                meter);
         assertThat(byOwner(halves.first())).isEqualTo(Map.of(party, amount));
         paidIn.merge(party, -amount, Long::sum);
         pool = halves.rest();
@@ -47,6 +56,38 @@ class PoolTest {
     assertThat(byOwner(pool)).isEqualTo(paidIn);
     assertThat(runsMax).isGreaterThan(Stack.UNORDERED_RUNS_MAX);
     assertThat(pool.runCount()).isLessThan(Stack.UNORDERED_RUNS_MAX);
+  }
+
+  /** Savers, their fees, those who have left dust, and a reserve, anywhere in the order. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void interestComesOnlyFromWhatALongPoolOwesToNoOne(int seed) {
+    Random random = new Random(seed);
+    Map<Hash, Long> owed = new TreeMap<>();
+    List<Value> runs = new ArrayList<>();
+    for (int i = 0; i < 9_000; i++) {
+      Hash party = Hash.ofText(seed + " " + random.nextInt(seed < 3 ? 1_100 : 2_000));
+      runs.add(new Stack.Tokens(Hash.ofText("turn " + i), party, 100));
+      if (owed.containsKey(party) || owed.size() < 1_100) {
+        owed.merge(party, seed % 3 == 0 ? 99L : 100L, Long::sum);
+      }
+    }
+    runs.add(new Stack.Tokens(Hash.ZERO, new Hash(-1 - ((long) seed << 60), 0, 0, 0), 60_000));
+    Stack pool = new Stack(Rope.of(runs)).byOwner();
+
+    for (Hash saver : List.copyOf(owed.keySet()).subList(700, 712)) {
+      meter.allow(Worker.ACTIVATION_TICKS_MAX / 16);
+      long amount = owed.put(saver, 0L) + 5_000;
+      Parties parties = new Parties(List.of(saver), List.of(), owed);
+      Stack.Halves halves = Pool.take(pool, amount, parties, Edition.NEWEST, meter);
+      pool = halves.rest();
+
+      assertThat(halves.first().tokens()).isEqualTo(amount);
+      Map<Hash, Long> left = byOwner(pool);
+      assertThat(owed)
+          .allSatisfy(
+              (who, due) -> assertThat(left.getOrDefault(who, 0L)).isGreaterThanOrEqualTo(due));
+    }
   }
 
   @Test
