@@ -1,8 +1,8 @@
 # Damage that a peer's request meets is ignored
 
-- Ids: none
+- Ids: `ops/served-damage-stays-ready`
 - Status: fixed
-- Found by: a model tester, by reading
+- Found by: two model testers, by reading and on real processes
 - Test: [`StateOnDiskTest.damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java), [`LogTest.damageThatAReadHasMetGoesWithTheRecordsAroundIt`](../../foundation/host/src/test/java/tollgate/host/LogTest.java)
 
 **How it showed.** A validator that could not read a chunk of its state for a peer stayed `ready`, and logged nothing. One that could not read a cut kept appending to that file, and counted as a lost disk at its next start.

@@ -25,6 +25,7 @@ import tollgate.validator.ValidatorStatus;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.history.Coverage;
 import tollgate.validator.history.CutRecord;
+import tollgate.validator.history.Gap;
 
 /** Reads what has been certified: receipts by id, checkpoints, and whole cuts. */
 final class ReceiptRoutes {
@@ -212,11 +213,16 @@ final class ReceiptRoutes {
     watchers.onceReached(exchange, height, () -> exchange.afterPaying(costMicros, read));
   }
 
+  /** A height that lies under a gap is lacking too if its certificate is in that gap. */
   private Problem lacking(long height) {
-    return validator
-        .status()
-        .history()
-        .gapAt(height)
+    Coverage kept = validator.status().history();
+    return kept.gapAt(height)
+        .or(
+            () ->
+                kept.gaps().stream()
+                    .filter(gap -> gap.fromHeight() > height)
+                    .findFirst()
+                    .map(gap -> new Gap(height, gap.toHeight())))
         .map(Replies::pruned)
         .orElseGet(
             () ->

@@ -11,10 +11,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import tollgate.schema.JsonValue;
 import tollgate.schema.MediaType;
 
 /** Asks the API of a validator that no link reaches. Nothing that it says is verified here. */
 final class ApiQuery {
+  private static final int STATUS_BYTES_MAX = 1 << 20;
+
   private final URI api;
   private final int silenceMsMax;
 
@@ -39,13 +42,27 @@ final class ApiQuery {
     }
   }
 
-  /** The binary answer, or none if it has been pruned. */
-  Optional<byte[]> get(String path, int bytesMax) throws IOException {
+  /** It comes with an error's code unless the validator has caught up. */
+  JsonValue status() throws IOException {
+    HttpURLConnection http = open("/v1/status", MediaType.JSON);
+    boolean isError = http.getResponseCode() >= HttpURLConnection.HTTP_BAD_REQUEST;
+    try (InputStream body = isError ? http.getErrorStream() : http.getInputStream()) {
+      return JsonValue.parse(body == null ? new byte[0] : body.readNBytes(STATUS_BYTES_MAX));
+    }
+  }
+
+  private HttpURLConnection open(String path, String mediaType) throws IOException {
     var http = (HttpURLConnection) URI.create(api + path).toURL().openConnection();
     http.setInstanceFollowRedirects(false);
     http.setConnectTimeout(silenceMsMax);
     http.setReadTimeout(silenceMsMax);
-    http.setRequestProperty("Accept", MediaType.BINARY);
+    http.setRequestProperty("Accept", mediaType);
+    return http;
+  }
+
+  /** The binary answer, or none if it has been pruned. */
+  Optional<byte[]> get(String path, int bytesMax) throws IOException {
+    HttpURLConnection http = open(path, MediaType.BINARY);
     if (http.getResponseCode() == HttpURLConnection.HTTP_GONE) {
       http.disconnect();
       return Optional.empty();

@@ -53,6 +53,7 @@ import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
+import tollgate.validator.history.Leaver;
 
 /** A running validator, wired to its threads, disk, links and HTTP server. */
 final class Node {
@@ -138,7 +139,10 @@ final class Node {
         0,
         () -> {
           validator.expectVoteIn(mark.read());
-          validator.inheritFrom(new LeaverApis(loop, LeaverApis.of(network)));
+          validator.inheritFrom(
+              LeaverApi.placesIn(network).stream()
+                  .<Leaver>map(it -> new LeaverApi(loop, it))
+                  .toList());
           recovery.ifPresent(validator.succession()::recover);
           validator.inheritTime(before.passedMs().getAsLong());
           if (before.isUnbroken()) {

@@ -57,7 +57,7 @@ class MovedValidatorsTest {
     NetworkFile left = write(after(edited, successor, "third").toText());
     NetworkFile later = write(after(left, successor, "fourth").toText());
 
-    assertThat(LeaverApis.of(later)).contains(MOVED);
+    assertThat(LeaverApi.placesIn(later)).extracting(it -> it.seat().api()).contains(MOVED);
     assertThat(files().seat().api()).isEqualTo(MOVED);
   }
 

@@ -2,6 +2,7 @@ package tollgate.validator;
 
 import static java.lang.System.Logger.Level.ERROR;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -45,7 +46,7 @@ import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
 import tollgate.validator.history.Backfill;
-import tollgate.validator.history.Leavers;
+import tollgate.validator.history.Leaver;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Message;
@@ -174,7 +175,7 @@ public final class Validator implements Network.Receiver {
   }
 
   /** Before the start: says which former validators may have history that no member has. */
-  public void inheritFrom(Leavers leavers) {
+  public void inheritFrom(List<Leaver> leavers) {
     keeper.backfill.inheritFrom(leavers);
   }
 

@@ -30,8 +30,8 @@ import tollgate.validator.peers.Peers;
 /**
  * Fills history's gaps from peers, newest first and each from its top, one checked batch at a time,
  * while a {@link Prefetch} brings the next. A gap is given up once the {@link Denials} of its top
- * are complete, and no leaver has it. Even then it is asked for, slowly, at the top and at heights
- * inside, since a peer may have only a part.
+ * are complete, and no member or leaver shows a lower part of it. Even then it is asked for,
+ * slowly, at the top and at heights inside.
  */
 public final class Backfill {
   private static final System.Logger LOG = System.getLogger(Backfill.class.getName());
@@ -54,16 +54,13 @@ public final class Backfill {
   private static final long ROUND_GAP_MICROS = 500_000;
   private static final long LEAVER_PROBE_GAP_MICROS = 10_000_000;
 
-  /** For so long after a handover, an archive waits for leavers that do not answer. */
-  private static final long LEAVER_WAIT_MICROS = 600_000_000;
-
   /**
    * A batch from a height down. Its top record has the hash {@code wanted}, if we know the one
    * above.
    */
   private record Batch(long top, @Nullable Hash wanted, Aim aim) {
     boolean isProbe() {
-      return aim == Aim.PROBE;
+      return aim == Aim.PROBE || aim == Aim.LEAD;
     }
   }
 
@@ -72,6 +69,8 @@ public final class Backfill {
     TOP,
     /** It was asked for earlier and higher up, and may end above that. */
     GUESS,
+    /** It lies lower in a gap whose top no one has, and its server says that it has it. */
+    LEAD,
     /** It is asked of anyone, and only once. */
     PROBE
   }
@@ -88,17 +87,17 @@ public final class Backfill {
   private final Map<Long, Denials> denialsByTop = new HashMap<>();
   private final Fetcher<Batch> fetcher;
   private final Prefetch prefetch;
+  private final Patience patience;
   private long timeoutMicros = TIMEOUT_MICROS;
   private int silencesInARow;
-  private Leavers leavers = Leavers.NONE;
+  private List<Leaver> leavers = List.of();
+  private int leadServer;
   private Encoder received = new Encoder();
   private long nextRoundMicros = Long.MIN_VALUE;
   private long nextProbeMicros = Long.MIN_VALUE;
   private long nextLeaverProbeMicros = Long.MIN_VALUE;
 
-  /**
-   * The leaver that last served us, or -1. It is asked first, and waited for while more is sought.
-   */
+  /** The leaver that last served us, or -1. It is asked first. */
   private int testator = -1;
 
   private boolean mayAsk;
@@ -115,10 +114,11 @@ public final class Backfill {
     this.metrics = metrics;
     this.fetcher = new Fetcher<>(loop, peers.committee().size(), new Requests());
     this.prefetch = new Prefetch(loop, peers);
+    this.patience = new Patience(host, history);
   }
 
   /** Before the first tick: says who else may be asked. */
-  public void inheritFrom(Leavers those) {
+  public void inheritFrom(List<Leaver> those) {
     leavers = those;
   }
 
@@ -159,7 +159,7 @@ public final class Backfill {
     }
     int size = received.raw(slice.bytes().array()).size();
     if (slice.length() == 0) {
-      note(batch, denials -> denials.onLack(peer, Lack.of(slice.bytes())));
+      note(batch, denials -> onDenial(denials, peer, batch.top(), Denial.of(slice.bytes())));
       onAnswer(batch, 0);
       fetcher.rest(peer, LACKER_REST_MICROS);
       askIfIdle();
@@ -174,6 +174,14 @@ public final class Backfill {
     } else {
       fetcher.onAnswer(batch, 0);
       onLie(peer, batch);
+    }
+  }
+
+  private void onDenial(Denials denials, int peer, long top, Denial denial) {
+    if (denial.under() > 0 && history.isWantedUnder(top, denial.under())) {
+      denials.onLead(peer, denial.under());
+    } else {
+      denials.onLack(peer, denial.lack());
     }
   }
 
@@ -225,9 +233,12 @@ public final class Backfill {
       ask(batch);
     } else if (leaver >= 0) {
       askLeaver(leaver, batch);
+    } else if (denials.hasLead()) {
+      follow(denials.takeLead(), batch.top());
     } else if (denials.areComplete(peers.linked())
         && !history.awaitsDisk()
-        && leaversWhere(it -> isAwaited(it, batch.top())).allMatch(denials::hasLeaverDenied)) {
+        && leaversWhere(it -> !denials.hasLeaverDenied(it))
+            .noneMatch(it -> patience.awaits(leavers.get(it).name(), batch.top()))) {
       giveUp(span);
     } else if (loop.nowMicros() >= nextRoundMicros) {
       nextRoundMicros = loop.nowMicros() + ROUND_GAP_MICROS;
@@ -235,10 +246,18 @@ public final class Backfill {
     }
   }
 
+  private void follow(Map.Entry<Integer, Long> lead, long top) {
+    if (history.isWantedUnder(top, lead.getValue())) {
+      leadServer = lead.getKey();
+      ask(new Batch(lead.getValue(), null, Aim.LEAD));
+    }
+  }
+
   private void giveUp(Span above) {
     Gap gap = history.coverage().gapUnder(above);
     givenUp.add(gap.toHeight());
     history.settle(gap);
+    patience.onGivenUp(gap);
     LOG.log(
         history.retention().isArchive() || gap.fromHeight() > 0 ? WARNING : INFO,
         "no validator in reach has the receipts of height %d, so history lacks heights %d to %d"
@@ -246,21 +265,12 @@ public final class Backfill {
   }
 
   private IntStream leaversWhere(IntPredicate test) {
-    return IntStream.range(0, leavers.count()).filter(test);
-  }
-
-  private boolean isAwaited(int leaver, long top) {
-    long epochMicros = loop.wallMicros() - 1000 * peers.committee().start().timeMs();
-    return leaver == testator || (needsAll(top) && epochMicros < LEAVER_WAIT_MICROS);
+    return IntStream.range(0, leavers.size()).filter(test);
   }
 
   private Denials denialsOf(long top) {
-    return denialsByTop.computeIfAbsent(top, _ -> new Denials(peers.committee(), needsAll(top)));
-  }
-
-  /** An archive waits for everyone once. */
-  private boolean needsAll(long top) {
-    return history.retention().isArchive() && !history.isSettled(top);
+    return denialsByTop.computeIfAbsent(
+        top, _ -> new Denials(peers.committee(), patience.needsAll(top)));
   }
 
   /** What is said to a probe reopens nothing. */
@@ -274,6 +284,9 @@ public final class Backfill {
   private void probe() {
     testator = -1;
     prefetch.clear();
+    if (isDone()) {
+      patience.onDone();
+    }
     List<Span> spans = history.unfinished();
     if (spans.isEmpty() || loop.nowMicros() < nextProbeMicros) {
       return;
@@ -287,9 +300,9 @@ public final class Backfill {
       long offset = (long) StrictMath.pow(length, random.nextDouble()) - 1;
       batch = new Batch(gap.fromHeight() + offset, null, Aim.PROBE);
     }
-    if (leavers.count() > 0 && loop.nowMicros() >= nextLeaverProbeMicros) {
+    if (!leavers.isEmpty() && loop.nowMicros() >= nextLeaverProbeMicros) {
       nextLeaverProbeMicros = loop.nowMicros() + LEAVER_PROBE_GAP_MICROS;
-      askLeaver(random.nextInt(leavers.count()), batch);
+      askLeaver(random.nextInt(leavers.size()), batch);
     } else if (!peers.linked().isEmpty()) {
       ask(batch);
     }
@@ -307,10 +320,16 @@ public final class Backfill {
   /** Most leavers are gone, and are worth the longest wait only where history may be lost. */
   private void askLeaver(int leaver, Batch batch) {
     isBusy = true;
-    boolean isPatient = !batch.isProbe() && (leaver == testator || needsAll(batch.top()));
-    Duration silenceMax =
-        Duration.of(isPatient ? TIMEOUT_MICROS_MAX : timeoutMicros, ChronoUnit.MICROS);
-    leavers.fetch(leaver, batch.top(), silenceMax, answer -> onLeaver(leaver, batch, answer));
+    long top = batch.top();
+    boolean isPatient =
+        !batch.isProbe()
+            && (patience.needsAll(top) || patience.hasBeenServedBy(leavers.get(leaver).name()));
+    leavers
+        .get(leaver)
+        .fetch(
+            new Gap(Math.min(top, history.lowestWantedUnder(top)), top),
+            Duration.of(isPatient ? TIMEOUT_MICROS_MAX : timeoutMicros, ChronoUnit.MICROS),
+            answer -> onLeaver(leaver, batch, answer));
   }
 
   /** One that lies is taken to have denied, so that it is neither asked again nor waited for. */
@@ -326,27 +345,39 @@ public final class Backfill {
       resume();
       return;
     }
-    testator = leaver;
     Supplier<byte[]> bytes =
         () -> {
           Encoder out = new Encoder();
           records.forEach(record -> record.encode(out));
           return out.toArray();
         };
-    store(batch, bytes, onNone);
+    long top = records.getFirst().height();
+    store(
+        top < batch.top() ? new Batch(top, null, Aim.LEAD) : batch,
+        bytes,
+        onNone,
+        () -> {
+          testator = leaver;
+          patience.onServedBy(leavers.get(leaver).name());
+        });
   }
 
   private void store(Batch batch, Supplier<byte[]> bytes, Runnable onLie) {
+    store(batch, bytes, onLie, () -> {});
+  }
+
+  private void store(Batch batch, Supplier<byte[]> bytes, Runnable onLie, Runnable onTrue) {
     isBusy = true;
     loop.work(
         Loop.Worker.BULK,
         () -> CheckedBatch.of(bytes.get(), batch.top(), batch.wanted(), peers.committee()),
         checked -> {
-          if (checked.isEmpty() || (batch.aim() == Aim.TOP && checked.get().records().isEmpty())) {
+          if (checked.isEmpty() || !isAsPromised(batch, checked.get().records())) {
             isBusy = false;
             onLie.run();
             return;
           }
+          onTrue.run();
           List<CutRecord> records = checked.get().records();
           if (!records.isEmpty() && !batch.isProbe()) {
             prefetchUnder(records.getLast().height(), checked.get().bytesPerHeight());
@@ -354,6 +385,15 @@ public final class Backfill {
           metrics.count(Count.HEIGHTS_BACKFILLED, records.size());
           history.fill(records, this::resume);
         });
+  }
+
+  private boolean isAsPromised(Batch batch, List<CutRecord> records) {
+    return switch (batch.aim()) {
+      case TOP -> !records.isEmpty();
+      case LEAD ->
+          !records.isEmpty() && history.isWantedUnder(batch.top(), records.getFirst().height());
+      case GUESS, PROBE -> true;
+    };
   }
 
   private void prefetchUnder(long height, int bytesPerHeight) {
@@ -382,6 +422,9 @@ public final class Backfill {
     @Override
     public List<Integer> servers(Batch batch, int attempt) {
       List<Integer> linked = peers.linked();
+      if (batch.aim() == Aim.LEAD) {
+        return List.of(leadServer);
+      }
       if (!batch.isProbe()) {
         return denialsOf(batch.top()).unasked(linked);
       }
@@ -390,6 +433,9 @@ public final class Backfill {
 
     @Override
     public long timeoutMicros(Batch batch, int attempt) {
+      if (batch.aim() == Aim.LEAD && patience.needsAll(batch.top())) {
+        return TIMEOUT_MICROS_MAX;
+      }
       int stretch = batch.isProbe() ? 1 : denialsOf(batch.top()).stretch();
       return Math.clamp(stretch * TIMEOUT_MICROS, timeoutMicros, TIMEOUT_MICROS_MAX);
     }

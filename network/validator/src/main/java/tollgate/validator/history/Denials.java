@@ -3,6 +3,9 @@ package tollgate.validator.history;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import tollgate.crypto.Committee;
 
 /**
@@ -24,6 +27,7 @@ final class Denials {
   private final BitSet asked = new BitSet();
   private final BitSet askedLeavers = new BitSet();
   private final BitSet denyingLeavers = new BitSet();
+  private final NavigableMap<Integer, Long> leads = new TreeMap<>();
   private final int[] failures;
   private final int[] lateAnswers;
 
@@ -48,6 +52,21 @@ final class Denials {
   void onFailure(int peer) {
     asked.set(peer);
     failures[peer]++;
+  }
+
+  /** It lacks the height, but names one in the same gap. That is no denial of the gap. */
+  void onLead(int peer, long height) {
+    onFailure(peer);
+    leads.put(peer, height);
+  }
+
+  /** Gives a peer with the height that it named, once. */
+  Map.Entry<Integer, Long> takeLead() {
+    return leads.pollFirstEntry();
+  }
+
+  boolean hasLead() {
+    return !leads.isEmpty();
   }
 
   /** It answered after it had been taken for silent. */

@@ -110,6 +110,16 @@ public final class History {
         .toList();
   }
 
+  /** Whether a height is lacking with all between it and a higher one, and would not be pruned. */
+  boolean isWantedUnder(long top, long height) {
+    return lowestWantedUnder(top) <= height && height <= top;
+  }
+
+  long lowestWantedUnder(long top) {
+    long gapFrom = coverage().gapAt(top).map(Gap::fromHeight).orElse(top + 1);
+    return Math.max(gapFrom, shelf.prunedHeight() + 1);
+  }
+
   /** Whether a height that we lack was pruned or given up here, in any run. */
   boolean isSettled(long height) {
     return shelf.settled.covers(height);

@@ -35,8 +35,10 @@ public final class HistoryServer {
 
   public void onRequest(int peer, Message.HistoryRequest request) {
     long top = request.top();
-    Message denial = new Message.HistorySlice(top, request.offset(), 0, lackAt.apply(top).code());
-    serve(peer, () -> Optional.of(shelf.holds(top) ? slice(top, request.offset()) : denial));
+    int offset = request.offset();
+    Lack lack = lackAt.apply(top);
+    serve(
+        peer, () -> Optional.of(shelf.holds(top) ? slice(top, offset) : denial(top, offset, lack)));
   }
 
   public void onRequest(int peer, Message.CertificateRequest request) {
@@ -45,6 +47,17 @@ public final class HistoryServer {
 
   private void serve(int peer, Supplier<Optional<Message>> reply) {
     peers.serve(peer, () -> History.attempt(reply).flatMap(message -> message));
+  }
+
+  private Message denial(long top, int offset, Lack lack) {
+    long under =
+        shelf.coverage().spans().reversed().stream()
+            .filter(span -> span.high() < top)
+            .flatMap(span -> shelf.provablePartOf(span).stream())
+            .findFirst()
+            .map(Span::high)
+            .orElse(0L);
+    return new Message.HistorySlice(top, offset, 0, new Denial(lack, under).toBytes());
   }
 
   private Message slice(long top, int offset) {

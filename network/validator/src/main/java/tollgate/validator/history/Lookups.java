@@ -178,18 +178,8 @@ public final class Lookups {
 
   /** What is kept, less the heights under each gap whose certificate lies in it. */
   private Coverage provable() {
-    List<Span> spans = new ArrayList<>();
-    for (Span span : coverage().spans()) {
-      long high = span.high();
-      while (high < span().low() && span.holds(high) && shelf.read(high, false).votes() == null) {
-        high--;
-      }
-      if (span.holds(high)) {
-        spans.add(
-            new Span(span.low(), high, span.fromMs(), span.untilMs(), span.below(), span.bytes()));
-      }
-    }
-    return new Coverage(spans);
+    return new Coverage(
+        coverage().spans().stream().flatMap(span -> shelf.provablePartOf(span).stream()).toList());
   }
 
   /** Whether the certificate above a height was torn off, and lies in a gap. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -128,6 +129,20 @@ final class Shelf {
   CutRecord read(long height, boolean withReceipts) {
     Volume volume = Objects.requireNonNull(byLowHeight.floorEntry(height)).getValue();
     return read(volume, _ -> volume.read(height, withReceipts));
+  }
+
+  /** A span, less the heights at its top whose certificate lies in a gap. */
+  Optional<Span> provablePartOf(Span span) {
+    long high = span.high();
+    while (high < coverage.newest().low()
+        && span.holds(high)
+        && read(high, false).votes() == null) {
+      high--;
+    }
+    return span.holds(high)
+        ? Optional.of(
+            new Span(span.low(), high, span.fromMs(), span.untilMs(), span.below(), span.bytes()))
+        : Optional.empty();
   }
 
   /**

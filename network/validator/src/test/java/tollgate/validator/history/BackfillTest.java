@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +36,7 @@ class BackfillTest {
   private final World world = new World(1);
   private final FakeLinks links = new FakeLinks(world, 4);
   private final Records records = Records.upTo(99);
+  private final List<FakeLoop> loops = new ArrayList<>();
   private final List<History> histories = new ArrayList<>();
   private final List<MemoryDisk> disks = new ArrayList<>();
   private final List<Backfill> backfills = new ArrayList<>();
@@ -156,7 +159,7 @@ class BackfillTest {
   void whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed() {
     joinAll(records, 90, 90);
     boolean[] isUp = {true};
-    inherit((top, _) -> Optional.of(List.of(records.all.get(top))).filter(_ -> isUp[0]));
+    inherit((wanted, _) -> highest(1, wanted, records.all).filter(_ -> isUp[0]));
     runSeconds(3);
     isUp[0] = false;
     runSeconds(60);
@@ -181,12 +184,77 @@ class BackfillTest {
     joinAll(records, 90, 90);
     Duration roundTrip = Duration.ofSeconds(20);
     inherit(
-        (top, silenceMax) ->
-            Optional.of(records.all.subList(0, top + 1).reversed())
-                .filter(_ -> silenceMax.compareTo(roundTrip) > 0));
+        (wanted, silenceMax) ->
+            highest(100, wanted, records.all).filter(_ -> silenceMax.compareTo(roundTrip) > 0));
     runSeconds(60);
 
     assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anArchiveIsNotDoneUntilItHasWhatLiesUnderTheHoldersHoles(boolean hasLeft) {
+    List<CutRecord> holed = without(without(records.all, 61, 62), 31, 34);
+    List.of(0, 1, 2).forEach(member -> join(member, records.all.subList(90, 100)));
+    join(3, hasLeft ? records.all.subList(90, 100) : holed);
+    if (hasLeft) {
+      inherit((wanted, _) -> highest(5, wanted, holed));
+    }
+    runUntilDone(60);
+
+    assertThat(histories.getFirst().coverage().low()).isZero();
+    assertThat(histories.getFirst().coverage().gaps())
+        .containsExactly(new Gap(31, 33), new Gap(61, 61));
+  }
+
+  @Test
+  void aPeerThatNamesALowerHeightAndNeverServesItHoldsUpNoOrdinaryValidator() {
+    retention = Retention.STANDARD;
+    List.of(0, 1, 2).forEach(member -> join(member, records.all.subList(90, 100)));
+    links.attach(
+        3,
+        new FakeLoop(world),
+        (peer, frame) -> {
+          long top = ((Message.HistoryRequest) Decoder.whole(frame, Message::decode)).top();
+          Bytes lead = new Denial(Lack.SETTLED, top - 1).toBytes();
+          links.networkOf(3).send(peer, new Message.HistorySlice(top, 0, 0, lead).toFrame());
+        });
+
+    runUntilDone(3);
+  }
+
+  @Test
+  void aLeaverThatHasServedAnArchiveIsWaitedForAfterARestart() {
+    joinAll(records, 90, 90);
+    inherit((wanted, _) -> highest(1, wanted, records.all));
+    runSeconds(3);
+    restartMemberZero();
+    inherit((_, _) -> Optional.empty());
+    runSeconds(700);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+
+    inherit((wanted, _) -> highest(100, wanted, records.all));
+    runSeconds(2);
+    assertThat(histories.getFirst().span().low()).isZero();
+    assertThat(disks.getFirst().names()).noneMatch(name -> name.startsWith("awaits"));
+  }
+
+  @Test
+  void oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce() {
+    retention = Retention.STANDARD;
+    joinAll(records, 90, 90);
+    runUntilDone(3);
+    world.runFor(3_600_000_000L);
+    retention = Retention.ARCHIVE;
+    restartMemberZero();
+    inherit((_, _) -> Optional.empty());
+    runSeconds(590);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+    runUntilDone(20);
+
+    restartMemberZero();
+    inherit((_, _) -> Optional.empty());
+    runUntilDone(3);
   }
 
   @Test
@@ -348,26 +416,45 @@ class BackfillTest {
         .toList();
   }
 
-  /** Gives member 0 a leaver, which is told the wanted height and how long it may take. */
-  private void inherit(BiFunction<Integer, Duration, Optional<List<CutRecord>>> served) {
-    backfills
-        .getFirst()
-        .inheritFrom(
-            new Leavers() {
-              @Override
-              public int count() {
-                return 1;
-              }
+  /** Gives member 0 a leaver, which is told the wanted heights and how long it may take. */
+  private void inherit(BiFunction<Gap, Duration, Optional<List<CutRecord>>> served) {
+    Leaver leaver =
+        new Leaver() {
+          @Override
+          public String name() {
+            return "old";
+          }
 
-              @Override
-              public void fetch(
-                  int leaver,
-                  long top,
-                  Duration silenceMax,
-                  Consumer<Optional<List<CutRecord>>> answer) {
-                world.after(100_000, () -> answer.accept(served.apply((int) top, silenceMax)));
-              }
-            });
+          @Override
+          public void fetch(
+              Gap wanted, Duration silenceMax, Consumer<Optional<List<CutRecord>>> answer) {
+            world.after(100_000, () -> answer.accept(served.apply(wanted, silenceMax)));
+          }
+        };
+    backfills.getFirst().inheritFrom(List.of(leaver));
+  }
+
+  private static Optional<List<CutRecord>> highest(int count, Gap wanted, List<CutRecord> held) {
+    List<CutRecord> run = new ArrayList<>();
+    for (CutRecord record : held.reversed()) {
+      boolean isNext =
+          run.isEmpty()
+              ? record.height() <= wanted.toHeight()
+              : record.height() == run.getLast().height() - 1;
+      if (isNext && record.height() >= wanted.fromHeight() && run.size() < count) {
+        run.add(record);
+      }
+    }
+    return Optional.of(run);
+  }
+
+  private void restartMemberZero() {
+    histories.getFirst().sync(() -> {});
+    world.runFor(1_000_000);
+    loops.getFirst().kill();
+    join(0, disks.getFirst(), History::open);
+    Stream.of(loops, disks, histories, backfills)
+        .forEach(all -> Collections.swap(all, 0, all.size() - 1));
   }
 
   private void fill(int ownLow, int peersLow) {
@@ -377,11 +464,20 @@ class BackfillTest {
   }
 
   private void runSeconds(int seconds) {
-    for (int tick = 0; tick < 10 * seconds; tick++) {
-      world.runFor(100_000);
-      histories.getFirst().tick(true);
-      backfills.getFirst().tick(true, true);
+    IntStream.range(0, 10 * seconds).forEach(_ -> tick());
+  }
+
+  private void runUntilDone(int secondsMax) {
+    for (int ticks = 0; ticks < 10 * secondsMax && !backfills.getFirst().isDone(); ticks++) {
+      tick();
     }
+    assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  private void tick() {
+    world.runFor(100_000);
+    histories.getFirst().tick(true);
+    backfills.getFirst().tick(true, true);
   }
 
   /** Has a member answer each request with one record, just before the request would time out. */
@@ -407,14 +503,19 @@ class BackfillTest {
   }
 
   private void join(int member, List<CutRecord> held) {
+    join(member, new MemoryDisk(), history -> history.extend(held));
+  }
+
+  private void join(int member, MemoryDisk disk, Consumer<History> start) {
     FakeLoop loop = new FakeLoop(world);
-    disks.add(new MemoryDisk());
+    loops.add(loop);
+    disks.add(disk);
     Host host = new Host(loop, links.networkOf(member), disks.getLast(), world.random());
     Peers peers = new Peers(host, Records.COMMITTEE, member);
     History history = new History(host, retention);
     HistoryServer server = new HistoryServer(history, peers, _ -> lack);
     Backfill backfill = new Backfill(host, history, peers, new Metrics());
-    history.extend(held);
+    start.accept(history);
     histories.add(history);
     backfills.add(backfill);
     links.attach(

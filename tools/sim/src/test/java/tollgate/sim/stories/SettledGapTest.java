@@ -14,9 +14,14 @@ class SettledGapTest {
     Rig rig = new Rig(1, 4, Rig.SETTINGS.withRetention(new Retention(2_000, 40_000)));
     rig.payFor(20);
     assertThat(rig.members()).allMatch(member -> rig.at(member).status().history().low() > 1);
+    Retention larger = isArchive ? Retention.ARCHIVE : Retention.STANDARD;
+    if (isArchive) {
+      // The member that goes might be the only archive, so a new one must hear everyone once.
+      rig.members().forEach(it -> rig.member(it).restartWith(Rig.SETTINGS.withRetention(larger)));
+      rig.members().forEach(rig::awaitReady);
+    }
     rig.members().forEach(rig::kill);
 
-    Retention larger = isArchive ? Retention.ARCHIVE : Retention.STANDARD;
     List<Integer> left = List.of(0, 1, 2);
     left.forEach(member -> rig.member(member).restartWith(Rig.SETTINGS.withRetention(larger)));
     left.forEach(rig::awaitReady);

@@ -1,0 +1,198 @@
+package tollgate.node;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import tollgate.codec.Decoder;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Member;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.Votes;
+import tollgate.host.Loop;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Handover;
+import tollgate.schema.Cuts;
+import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
+import tollgate.validator.history.Backfill;
+import tollgate.validator.history.CutRecord;
+import tollgate.validator.history.Gap;
+import tollgate.validator.history.Leaver;
+
+/**
+ * Reads history from the API of one that has left. Its pages go upwards, and history is filled
+ * downwards, so a batch is a window that ends at the wanted height. One is read at a time.
+ */
+final class LeaverApi implements Leaver {
+  private static final System.Logger LOG = System.getLogger(LeaverApi.class.getName());
+
+  /** Those who left before so many handovers are taken to be gone. */
+  private static final int HANDOVERS_MAX = 8;
+
+  private static final int WINDOW_HEIGHTS_MAX = 512;
+  private static final int WINDOW_BYTES_MAX = 8 << 20;
+  private static final Duration WINDOW_TIME_MAX = Duration.ofSeconds(30);
+
+  /** Where one is, and the last height that it can have. */
+  record Place(NetworkFile.Seat seat, long lastHeight) {}
+
+  private final Loop loop;
+  private final Place place;
+  private volatile int windowHeights = WINDOW_HEIGHTS_MAX;
+
+  LeaverApi(Loop loop, Place place) {
+    this.loop = loop;
+    this.place = place;
+  }
+
+  /** The latest to leave come first. */
+  static List<Place> placesIn(NetworkFile network) {
+    List<Handover> handovers = network.handovers();
+    List<URI> present = network.validators().stream().map(NetworkFile.Seat::api).toList();
+    Set<PublicKey> seen = new HashSet<>(network.members().stream().map(Member::identity).toList());
+    Map<URI, Place> places = new LinkedHashMap<>();
+    for (int i = handovers.size() - 1; i >= Math.max(0, handovers.size() - HANDOVERS_MAX); i--) {
+      for (NetworkFile.Seat seat : network.withHandovers(handovers.subList(0, i)).validators()) {
+        if (seen.add(seat.member().identity()) && !present.contains(seat.api())) {
+          places.putIfAbsent(seat.api(), new Place(seat, handovers.get(i).last().height()));
+        }
+      }
+    }
+    return List.copyOf(places.values());
+  }
+
+  @Override
+  public String name() {
+    return place.seat().member().identity().toString();
+  }
+
+  @Override
+  public void fetch(Gap wanted, Duration silenceMax, Consumer<Optional<List<CutRecord>>> answer) {
+    Thread.ofVirtual()
+        .start(
+            () -> {
+              Optional<List<CutRecord>> records = attempt(wanted, silenceMax);
+              loop.after(0, () -> answer.accept(records));
+            });
+  }
+
+  Optional<List<CutRecord>> attempt(Gap wanted, Duration silenceMax) {
+    URI api = place.seat().api();
+    // Connecting takes a round trip too.
+    Duration timeMax = WINDOW_TIME_MAX.plus(silenceMax.multipliedBy(2));
+    try {
+      return Optional.of(
+          ApiQuery.within(timeMax, () -> highestIn(new ApiQuery(api, silenceMax), wanted)));
+    } catch (IOException silence) {
+      LOG.log(Level.DEBUG, () -> api + " gave no history: " + silence);
+      windowHeights = Math.max(1, windowHeights / 2);
+      return Optional.empty();
+    }
+  }
+
+  private List<CutRecord> highestIn(ApiQuery api, Gap wanted) throws IOException {
+    long top = wanted.toHeight();
+    if (top == 0) {
+      return genesis(api);
+    }
+    if (top <= place.lastHeight()) {
+      List<CutRecord> records =
+          window(api, Math.max(1, top - windowHeights + 1), top, /* endsAtLack= */ false);
+      if (!records.isEmpty()) {
+        return records;
+      }
+    }
+    return under(api, Math.max(1, wanted.fromHeight()), Math.min(top - 1, place.lastHeight()));
+  }
+
+  /**
+   * The highest few that it has in a range. Its status says where to look, and it cannot prove the
+   * last heights under a gap, so it may take a few steps down.
+   */
+  private List<CutRecord> under(ApiQuery api, long lowest, long highest) throws IOException {
+    if (highest < lowest) {
+      return List.of();
+    }
+    JsonValue status = api.status();
+    List<Gap> spans = new ArrayList<>();
+    long low = status.get("retainedFromHeight").nat();
+    for (JsonValue gap : status.find("gaps").map(all -> all.list(it -> it)).orElse(List.of())) {
+      spans.add(new Gap(low, gap.get("fromHeight").nat() - 1));
+      low = gap.get("toHeight").nat() + 1;
+    }
+    spans.add(new Gap(low, highest));
+    for (Gap span : spans.reversed()) {
+      long floor = Math.max(lowest, span.fromHeight());
+      long top = Math.min(highest, span.toHeight());
+      for (long above = top + 1; above > floor; above -= Backfill.HEIGHTS_PER_CERTIFICATE) {
+        long from = Math.max(floor, above - Backfill.HEIGHTS_PER_CERTIFICATE);
+        List<CutRecord> records = window(api, from, top, /* endsAtLack= */ true);
+        if (!records.isEmpty()) {
+          return records;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  private static List<CutRecord> genesis(ApiQuery api) throws IOException {
+    return get(api, 1, 1).map(bytes -> decode(bytes, 1).certified().checkpoint()).stream()
+        .map(genesis -> new CutRecord(genesis, genesis, List.of(), null))
+        .toList();
+  }
+
+  private List<CutRecord> window(ApiQuery api, long lowest, long top, boolean endsAtLack)
+      throws IOException {
+    List<CutRecord> records = new ArrayList<>();
+    Map<Long, Votes> votesByHeight = new HashMap<>();
+    long heldBytes = 0;
+    for (long from = lowest; from <= top; ) {
+      Optional<byte[]> page =
+          get(api, from, Math.min(Backfill.HEIGHTS_PER_CERTIFICATE, top - from + 1));
+      if (page.isEmpty() && endsAtLack) {
+        break;
+      }
+      if (page.isEmpty() || heldBytes > WINDOW_BYTES_MAX) {
+        records.clear();
+        heldBytes = 0;
+      }
+      if (page.isEmpty()) {
+        from += (top - from) / 2 + 1;
+        continue;
+      }
+      Cuts cuts = decode(page.get(), from);
+      List<Checkpoint> chain = cuts.certified().chain();
+      for (int i = 0; i < cuts.receipts().size() && from <= top; i++, from++) {
+        records.add(new CutRecord(chain.get(i + 1), chain.get(i), cuts.receipts().get(i), null));
+      }
+      votesByHeight.put(chain.getLast().height(), cuts.certified().votes());
+      heldBytes += page.get().length;
+    }
+    windowHeights = Math.clamp(2L * records.size(), 1, WINDOW_HEIGHTS_MAX);
+    return records.reversed().stream()
+        .map(record -> record.withVotes(votesByHeight.get(record.height())))
+        .toList();
+  }
+
+  private static Optional<byte[]> get(ApiQuery api, long from, long limit) throws IOException {
+    return api.get("/v1/cuts?from=" + from + "&limit=" + limit, Backfill.BATCH_BYTES_MAX);
+  }
+
+  private static Cuts decode(byte[] page, long from) {
+    Cuts cuts = Cuts.decode(new Decoder(page).withItemsMax(Backfill.BATCH_ITEMS_MAX));
+    if (cuts.receipts().isEmpty() || cuts.certified().checkpoint().height() != from - 1) {
+      throw new MalformedException("the page is not the one that was asked for");
+    }
+    return cuts;
+  }
+}

@@ -1,0 +1,18 @@
+package tollgate.validator.history;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A validator that has left the committee. No link reaches it, but it may hold history. */
+public interface Leaver {
+  /** Fit for a file's name, and the same in every epoch. */
+  String name();
+
+  /**
+   * Asks for unchecked records, from the highest that it has in a gap down, and answers once, on
+   * the loop. The list is empty if it has none of those, and absent if it did not say.
+   */
+  void fetch(Gap wanted, Duration silenceMax, Consumer<Optional<List<CutRecord>>> answer);
+}
