@@ -198,7 +198,7 @@ final class Inquiries {
     }
     boolean isStale = now == Phase.STALE || isOldByClock.getAsBoolean();
     Doubts doubts = new Doubts(now == Phase.FILLING, Optional.of(STALE).filter(_ -> isStale));
-    history.ask(
+    history.askInTurn(
         lookups ->
             answer instanceof Asker<T> asker && asker.hasLeft().getAsBoolean()
                 ? Optional.<T>empty()

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import tollgate.validator.pace.Errands;
 public final class History {
   private static final System.Logger LOG = System.getLogger(History.class.getName());
   private static final long QUESTION_MICROS_PER_SECOND = 600_000;
+  private static final long CHEAP_BYTES_MAX = 128 << 10;
   private static final long MEASURE_MICROS = 1_000_000;
   private static final long SCRUB_GAP_MICROS = 3_600_000_000L;
   private static final long SCRUB_STEP_GAP_MICROS = 150_000;
@@ -145,13 +147,37 @@ public final class History {
   }
 
   public <T> void ask(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
+    ask(questions::add, kept.losses(), question, answer);
+  }
+
+  /** For clients. A question that turns out to be dear starts again, behind others of its kind. */
+  public <T> void askInTurn(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
+    int knownLosses = kept.losses();
+    ask(
+        lookups -> lookups.within(CHEAP_BYTES_MAX, question),
+        (Answer<Optional<T>> first) -> {
+          switch (first) {
+            case Answer.Withheld<Optional<T>>(Unavailable why) ->
+                answer.accept(new Answer.Withheld<>(why));
+            case Answer.Given<Optional<T>>(Optional<T> found) ->
+                found.ifPresentOrElse(
+                    value -> answer.accept(new Answer.Given<>(value)),
+                    () -> ask(questions::addDear, knownLosses, question, answer));
+          }
+        });
+  }
+
+  private <T> void ask(
+      BiPredicate<Supplier<Result<T>>, Consumer<Result<T>>> enqueue,
+      int knownLosses,
+      Function<Lookups, T> question,
+      Consumer<Answer<T>> answer) {
     Consumer<Result<T>> done =
         result -> {
           note(result.kept());
           answer.accept(result.answer());
         };
-    int knownLosses = kept.losses();
-    if (!questions.add(() -> new Result<>(answerNow(question, knownLosses), look()), done)) {
+    if (!enqueue.test(() -> new Result<>(answerNow(question, knownLosses), look()), done)) {
       answer.accept(new Answer.Withheld<>(Unavailable.BUSY));
     }
   }

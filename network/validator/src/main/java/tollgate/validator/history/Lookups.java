@@ -3,6 +3,7 @@ package tollgate.validator.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -40,14 +41,37 @@ public final class Lookups {
     }
   }
 
+  private static final class TooDear extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    TooDear() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
   private final Shelf shelf;
   private final Recent<Long, Opened> opened =
       new Recent<>(
           RECEIPTS_CACHED_MAX,
           each -> Math.min(each.size(), RECEIPTS_CACHED_MAX / CUTS_CACHED_MIN));
 
+  /** What the question in hand may still read of receipts. */
+  private long allowedBytes = Long.MAX_VALUE;
+
   Lookups(Shelf shelf) {
     this.shelf = shelf;
+  }
+
+  /** The answer to a question, unless it would read more receipts than so many bytes hold. */
+  <T> Optional<T> within(long bytes, Function<Lookups, T> question) {
+    allowedBytes = bytes;
+    try {
+      return Optional.of(question.apply(this));
+    } catch (TooDear _) {
+      return Optional.empty();
+    } finally {
+      allowedBytes = Long.MAX_VALUE;
+    }
   }
 
   /** The newest run of heights that has no gap. */
@@ -123,7 +147,7 @@ public final class Lookups {
             && records.size() < Math.min(limit, RECORDS_MAX)
             && receipts < RECEIPTS_READ_MAX;
         at++) {
-      records.add(shelf.read(at, true));
+      records.add(readWhole(at));
       receipts += weightOf(records.getLast().receipts());
     }
     return records;
@@ -187,12 +211,22 @@ public final class Lookups {
     return height < span().low() && checkpoint(height).isEmpty();
   }
 
+  private CutRecord readWhole(long height) {
+    if (allowedBytes < Long.MAX_VALUE) {
+      allowedBytes -= shelf.sizeOf(height);
+      if (allowedBytes < 0) {
+        throw new TooDear();
+      }
+    }
+    return shelf.read(height, true);
+  }
+
   private Opened open(long height) {
     return opened.getOrAdd(height, () -> read(height));
   }
 
   private Opened read(long height) {
-    CutRecord record = shelf.read(height, true);
+    CutRecord record = readWhole(height);
     // A power cut may have torn off the certificate above, until replay brings it back.
     CertifiedCheckpoint certified =
         checkpoint(height)

@@ -127,8 +127,15 @@ final class Shelf {
 
   /** Reads a height that the shelf {@link #holds}. */
   CutRecord read(long height, boolean withReceipts) {
-    Volume volume = Objects.requireNonNull(byLowHeight.floorEntry(height)).getValue();
-    return read(volume, _ -> volume.read(height, withReceipts));
+    return read(volumeAt(height), volume -> volume.read(height, withReceipts));
+  }
+
+  long sizeOf(long height) {
+    return read(volumeAt(height), volume -> volume.sizeOf(height));
+  }
+
+  private Volume volumeAt(long height) {
+    return Objects.requireNonNull(byLowHeight.floorEntry(height)).getValue();
   }
 
   /** A span, less the heights at its top whose certificate lies in a gap. */

@@ -138,13 +138,26 @@ final class Volume {
 
   /** A height's record, with its receipts or with none. */
   CutRecord read(long height, boolean withReceipts) {
+    return at(height, (file, offset, head) -> withReceipts ? recordAt(file, offset) : head);
+  }
+
+  /** About how much a height's record takes, without reading its receipts. */
+  long sizeOf(long height) {
+    return at(height, (file, offset, _) -> file.endOf(file.endOf(offset)) - offset);
+  }
+
+  private interface Found<T> {
+    T read(FramedFile file, long offset, CutRecord head);
+  }
+
+  private <T> T at(long height, Found<T> found) {
     return withFile(
         file -> {
           for (int offset : find(file, Index.fingerprint(height)).toArray()) {
             byte[] head = file.read(offset);
             CutRecord record = Decoder.whole(head, CutRecord::decodeHead);
             if (record.height() == height) {
-              return withReceipts ? recordAt(file, offset) : record;
+              return found.read(file, offset, record);
             }
           }
           throw new MalformedException(name + " has lost height " + height);

@@ -3,7 +3,10 @@ package tollgate.validator.pace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tollgate.host.Loop;
 import tollgate.host.fake.FakeLoop;
@@ -46,6 +49,28 @@ class PaceTest {
       first.add(queue.take());
     }
     assertThat(first).filteredOn("large"::equals).hasSize(5);
+  }
+
+  @Test
+  void dearErrandsGetHalfOfTheTimeWhileCheapOnesWait() {
+    World world = new World(1);
+    FakeLoop loop = new FakeLoop(world);
+    Errands errands = new Errands(loop, Loop.Worker.BULK, 1_000_000);
+    List<Integer> done = new ArrayList<>();
+    IntFunction<Supplier<Integer>> taking =
+        micros ->
+            () -> {
+              world.runFor(micros);
+              return micros;
+            };
+    for (int i = 0; i < 100; i++) {
+      errands.addDear(taking.apply(1_000), done::add);
+      errands.add(taking.apply(100), done::add);
+    }
+    world.runFor(1_000_000);
+
+    assertThat(done).hasSize(200);
+    assertThat(Collections.frequency(done.subList(0, 55), 1_000)).isEqualTo(5);
   }
 
   @Test
