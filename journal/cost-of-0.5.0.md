@@ -14,3 +14,18 @@ A devnet of 16 validators in four regions, with 2 million purses, took 833 deplo
 
 The wait is longer by about 40 ms at the median and 60 ms at the p99. That is near what the full receipt [cost before](short-receipts.md), but the two forms were not run on one build, so the rest is not told apart from it.
 Rate and memory do not differ by more than the runs of one build do. Each bug's file has what its own fix costs in availability.
+
+## After the later fixes
+
+The same runs, with `c7dfee02`, which also has the timeouts, the clocks, the limits on members, and the rationing and checking of history. The host was busy during the first run of each.
+
+| | 0.4.0, short receipts | `c7dfee02`, full receipts |
+|---|---|---|
+| p50, ms | 392, 371, 354 | 428, 383, 385 |
+| p99, ms | 536, 469, 443 | 577, 495, 497 |
+| Unserved; violations | 0; 0 | 0; 0 |
+| The largest validator's peak memory, MiB | 681, 508, 508 | 518, 513, 517 |
+| `bench ledger`, a second | 14,801; 25,537; 19,988 | 14,610; 23,021; 22,167 |
+| `bench merge`, 300 × 2,000, ms | 341, 287, 312 | 400, 315, 323 |
+
+The wait was longer in each pair of runs, by 26 to 54 ms at the p99. So was the merge, by 10 to 59 ms, though the two ranges overlap.
