@@ -15,4 +15,4 @@ The mark is on the run and not the firing, since the woken call may fault in a l
 That was not enough: the call could wait again, for a second timer, and what it parked then passed for the program's own. So what such a call sends, parks or times is marked as well.
 Giving those terms the caller's id as their cause would have needed no mark, but a listener that calls from inside the program's run has none to give.
 
-**Cost.** After that, a fault in the timer's own work retires the program only if a caller's would.
+**Cost.** None, since [the timer's own work is told apart](leads-in-rules-5.md).

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import tollgate.kernel.Proc;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Agenda;
@@ -101,16 +102,14 @@ final class Leftovers {
     Run run = activation.run();
     if (cut.has(TELLS_CALLS_IN_OWN_RUNS)
         && run.deployment().equals(activation.author().id())
-        && (work instanceof Task.Firing firing ? isAnothersCall(firing) : run.servesOthers())) {
+        && (work instanceof Task.Firing firing
+            ? isAnothersCall(firing, run)
+            : run.servesOthers())) {
       activation.noteServesAnother();
     }
   }
 
-  private static boolean isOwn(Run run, Author author) {
-    return !run.servesOthers() && run.deployment().equals(author.id());
-  }
-
-  private boolean isAnothersCall(Task.Firing firing) {
+  private boolean isAnothersCall(Task.Firing firing, Run run) {
     Continuation fired = firing.continuation();
     Author author = fired.author();
     Predicate<Message> isAnothers =
@@ -124,8 +123,16 @@ final class Leftovers {
     }
     return fired.servesAnother()
         || !fired.cause().equals(author.id())
-        || firing.messages().stream()
-            .anyMatch(it -> it.port().published() != null && isAnothers.test(it));
+        || IntStream.range(0, firing.messages().size())
+            .filter(bind -> mayBeACall(fired, bind, run))
+            .mapToObj(firing.messages()::get)
+            .anyMatch(isAnothers);
+  }
+
+  /** Another's call may go on through a receive that the program itself parked. */
+  private static boolean mayBeACall(Continuation fired, int bind, Run run) {
+    return fired.ports().get(bind).published() != null
+        || (run.servesOthers() && !fired.site().takesState(bind));
   }
 
   /**
@@ -140,7 +147,8 @@ final class Leftovers {
     exits.noteFault(author, activation.run().deployment());
     if (work instanceof Task.Firing(Continuation continuation, _)) {
       exits.noteLost(continuation);
-      boolean isOwnRun = isOwn(activation.run(), author);
+      boolean isOwnRun =
+          !activation.servesAnother() && activation.run().deployment().equals(author.id());
       if (activation.isBoundToRetire() && (isOwnRun || !continuation.site().mayBeRetried())) {
         retire(author, activation.run());
       }

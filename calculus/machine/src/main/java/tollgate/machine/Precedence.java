@@ -49,11 +49,17 @@ final class Precedence {
     return other == null ? oldest : other;
   }
 
-  /** A task of a run's, unless a {@link Rehearsal} has kept the run's room for another. */
+  /**
+   * A task of a run's, unless another needs the run's room first: one for which a {@link Rehearsal}
+   * kept it, or any that comes before {@linkplain Strangers a stranger's}.
+   */
   Task inPlaceOf(Task task, Run run) {
     long author = run.nextAuthor();
     Task kept = author == Task.NO_AUTHOR ? null : agenda.underWay(author, run);
-    return kept == null ? task : kept;
+    if (kept == null && !run.isShortOfRoom() && Strangers.isEarly(task, run, cut)) {
+      kept = next(run);
+    }
+    return kept == null || kept.run() != run.serial() ? task : kept;
   }
 
   /** An author's timer that fell due before a run began, and has yet to fire. */

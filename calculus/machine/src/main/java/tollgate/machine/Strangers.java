@@ -62,6 +62,16 @@ final class Strangers {
   }
 
   /**
+   * Whether it would take rationed room before its run's own work, since it is in another's way.
+   */
+  static boolean isEarly(Task task, Run run, CutContext cut) {
+    return task.turn() == Task.Turn.ASIDE
+        && (task.work() instanceof Task.Start || task.work() instanceof Task.Firing)
+        && cut.deposits().isRationed()
+        && cut.state().agenda().oldestTask(run).turn() == Task.Turn.USUAL;
+  }
+
+  /**
    * Call it when a task lacks room. It returns false if the run has more to do before it may wait,
    * and has seen that this comes first.
    */
@@ -70,12 +80,6 @@ final class Strangers {
       return true;
     }
     Agenda agenda = cut.state().agenda();
-    if (agenda.oldestTask(run).turn() == Task.Turn.USUAL) {
-      // Another run found it in the way.
-      cut.state().remove(task);
-      cut.queues().add(run, Task.NO_AUTHOR, task.work());
-      return false;
-    }
     if (Leftovers.hasCallToWindUp(run, agenda)) {
       cut.queues().addAhead(run, new Task.WindingUp());
       return false;

@@ -57,7 +57,15 @@ record Taken(Continuation continuation, List<Message> state, List<Message> calls
     boolean isOfPublisher = message.sender().deployer().equals(receiver.deployer());
     return name.owner().serial() == receiver.serial()
         ? isOfPublisher && !name.published() && isUpgradable(receiver)
-        : isOfPublisher || message.sender().author() == name.owner().serial();
+        : (isOfPublisher || message.sender().author() == name.owner().serial())
+            && mayBeAVersion(receiver);
+  }
+
+  /** An upgrade imports the name that it takes over. */
+  private static boolean mayBeAVersion(Author author) {
+    return isUpgradable(author)
+        || author.code().program().program().header().imports().stream()
+            .anyMatch(imported -> imported.type().isUpgradable());
   }
 
   private static boolean isUpgradable(Author author) {

@@ -184,6 +184,11 @@ final class Worker {
       slice.advance();
       return;
     }
+    if (Strangers.isEarly(task, run, cut)) {
+      moveOutOfTheWay(task, run);
+      slice.advance();
+      return;
+    }
     switch (task.work()) {
       case Task.Firing firing when WholeCalls.isOutOfDate(firing, run, cut) -> {
         state.remove(task);
@@ -282,8 +287,12 @@ final class Worker {
       taken.state().forEach(message -> rendezvous.giveBack(message, run));
       cut.queues().add(run, Task.NO_AUTHOR, new Task.Delivery(taken.callers(), Task.Cursor.START));
     } else if (run.isShortOfRoom()) {
-      state.remove(task);
-      cut.queues().add(run, Task.NO_AUTHOR, task.work());
+      moveOutOfTheWay(task, run);
     }
+  }
+
+  private void moveOutOfTheWay(Task task, Run run) {
+    state.remove(task);
+    cut.queues().add(run, Task.NO_AUTHOR, task.work());
   }
 }

@@ -227,6 +227,12 @@ class RightPartyTest {
         contract redeem(@n: Int) = { for (<- open) { open!() | ask!(n) at 95000 } } |
         contract ask(@n: Int) = { for (@all: Stack <- pot) { out!(count(all) / n) | retire() } }""",
         """
+        contract redeem(@n: Int) = { for (<- open) { open!() | ask!(n) } } |
+        new next in {
+          for (@n: Int <- ask) { next!(n) } | for (@n: Int <- ask) { next!(n) } |
+          contract next(@n: Int) = { for (@all: Stack <- pot) { out!(count(all) / n) | retire() } }
+        }""",
+        """
         contract redeem(@n: Int) = { ask!(n) } |
         for (@n: Int <= ask & @all: Stack <= pot) {
           if (n > 9) { pot!(all) } else { out!(count(all) / n) | retire() }
@@ -253,6 +259,49 @@ class RightPartyTest {
     Hash good = run(world, "bob", "import redeem\nredeem!(1)");
     world.settle();
     assertThat(world.outputOf(good)).containsExactly("500");
+  }
+
+  @Test
+  void norDoesOneKeepAFaultyCloseInTheSameRunFromRetiringIt() {
+    World world = new World();
+    run(
+        world,
+        "ada",
+        """
+        new ask, close, soon, open, pot, ring in {
+          publish ask | publish close | ring!() at 90000 | pot!(draw(payer, 500)) |
+          contract ask() = { for (<- open) { open!() } } |
+          for (<- ring) { open!() | soon!() } | for (<- soon) { close!(0) } |
+          contract close(@n: Int) = { for (@all: Stack <- pot) { emit(count(all) / n) | retire() } }
+        }""");
+    run(world, "eve", "import ask\nask!()");
+    world.cutAt(90_000);
+    world.settle();
+
+    assertThat(world.machine.held(World.address("ada"))).isZero();
+  }
+
+  @Test
+  void aPublishersProgramsThatAreNoVersionsKeepNoneOfEachOthersMessages() {
+    World world = new World();
+    run(
+        world,
+        "ada",
+        """
+        new lend, post, jobs in {
+          publish lend | publish post | contract lend(ret) = { ret!(*jobs) } |
+          contract post(@n: Int) = { jobs!(n) }
+        }""");
+    String worker =
+        """
+        import lend
+        new ret, out(`rho:io:stdout`) in { lend!(*ret) | for (jobs <- ret) { for (@n <- jobs) { out!(6 / n) } } }""";
+    run(world, "ada", worker);
+    Hash bad = run(world, "eve", "import post\npost!(0)");
+    run(world, "ada", worker);
+
+    assertThat(world.noticesOf(bad)).extracting(Notice::kind).contains(Notice.Kind.BOUNCE);
+    assertThat(world.outputOf(run(world, "bob", "import post\npost!(2)"))).containsExactly("3");
   }
 
   @Test

@@ -88,6 +88,28 @@ class WholeCallsTest {
     assertThat(world.history).flatMap(Progress::output).containsExactly("\"late\"");
   }
 
+  /** The first of the two receives would be cheap, but takes only a message with a caller. */
+  @Test
+  void aRehearsalPassesOverWhatTheCallWill() {
+    start(
+        Budget.DEFAULT,
+        """
+        new archive, size, state, keep, via, out(`rho:io:stdout`) in {
+          publish archive | publish size | state!(7) | @"via"!(*via) |
+          contract archive() = { for (@n: Int <- state) { via!(*keep) | for (next <- via) { next!(n) } } } |
+          contract keep(@n: Int) = { state!(n) | emit(caller()) } |
+          contract keep(@n: Int) = { state!(n) | @"copies"!(text, text) } |
+          contract size() = { for (@n: Int <- state) { state!(n) | out!(n) } }
+        }""");
+    Hash archive = world.deploy("eve", "import archive\narchive!()");
+    world.cut();
+    world.deploy("ann", "import size\nsize!()");
+    world.cut();
+
+    assertThat(world.progressOf(archive).getLast().phase()).isEqualTo(Progress.Phase.RUNNING);
+    assertThat(world.history).flatMap(Progress::output).containsExactly("7");
+  }
+
   /** The program puts up nothing, so callers' deposits do not foresee its copies. */
   private Hash start(Budget budget, String source) {
     world = new World(Edition.NEWEST, budget, CollectorTest.SCARCE).restartingAfterEachCut();

@@ -3,6 +3,7 @@ package tollgate.state;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
 
 /** What strangers can make an accepted run wait for, and what a payer can do about it. */
@@ -204,6 +206,39 @@ class HeldUpTest {
       receipt = receiptOf(receipt, exchange.cut());
     }
     assertThat(receipt.status()).isEqualTo(Receipt.Status.FOLLOW_UP);
+  }
+
+  /** A call to the stranger's program finds the listener in the way of a timer. */
+  @Test
+  void notEvenIfTheStrangerHurriesItOn() {
+    String source =
+        """
+        new add, spin in {
+          publish add | contract add() = { @"bell"!() | spin!(40000) } |
+          contract spin(@i) = { if (i > 0) { spin!(i - 1) } else { emit("added") } }
+        }""";
+    CheckedCut.Entry board = exchange.deploy(0, source);
+    send(board);
+    rationRoom();
+    String listener =
+        """
+        new poke in {
+          publish poke | contract poke() = { Nil } | poke!() at now() + 100 |
+          for (<- @"bell") { emit("heard") }
+        }""";
+    CheckedCut.Entry stranger = exchange.sendTo(6, listener);
+    send(stranger);
+    Receipt last = send(exchange.callOf(1, "import add\nadd!()", board, "add"));
+    List<Effects.Event> events = new ArrayList<>();
+    while (last.status() == Receipt.Status.RUNNING) {
+      Receipt next =
+          receiptOf(
+              last, exchange.cut(exchange.callOf(6, "import poke\npoke!()", stranger, "poke")));
+      events.addAll(next.equals(last) ? List.of() : next.effects().events());
+      last = next;
+    }
+
+    assertThat(events).extracting(Effects.Event::value).containsExactly("\"added\"", "\"heard\"");
   }
 
   @Test
