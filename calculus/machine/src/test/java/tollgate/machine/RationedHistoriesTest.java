@@ -3,6 +3,7 @@ package tollgate.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +58,7 @@ class RationedHistoriesTest {
   private Budget budget;
   private World world;
   private long height;
+  private boolean isSwitched;
 
   static LongStream seeds() {
     // The last three once showed state whose loss went unnoticed.
@@ -67,13 +69,13 @@ class RationedHistoriesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyCallTakesEffectOrIsToldAndOnlyWhatIsOutOfReachIsDropped(long seed) {
-    play(seed, false);
+    play(seed, false, 0);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void soItIsWhileStrangersListenAndTheirCodeAllRuns(long seed) {
-    play(seed, true);
+    play(seed, true, 0);
     for (Hash listener : listeners) {
       assertThat(world.noticesOf(listener)).isEmpty();
     }
@@ -85,15 +87,26 @@ class RationedHistoriesTest {
     assertThat(heard + waiting).isEqualTo(listeners.size());
   }
 
-  private void play(long seed, boolean hasListeners) {
+  /** Rules 4 may have lost calls untold, and a counter's state. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItIsFromTheSwitchOnWithAllThatRules4LeftWaiting(long seed) {
+    play(seed, seed % 2 == 0, 5 + (int) (7 * seed % (CUTS - 10)));
+  }
+
+  private void play(long seed, boolean hasListeners, int cutsOfRules4) {
+    isSwitched = cutsOfRules4 == 0;
     Random random = new Random(new Random(seed).nextLong());
     int slice = random.nextBoolean() ? 1_000 : random.nextInt(40, 400);
     budget = new Budget(slice, 16 * slice, 250 * slice, 115 * slice, 1_000, 8, 100);
-    world = new World(Edition.NEWEST, budget, CollectorTest.SCARCE);
+    world = new World(isSwitched ? Edition.NEWEST : Edition.RULES_4, budget, CollectorTest.SCARCE);
     if (random.nextBoolean()) {
       world.restartingAfterEachCut();
     }
-    world.deploy("hog", CollectorTest.HOG, new Data.Text("x".repeat(9_000)));
+    // Rules 4 would fault some of the counters if they had to wait.
+    if (isSwitched) {
+      ration();
+    }
     List<List<Hash>> calls = new ArrayList<>();
     for (int i = 0; i < COUNTERS; i++) {
       String source = counter(i, random);
@@ -106,9 +119,19 @@ class RationedHistoriesTest {
       calls.add(new ArrayList<>());
     }
     finish();
+    if (!isSwitched) {
+      ration();
+    }
     // The counters put up nothing, so callers' deposits do not foresee their copies.
     world.takingDeposits();
+    int[] earlier = new int[COUNTERS];
     for (int cut = 0; cut < CUTS; cut++) {
+      if (!isSwitched && cut == cutsOfRules4) {
+        world.switchToRules5();
+        isSwitched = true;
+        Arrays.setAll(earlier, i -> calls.get(i).size());
+        calls.forEach(List::clear);
+      }
       for (int left = random.nextInt(3); left > 0; left--) {
         int i = random.nextInt(COUNTERS);
         // Only the first counter is ever made to lose its state.
@@ -128,13 +151,19 @@ class RationedHistoriesTest {
     for (int i = 0; i < COUNTERS; i++) {
       Hash asks = world.deploy("reader", "import size%1$d\nsize%1$d!()".formatted(i));
       finish();
-      if (i == 0 && world.outputOf(asks).isEmpty()) {
+      if ((i == 0 || cutsOfRules4 > 0) && world.outputOf(asks).isEmpty()) {
         assertThat(world.noticesOf(asks)).extracting(Notice::kind).contains(Notice.Kind.DROP);
       } else {
         assertThat(calls.get(i)).flatMap(world::noticesOf).isEmpty();
-        assertThat(world.outputOf(asks)).containsExactly("" + calls.get(i).size());
+        assertThat(world.outputOf(asks)).hasSize(1);
+        assertThat(Integer.parseInt(world.outputOf(asks).getFirst()) - calls.get(i).size())
+            .isBetween(0, earlier[i]);
       }
     }
+  }
+
+  private void ration() {
+    world.deploy("hog", CollectorTest.HOG, new Data.Text("x".repeat(9_000)));
   }
 
   private static String counter(int number, Random random) {
@@ -164,6 +193,11 @@ class RationedHistoriesTest {
 
   private void cut(long afterMs) {
     long timeMs = world.timeMs + afterMs;
+    if (!isSwitched) {
+      height++;
+      world.cutAt(timeMs);
+      return;
+    }
     Map<Long, Term> uncollected = termsWithoutCollecting(++height, timeMs);
     world.cutAt(timeMs);
     Map<Long, Term> kept = termsOf(world.records);

@@ -66,11 +66,25 @@ class UpgradeTest {
   @ParameterizedTest
   @MethodSource("switches")
   void leftAloneEveryWalletEndsAsItWouldHaveUnderTheOldRules(String name, int height) {
+    assertWalletsEndAlike(name, height, 4);
+  }
+
+  /** The second switch finds runs, tasks and suspects just as the first left them. */
+  @ParameterizedTest
+  @MethodSource("switches")
+  void soItDoesIfRules5FollowAtOnce(String name, int height) {
+    assertWalletsEndAlike(name, height, 5);
+  }
+
+  private void assertWalletsEndAlike(String name, int height, int rules) {
     ReleasedHistory history = ReleasedHistory.read(name);
     runUnderRules3(history, height);
     Ledger unswitched = ReplayTest.restored(ledger, rulebook);
-    switchWith(emptyCutAt(ledger.checkpoint().timeMs()));
+    while (ledger.checkpoint().rules() < rules) {
+      switchWith(emptyCutAt(ledger.checkpoint().timeMs()));
+    }
     finish();
+    assertThat(ledger.census().held()).isEqualTo(ledger.checkpoint().supply().held());
     List<Long> switched = wallets(history).map(ledger::balance).toList();
 
     ledger = unswitched;
@@ -79,7 +93,11 @@ class UpgradeTest {
   }
 
   private void runUnderRules3(ReleasedHistory history, int height) {
-    rulebook = Rulebook.of(history.rules(), GatedRules.standard(Edition.RULES_4));
+    rulebook =
+        Rulebook.of(
+            history.rules(),
+            GatedRules.standard(Edition.RULES_4),
+            GatedRules.standard(Edition.RULES_5));
     ledger = Ledger.create(history.genesis(), rulebook);
     history.cuts().subList(0, height).forEach(cut -> note(ledger.apply(cut)));
     assertThat(ledger.checkpoint().rules()).isEqualTo(3);

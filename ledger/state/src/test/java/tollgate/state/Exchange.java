@@ -74,6 +74,7 @@ final class Exchange {
   private final Map<String, VerifiedProgram> pinned = new HashMap<>();
   private long nonce;
   private boolean isChecked = true;
+  private boolean isSwitching;
 
   Exchange(Budget budget) {
     this(budget, FUEL);
@@ -268,6 +269,11 @@ final class Exchange {
     ledger.switchRulesAndApply(cut, Workers.NONE);
   }
 
+  /** Has the next cut, with all its checks, be the first under the next rules. */
+  void switchRulesInNextCut() {
+    isSwitching = true;
+  }
+
   /** A cut of one lane. */
   Applied cut(CheckedCut.Entry... entries) {
     return cutOf(List.of(Arrays.asList(entries)));
@@ -284,13 +290,15 @@ final class Exchange {
             IntStream.range(0, lanes.size())
                 .mapToObj(i -> new CheckedCut.Lane(i, lanes.get(i)))
                 .toList());
+    boolean switches = isSwitching;
+    isSwitching = false;
     if (!isChecked) {
-      return ledger.apply(cut);
+      return apply(cut, ledger, switches, Workers.NONE);
     }
-    Applied again = restored().apply(cut, Schedules.any(cut.height()));
+    Applied again = apply(cut, restored(), switches, Schedules.any(cut.height()));
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
-    Applied applied = ledger.apply(cut);
+    Applied applied = apply(cut, ledger, switches, Workers.NONE);
     allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
     assertThat(again.receipts()).isEqualTo(applied.receipts());
     assertThat(again.dropped()).isEqualTo(applied.dropped());
@@ -303,6 +311,10 @@ final class Exchange {
       }
     }
     return applied;
+  }
+
+  private static Applied apply(CheckedCut cut, Ledger to, boolean switches, Workers workers) {
+    return switches ? to.switchRulesAndApply(cut, workers) : to.apply(cut, workers);
   }
 
   /** Empty cuts, until nothing is delayed or running. */

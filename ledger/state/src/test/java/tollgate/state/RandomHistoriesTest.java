@@ -17,6 +17,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Receipt;
@@ -67,6 +68,16 @@ class RandomHistoriesTest {
     assertThat(escrow()).containsOnly(0L);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIfTheRulesChangeHalfWay(long seed) {
+    Random random = randomOf(seed);
+    play(random, starved(random), random.nextInt(10, CUTS));
+
+    assertThat(exchange.ledger.checkpoint().rules()).isEqualTo(5);
+    assertThat(escrow()).containsOnly(0L);
+  }
+
   /** Neighbouring seeds would begin with nearly the same numbers. */
   private static Random randomOf(long seed) {
     return new Random(new Random(seed).nextLong());
@@ -87,7 +98,13 @@ class RandomHistoriesTest {
   }
 
   private void play(Random random, Budget slices) {
-    exchange = new Exchange(slices, RICH, new Tariff(random.nextInt(1, 1000), CAPACITY_BYTES));
+    play(random, slices, 0);
+  }
+
+  private void play(Random random, Budget slices, int cutsOfRules4) {
+    Edition first = cutsOfRules4 > 0 ? Edition.RULES_4 : Edition.NEWEST;
+    exchange =
+        new Exchange(first, slices, RICH, new Tariff(random.nextInt(1, 1000), CAPACITY_BYTES));
     RandomHistory history = new RandomHistory(exchange, random);
     for (int cut = 0; cut < CUTS; cut++) {
       List<CheckedCut.Entry> entries = new ArrayList<>();
@@ -103,6 +120,9 @@ class RandomHistoriesTest {
         }
       }
       exchange.cutOf(List.of(entries)).receipts().forEach(RandomHistoriesTest::check);
+      if (cut + 1 == cutsOfRules4) {
+        exchange.switchRulesInNextCut();
+      }
       assertThat(exchange.ledger.storageUse()).isEqualTo(exchange.restored().storageUse());
       assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
     }

@@ -70,17 +70,31 @@ class RandomProgramsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noneHaltsTheLedgerAndOnceAllHaveRetiredNoMoneyIsHeld(long seed) {
+    playToTheEnd(seed, Edition.NEWEST);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIfTheRulesChangeHalfWay(long seed) {
+    playToTheEnd(seed, Edition.RULES_4);
+    assertThat(exchange.ledger.checkpoint().rules()).isEqualTo(5);
+  }
+
+  private void playToTheEnd(long seed, Edition first) {
     random = new Random(new Random(seed).nextLong());
     int slice = random.nextInt(30, 600);
     Budget budget =
         random.nextBoolean() ? Budget.DEFAULT : new Budget(slice, 4 * slice, 0, 64 * slice, 9, 200);
-    exchange = new Exchange(budget, RICH, new Tariff(random.nextInt(1, 4), 1L << 40));
+    exchange = new Exchange(first, budget, RICH, new Tariff(random.nextInt(1, 4), 1L << 40));
     for (int cut = 0; cut < CUTS; cut++) {
       List<CheckedCut.Entry> entries = new ArrayList<>();
       for (int left = random.nextInt(4); left > 0; left--) {
         entries.addAll(deploymentsOfANewProgram());
       }
       entries.stream().limit(1).forEach(exchange::dryRun);
+      if (first != Edition.NEWEST && cut == CUTS / 2 + seed % (CUTS / 2)) {
+        exchange.switchRulesInNextCut();
+      }
       exchange.cutOf(List.of(entries)).receipts().forEach(RandomHistoriesTest::check);
       assertThat(exchange.ledger.census().heldByPurse())
           .allSatisfy((purse, held) -> assertThat(exchange.ledger.held(purse)).isEqualTo(held));
