@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tollgate.kernel.Data;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
 import tollgate.prover.Proof;
 import tollgate.prover.Prover;
 
@@ -71,6 +73,8 @@ class SaversTest {
           "pool!(p)",
           "back!(p)",
           "later!(p)",
+          "later!(p) | tick!(2)",
+          "sink!(p)",
           "Nil");
 
   /** Ways to hand the stack {@code p} on to other code. */
@@ -96,9 +100,39 @@ class SaversTest {
       new c in { if (TEST) { c!() } | for (<- c) { ? } }
       new c, d in { if (TEST) { d!() } | contract d() = { c!() } | for (<- c) { ? } }
       new c in { if (TEST) { c!() } | for (<- c) { ? } until now() + 5 else { ? } }
-      new c, d in { c!(p) | if (TEST) { d!() } | for (<- d) { for (@p <- c) { ? } } }"""
+      new c, d in { c!(p) | if (TEST) { d!() } | for (<- d) { for (@p <- c) { ? } } }
+      new c, d in { for (<- d) { c!() } | for (<- c) { ? } }
+      split p at 1 into a, p { pool!(a) | ? } else { ? }"""
           .lines()
           .toList();
+
+  /** What becomes of a stack on {@code later}. */
+  private static final List<String> LATERS =
+      """
+      Nil
+      contract tick(@n) = { if (n > 0) { for (@p <- later) { later!(p) | tick!(n - 1) at now() + 5 } } }
+      contract tick(@n) = { for (@p <- later) { ? } }
+      contract later(@p) = { deposit(p, deployer()) }
+      contract poke(@k: Int) = { for (@p <- later) { ? } }
+      for (@k: Int <- poke & @p <- later) { ? }
+      for (@k: Int <- poke) { if (k > 0) { for (@p <- later) { ? } } }"""
+          .lines()
+          .toList();
+
+  private static final List<String> CLOSES =
+      """
+      contract close(@k: Int) = { for (@p <- pool) { END } }
+      contract close(@k: Int) = { for (@p <- pool) { END } }
+      for (@k: Int <= close & @p <= pool) { END }
+      for (@k: Int <- close & @p <- pool) { END }
+      for (@k: Int <- close) { emit(1 / k) | for (@p <- pool) { END } }
+      contract close(@k: Int) = { ended!() } | for (<- ended; @p <- pool) { END }"""
+          .lines()
+          .toList();
+
+  /** Like an auction that is never outbid, it refunds what it gets. */
+  private static final String SINK =
+      "new sink in { publish sink | contract sink(@s: Stack) = { Nil } }";
 
   @Test
   void eachSaverIsRefundedWhatItHasNotTakenOut() {
@@ -123,25 +157,41 @@ class SaversTest {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     String source =
         """
-        new save, take, close, pool, later, back in { publish save | publish take | publish close | pool!(()) |
+        import sink from "sink"
+        new save, take, close, poke, pool, later, back, tick, ended in {
+          publish save | publish take | publish close | publish poke | pool!(()) |
           contract save(@money: Stack) = { for (@pot <- pool) { pool!(join(pot, money)) } } |
           contract take(@n: Nat, @to: Address) = { for (@pot <- pool) {
             split pot at n into due, rest { deposit(due, to) | pool!(rest) } else { pool!(pot) } } } |
           contract back(@p) = { pool!(p) } |
-          contract close() = { for (@p <- pool) { %s%s } }
+          %s |
+          %s
         }"""
-            .formatted(fate(random, 2), random.nextBoolean() ? " | retire()" : "");
-    if (!(Prover.prove(source) instanceof Proof proof)) {
+            .formatted(
+                pick(CLOSES, random)
+                    .replace("END", fate(random, 2) + (random.nextBoolean() ? " | retire()" : "")),
+                pick(LATERS, random).replace("?", fate(random, 0)));
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> SINK));
+    if (!(Prover.prove(source, options) instanceof Proof proof)) {
       return false;
     }
     World world = new World();
+    world.deploy("auction", SINK);
+    world.settle();
     world.deploy("bank", proof.program());
     world.settle();
     SAVERS.forEach(saver -> pay(world, saver, "save", 1000));
     take(world, SAVERS.getLast(), 1000);
-    world.deploy("bank", "import close\nclose!()");
-    for (int cut = 0; cut < 5; cut++) {
-      world.settle();
+    for (String name : List.of("close", "poke", "close", "poke")) {
+      if (world.machine.published(World.address("bank"), name).isPresent()) {
+        String call = "import %s\n%<s!(%d)".formatted(name, random.nextInt(2));
+        if (world.attempt(call) instanceof Proof calling) {
+          world.deploy("eve", calling.program());
+        }
+      }
+      for (int cut = 0; cut < 3; cut++) {
+        world.settle();
+      }
     }
     assertThat(SAVERS.stream().map(it -> world.balance(it + ".wallet")))
         .as("seed %d%n%s", seed, source)

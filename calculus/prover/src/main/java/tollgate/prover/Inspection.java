@@ -28,15 +28,21 @@ public final class Inspection {
     return DeepStack.call(() -> Lockups.of(program, null));
   }
 
-  /** Why the prover would refuse a program that was built elsewhere, or by an earlier release. */
-  public static Optional<Unproved> objectionToBuilt(VerifiedProgram program) {
-    return objection(() -> Audit.checkBuilt(program));
+  /**
+   * Why the prover would refuse a program that was built elsewhere, or by an earlier release.
+   *
+   * @param imported the programs of all its imports, in order, or none if they are not at hand
+   */
+  public static Optional<Unproved> objectionToBuilt(
+      VerifiedProgram program, List<VerifiedProgram> imported) {
+    return objection(() -> Audit.checkBuilt(program, imported));
   }
 
-  /** Why a program should not be deployed with these arguments, where there are so many tokens. */
-  public static Optional<Unproved> objectionToArguments(Instance deployment, LongSupplier supply) {
+  /** Why a program should not be deployed with these arguments, given the tokens and the time. */
+  public static Optional<Unproved> objectionToArguments(
+      Instance deployment, LongSupplier supply, long nowMs) {
     return objection(
-        () -> Audit.checkArguments(deployment.program(), deployment.arguments(), supply));
+        () -> Audit.checkArguments(deployment.program(), deployment.arguments(), supply, nowMs));
   }
 
   /** Why it should not be deployed with its imports pinned to these deployments, in order. */

@@ -38,10 +38,12 @@ import tollgate.prover.flow.Declines;
 import tollgate.prover.flow.Flow;
 import tollgate.prover.flow.LostCallers;
 import tollgate.prover.flow.PooledRefunds;
+import tollgate.prover.flow.Publishers;
 import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
 import tollgate.prover.flow.Sorts;
 import tollgate.prover.flow.StatedSorts;
+import tollgate.prover.flow.TakenItems;
 import tollgate.prover.lower.Lowering;
 import tollgate.prover.lower.Rewrites;
 import tollgate.prover.toll.Tactic;
@@ -106,13 +108,12 @@ final class Search {
     if (!options.allowsFaults()) {
       Tolls.Solution solution = found.solution();
       LostCallers.check(written);
-      PooledRefunds.check(
-          found.flow(),
-          found.routes(),
-          (name, test) -> linker.publisher(name).map(test::test).orElse(true));
+      Publishers publishers = (name, test) -> linker.publisher(name).map(test::test).orElse(true);
+      PooledRefunds.check(found.flow(), found.routes(), publishers);
+      TakenItems.check(found.flow(), found.routes());
       IntFunction<ChannelType> imports = it -> Objects.requireNonNull(linker.types.get(it));
       CertainFaults.check(found.flow(), found.routes(), solution::shape, imports);
-      CallerFaults.check(found.flow(), found.routes(), solution::shape, imports);
+      CallerFaults.check(found.flow(), found.routes(), solution::shape, imports, publishers);
       found.routes().strangers().check(solution::shape, solution::cost);
     }
     return found.proof();

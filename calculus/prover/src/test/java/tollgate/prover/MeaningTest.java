@@ -203,13 +203,13 @@ class MeaningTest {
       String source = story.substring(story.indexOf('\n') + 1, story.indexOf("\n--\n"));
       Attempt strict = Prover.prove(source);
       if (strict instanceof Proof proof) {
-        assertThat(Inspection.objectionToBuilt(proof.program())).as(story).isEmpty();
+        assertThat(Inspection.objectionToBuilt(proof.program(), List.of())).as(story).isEmpty();
       } else if (strict instanceof Unproved why
           && audited.contains(why.code())
           && !why.message().contains("`caller()`")) {
         // Where it is unclear whom `caller()` names, the flag has the bytes say whom.
         Proof lax = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
-        assertThat(Inspection.objectionToBuilt(lax.program())).as(story).isPresent();
+        assertThat(Inspection.objectionToBuilt(lax.program(), List.of())).as(story).isPresent();
       }
     }
   }
@@ -245,7 +245,7 @@ class MeaningTest {
             .program()
             .instantiate(List.of(new Data.Int(argument)), List.of(Hash.ZERO))
             .instanceOrThrow();
-    assertThat(Inspection.objectionToArguments(call, () -> 1).isPresent()).isEqualTo(isRefused);
+    assertThat(Inspection.objectionToArguments(call, () -> 1, 0).isPresent()).isEqualTo(isRefused);
   }
 
   @ParameterizedTest
@@ -269,8 +269,82 @@ class MeaningTest {
             .program()
             .instantiate(List.of(new Data.Int(rate)), List.of(Hash.ZERO))
             .instanceOrThrow();
-    assertThat(Inspection.objectionToArguments(call, () -> 1_000_000_000_000L).isPresent())
+    assertThat(Inspection.objectionToArguments(call, () -> 1_000_000_000_000L, 0).isPresent())
         .isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "emit(total * (now() - start) / 31536000000); 500000000; true",
+        "emit(total * (now() - start) / 31536000000); 1000; false",
+        "emit(total / 31536000000 * (now() - start)); 500000000; false",
+        "if (now() < start + 31536000000) emit(total * (now() - start)); 100000000; false",
+        "if (now() < start + 31536000000) emit(total * (now() - start)); 500000000; true",
+        "if (now() - start < 31536000000) emit(total * (now() - start)); 100000000; false",
+        "let @past <- now() - start in if (past <= 1000) emit(total * past); 500000000; false",
+        "emit(total * height()); 500000000; true",
+        "emit(total * claims); 500000000; false",
+        "emit(total * claims); 5000000000; true"
+      })
+  void soIsAProductThatTimeOrCallsWouldOverflow(String work, long total, boolean isRefused) {
+    String source =
+        """
+        param total: Nat, start: Nat
+        new claim, state in { publish claim | state!(0, draw(payer, total)) |
+          contract claim() = { for (@claims, @pot <- state) { %s | state!(claims + 1, pot) } } }"""
+            .formatted(work);
+    long nowMs = 1_800_000_000_000L;
+    Instance call =
+        prove(source)
+            .orThrow()
+            .program()
+            .instantiate(List.of(new Data.Int(total), new Data.Int(nowMs)), List.of(Hash.ZERO))
+            .instanceOrThrow();
+    assertThat(Inspection.objectionToArguments(call, () -> 1_000_000_000_000L, nowMs).isPresent())
+        .isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pot, proves", "vault, caller-can-fault"})
+  void anUpgradeMayLockOnlyWhatTheNextOneGets(String state, String verdict) {
+    String first =
+        """
+        new save, pot in { publish save | pot!(2, ()) |
+          upgradable<80> contract save() keeps pot = { for (@n, @all <- pot) { pot!(n, all) } } }""";
+    String upgrade =
+        """
+        import save from "first"
+        new vault in { vault!(2, draw(payer, 5000)) | upgrade contract save() keeps pot = {
+          for (@n /\\ Int, @all: Stack <- %s) { emit(100 / n) | %<s!(n - 1, all) } } }"""
+            .formatted(state);
+    assertThat(verdictGiven(first, upgrade)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "pot!(join(all, money)); pot!(join(all, money)); proves",
+        "pot!(join(all, money)); split all at 5 into a, b { deposit(a, payer) | pot!(b) } else { pot!(all) }; pool-refund",
+        "pot!(all); split all at 5 into a, b { deposit(a, payer) | pot!(b) } else { pot!(all) }; proves",
+        "pot!(all); pot!(join(all, money)); pool-refund",
+        "pot!(all); pot!(rehome(join(all, money), deployer())); proves"
+      })
+  void theFirstVersionSettlesWhetherKeptStateIsAPool(String first, String next, String verdict) {
+    String body = "contract save(@money: Stack) keeps pot = { for (@all: Stack <- pot) { %s } }";
+    assertThat(
+            verdictGiven(
+                "new save, pot in { publish save | pot!(draw(payer, 9)) | upgradable<80> %s }"
+                    .formatted(body.formatted(first)),
+                "import save from \"first\"\nupgrade " + body.formatted(next)))
+        .isEqualTo(verdict);
+  }
+
+  private static String verdictGiven(String imported, String source) {
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> imported));
+    return Prover.prove(source, options) instanceof Unproved why ? why.code() : "proves";
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Body;
 import tollgate.kernel.Data;
@@ -339,6 +340,23 @@ public final class Terms {
                 it instanceof Expr.Apply apply
                     ? apply.op() != Op.STACK_COUNT && moves(apply.operands(), stack)
                     : it.equals(new Expr.Var(stack)));
+  }
+
+  /** Whether a process, or one inside it, does more with a stack than count it. */
+  public static boolean mayMove(Proc proc, int stack) {
+    return moves(operands(proc), stack)
+        || children(proc).stream().anyMatch(it -> mayMove(it, stack));
+  }
+
+  /** The processes inside one that a stack may go on to. Nil stands for a match of no case. */
+  public static List<Proc> pathsOf(Proc proc, int stack) {
+    if (proc instanceof Proc.Par par) {
+      return par.parts().stream().filter(it -> mayMove(it, stack)).toList();
+    }
+    boolean hasBothBools =
+        Stream.of(true, false)
+            .allMatch(it -> patterns(proc).contains(new Pattern.Literal(new Data.Bool(it))));
+    return children(hasBothBools ? proc : orElse(proc, () -> Proc.NIL));
   }
 
   /** Gives a {@code match} that may find no case a last one. Any other process stays as it is. */

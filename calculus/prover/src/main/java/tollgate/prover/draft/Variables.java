@@ -17,6 +17,7 @@ public final class Variables {
   private final Map<Integer, Sort> declared = new HashMap<>();
   private final BitSet countdowns = new BitSet();
   private final BitSet boxes = new BitSet();
+  private final BitSet takenItems = new BitSet();
   private final BitSet callers = new BitSet();
   private final Set<Integer> askingContracts = new HashSet<>();
 
@@ -32,6 +33,16 @@ public final class Variables {
   public int addBox(int at) {
     boxes.set(count());
     return add("a stack in a collection", at);
+  }
+
+  /** A variable that the source does not have, for the tokens that have left a box. */
+  public int addTakenItem(int at) {
+    takenItems.set(count());
+    return add("the stack", at);
+  }
+
+  public boolean isTakenItem(int variable) {
+    return takenItems.get(variable);
   }
 
   /** A variable that the source does not have, for the caller that a message brings. */

@@ -18,9 +18,9 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Measure;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
-import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Disassembly;
+import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
@@ -34,20 +34,24 @@ public final class Audit {
   private Audit(VerifiedProgram program, List<Data> arguments) {
     parts = new Disassembly(program);
     flow = Flow.of(parts.draft(), arguments);
-    routes = Routes.of(flow, false);
-    routes.all().forEach(it -> Collections.copy(it.sorts, shapeOf(it).fields()));
-    Sorts.noteStacks(flow, routes);
+    routes = Routes.ofBuilt(flow);
   }
 
-  /** Objects as the prover would have, had it built the program. */
-  public static void checkBuilt(VerifiedProgram program) {
+  /** Objects as the prover would have, had it built the program with all these imports, if any. */
+  public static void checkBuilt(VerifiedProgram program, List<VerifiedProgram> imported) {
     Audit audit = new Audit(program, List.of());
+    List<Integer> imports =
+        audit.flow.draft.imports().stream().map(Draft.Import::variable).toList();
+    List<Handouts> handouts = imported.stream().map(Handouts::new).toList();
+    Publishers publishers =
+        handouts.isEmpty()
+            ? Publishers.JUDGED
+            : (name, test) -> test.test(handouts.get(imports.indexOf(name)));
     LostCallers.checkBuilt(audit.flow);
-    // The prover has judged what depends on other programs, which these bytes do not show.
-    PooledRefunds.check(audit.flow, audit.routes, (_, _) -> false);
+    PooledRefunds.check(audit.flow, audit.routes, publishers);
     Declines.check(audit.flow, audit.routes, false);
-    CertainFaults.check(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
-    CallerFaults.check(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
+    CertainFaults.check(audit.flow, audit.routes, Route::builtShape, audit.parts::type);
+    CallerFaults.check(audit.flow, audit.routes, Route::builtShape, audit.parts::type, publishers);
   }
 
   /** Objects to an upgrade that calls its first version for a stranger, under any import's name. */
@@ -59,22 +63,27 @@ public final class Audit {
 
   /**
    * Objects to arguments with which some of the program faults whenever it runs, or with which a
-   * caller has tokens enough to make it. The supply is asked for only if that matters.
+   * caller has tokens or time enough to make it. The supply is asked for only if that matters.
    */
   public static void checkArguments(
-      VerifiedProgram program, List<Data> arguments, LongSupplier supply) {
+      VerifiedProgram program, List<Data> arguments, LongSupplier supply, long nowMs) {
     if (program.sites().size() > 1) {
       Audit audit = new Audit(program, arguments);
-      Entries entries = new Entries(audit.flow, audit.routes, Audit::shapeOf, audit.parts::type);
+      Entries entries = new Entries(audit.flow, audit.routes, Route::builtShape, audit.parts::type);
       audit.checkArguments(arguments, entries);
-      CallerFaults.checkProducts(audit.flow, audit.routes, Audit::shapeOf, entries, supply);
+      CallerFaults.checkProducts(
+          audit.flow,
+          audit.routes,
+          Route::builtShape,
+          entries,
+          new Products(audit.flow, audit.routes, supply, nowMs));
     }
   }
 
   private void checkArguments(List<Data> arguments, Entries entries) {
     Set<Value> given = arguments.stream().map(Value.Constant::new).collect(Collectors.toSet());
     Set<Proc> running = flow.running(false);
-    Hazards hazards = new Hazards(flow, routes, Audit::shapeOf, entries);
+    Hazards hazards = new Hazards(flow, routes, Route::builtShape, entries);
     boolean handlesTokens = routes.handleTokens();
     for (Proc proc : flow.procs) {
       if (!running.contains(proc) || flow.isTried(proc) || !mentions(Terms.parts(proc), given)) {
@@ -160,11 +169,5 @@ public final class Audit {
         at,
         "with these arguments this always faults: " + how,
         "Correct the arguments. To send it all the same, add --allow-faults.");
-  }
-
-  private static Shape shapeOf(Route route) {
-    return route.listeners.isEmpty()
-        ? route.sends.getFirst().shape()
-        : route.binds().getFirst().shape();
   }
 }

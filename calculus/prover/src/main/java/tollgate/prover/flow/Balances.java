@@ -104,7 +104,7 @@ public final class Balances {
   }
 
   boolean mayRunShort(Proc.Split split) {
-    return !entries.isWithinItsStack(split);
+    return entries.mayRunShort(split);
   }
 
   boolean tellWhose(Proc.Split split) {
@@ -204,7 +204,9 @@ public final class Balances {
     }
     Route route = routes.of(pool.bind());
     List<Books.Write> writes = new ArrayList<>();
+    // An upgrade gets each payment from its first version, so the machine cannot tell who paid.
     return routes.isClosed(route)
+            && flow.successions().upgraded.isEmpty()
             && route.sends.stream().allMatch(send -> keepsThemInStep(send, books, pool, writes))
         ? writes
         : null;

@@ -83,11 +83,11 @@ final class Books {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Whether a split's amount is known not to exceed its stack's count. */
-  boolean isWithinItsStack(Proc.Split split) {
+  /** False if a split's amount is known not to exceed its stack's count. */
+  boolean mayRunShort(Proc.Split split) {
     return ceilings(split).stream()
         .map(this::scaled)
-        .anyMatch(it -> it.factor() <= 1 && counts(it.base(), nesting.resolve(split.stack())));
+        .noneMatch(it -> it.factor() <= 1 && counts(it.base(), nesting.resolve(split.stack())));
   }
 
   private List<Expr> ceilings(Proc.Split split) {

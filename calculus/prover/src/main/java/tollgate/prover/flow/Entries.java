@@ -4,8 +4,11 @@ import java.util.BitSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
+import tollgate.prover.draft.Terms;
 
 /**
  * The receives by which callers' values come in: those on published names, and upgrades. In a
@@ -20,12 +23,20 @@ final class Entries {
   /** By the numbers of their binds. */
   private final BitSet open = new BitSet();
 
+  private final boolean othersChooseUris;
+
   Entries(
       Flow flow, Routes routes, Function<Route, Shape> shapes, IntFunction<ChannelType> imports) {
     this.flow = flow;
     this.routes = routes;
     this.shapes = shapes;
     this.imports = imports;
+    this.othersChooseUris =
+        flow.procs.stream()
+            .flatMap(it -> Terms.parts(it).stream())
+            .filter(it -> it instanceof Expr.Apply apply && apply.op() == Op.LOOKUP)
+            .flatMap(it -> flow.values(((Expr.Apply) it).operands().getFirst()).stream())
+            .anyMatch(Value.Foreign.class::isInstance);
     boolean handlesTokens = routes.handleTokens();
     for (Flow.Listener listener : flow.listeners) {
       boolean isAnyones =
@@ -52,14 +63,22 @@ final class Entries {
 
   /** Whether a value is another deployment's: also an answer, or state that an upgrade shares. */
   boolean isOthers(Value value) {
-    return value instanceof Value.Foreign(_, Value.Origin origin, _)
-        && !(origin.field() == 0 && isUpgrades(origin));
+    return isChosenEntry(value)
+        || (value instanceof Value.Foreign(_, Value.Origin origin, _)
+            && !(origin.field() == 0 && isUpgrades(origin)));
   }
 
   boolean isCallers(Value value) {
-    return value instanceof Value.Foreign(_, Value.Origin origin, _)
-        && (origin.isCaller() || (origin.site() < 0 ? !open.isEmpty() : open.get(origin.site())))
-        && isOthers(value);
+    return isChosenEntry(value)
+        || (value instanceof Value.Foreign(_, Value.Origin origin, _)
+            && (origin.isCaller()
+                || (origin.site() < 0 ? !open.isEmpty() : open.get(origin.site())))
+            && isOthers(value));
+  }
+
+  /** Anyone can register anything, so whoever chooses the URI chooses the value. */
+  private boolean isChosenEntry(Value value) {
+    return othersChooseUris && value instanceof Value.Registered entry && entry.uri() == null;
   }
 
   /** The sort that a whole field was tested for when its caller sent it. */

@@ -340,6 +340,10 @@ public final class Flow {
         && published.contains(new Value.Name(variable));
   }
 
+  boolean isImport(int variable) {
+    return draft.imports().stream().anyMatch(it -> it.variable() == variable);
+  }
+
   boolean isBox(Value value) {
     return value instanceof Value.Name(int variable) && draft.variables().isBox(variable);
   }

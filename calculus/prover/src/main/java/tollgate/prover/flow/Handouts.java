@@ -2,15 +2,19 @@ package tollgate.prover.flow;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Disassembly;
 import tollgate.prover.draft.Draft;
@@ -44,15 +48,22 @@ public final class Handouts {
    */
   final boolean divides;
 
-  final boolean joins;
-  final boolean retires;
+  /** Whether it joins and splits, and so takes only a payment that has few homes. */
+  final boolean hasPools;
+
+  /** Whether it may answer with another deployment's value, or let another answer for it. */
+  boolean passesOn;
+
+  /** For each field with a stack on a name that it shares with upgrades, whether that is a pool. */
+  private final Supplier<Set<Boolean>> sharedPools;
 
   public Handouts(VerifiedProgram program) {
     Disassembly parts = new Disassembly(program);
     Flow flow = Flow.of(parts.draft());
-    Routes routes = Routes.of(flow, false);
-    retires = flow.procs.stream().anyMatch(Proc.Retire.class::isInstance);
-    joins = flow.uses(Op.STACK_JOIN);
+    Routes routes = Routes.ofBuilt(flow);
+    hasPools =
+        flow.uses(Op.STACK_JOIN) && flow.procs.stream().anyMatch(Proc.Split.class::isInstance);
+    sharedPools = () -> sharedPools(flow, routes);
     divides =
         flow.procs.stream()
             .anyMatch(
@@ -77,8 +88,9 @@ public final class Handouts {
       for (Value channel : flow.values(send.channel())) {
         Set<Value> sent = flow.isShared(channel) ? flow.within(send.arguments()) : Set.of();
         handed.addAll(sent);
-        relays |=
-            Store.mayBeAnyName(channel) && sent.stream().anyMatch(Handouts::mayHoldForeignName);
+        boolean isOthers = sent.stream().anyMatch(Handouts::mayHoldForeignName);
+        passesOn |= isOthers;
+        relays |= Store.mayBeAnyName(channel) && isOthers;
         usesForeign |= Store.mayBeAnyName(channel);
         noteAnswer(flow, send, channel);
       }
@@ -99,6 +111,28 @@ public final class Handouts {
                 it ->
                     it instanceof Proc.Eval eval
                         && flow.values(eval.code()).stream().anyMatch(Store::mayBeAnyName));
+  }
+
+  private static Set<Boolean> sharedPools(Flow flow, Routes routes) {
+    Homes homes = new Homes(flow, routes, Publishers.JUDGED);
+    Set<Boolean> found = new HashSet<>();
+    for (Route route : routes.all()) {
+      if (!routes.isClosed(route) && !route.sends.isEmpty() && !route.listeners.isEmpty()) {
+        IntStream.range(0, route.arity())
+            .filter(i -> route.sort(i) == Sort.Basic.STACK)
+            .forEach(i -> found.add(homes.isPooled(route, i)));
+      }
+    }
+    return found;
+  }
+
+  /** The first version settles this for all later ones, which cannot see one another. */
+  boolean sharesPools() {
+    return sharedPools.get().contains(true);
+  }
+
+  boolean sharesSingleStacks() {
+    return !sharedPools.get().equals(Set.of(true));
   }
 
   public boolean relays() {

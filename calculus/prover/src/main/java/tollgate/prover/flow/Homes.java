@@ -2,7 +2,6 @@ package tollgate.prover.flow;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,15 +40,18 @@ final class Homes {
   /** A variable that holds a {@link Piece}, and the code that must move it. */
   record Holder(int variable, Proc scope, Piece piece) {}
 
+  /** A send of a {@link Piece}. */
+  record Carrier(Proc.Send send, Piece piece) {}
+
   private record Field(Route route, int index) {}
 
   private static final Home EMPTY = new Empty();
+  private static final Expr NAMELESS = new Expr.Var(-1);
   private static final Expr DEPLOYER = new Expr.Apply(Position.NONE, Op.DEPLOYER, List.of());
 
   final List<Holder> holders = new ArrayList<>();
 
-  /** The routes that pieces are sent on. */
-  final Map<Route, Piece> carriers = new LinkedHashMap<>();
+  final List<Carrier> carriers = new ArrayList<>();
 
   /** The sends of whole pools. */
   final Set<Proc.Send> passings = new LinkedHashSet<>();
@@ -60,12 +62,12 @@ final class Homes {
   private final Flow flow;
   private final Routes routes;
   private final Balances balances;
-  private final PooledRefunds.Publishers publishers;
+  private final Publishers publishers;
   private final Map<Integer, Home> variables = new HashMap<>();
   private final Map<Field, Home> fields = new HashMap<>();
   private boolean hasChanged = true;
 
-  Homes(Flow flow, Routes routes, PooledRefunds.Publishers publishers) {
+  Homes(Flow flow, Routes routes, Publishers publishers) {
     this.publishers = publishers;
     this.flow = flow;
     this.routes = routes;
@@ -75,8 +77,23 @@ final class Homes {
     while (hasChanged) {
       hasChanged = false;
       holders.clear();
+      carriers.clear();
       walk(flow.draft.body());
     }
+  }
+
+  /** Whether the program may send several parties' tokens in a field. */
+  boolean isPooled(Route route, int field) {
+    Home home = fields.get(new Field(route, field));
+    return home instanceof Pool || home instanceof Piece;
+  }
+
+  /** Whether a stack may be joined from any number of payments, with different homes. */
+  boolean mayHaveManyHomes(Expr stack) {
+    boolean isRehomed =
+        flow.nesting().resolve(stack) instanceof Expr.Apply made && made.op() == Op.STACK_REHOME;
+    Home home = of(stack);
+    return !(isRehomed || home instanceof Empty || (home instanceof One it && isFixed(it.party())));
   }
 
   private void walk(Proc proc) {
@@ -98,6 +115,8 @@ final class Homes {
       }
       case Proc.Fund fund when of(new Expr.Var(fund.stack())) instanceof Piece piece ->
           dropped = piece;
+      case Proc.Fund fund when of(new Expr.Var(fund.stack())) instanceof Pool ->
+          dropped = new Piece(fund.at());
       case Proc.Split split -> {
         split(split);
         return;
@@ -138,7 +157,7 @@ final class Homes {
         home = key < 0 || key == i ? new Each() : new Keyed(key);
       }
       if (home instanceof Piece piece) {
-        carriers.putIfAbsent(route, piece);
+        carriers.add(new Carrier(send, piece));
       } else if (home instanceof Pool) {
         passings.add(send);
       }
@@ -158,13 +177,13 @@ final class Homes {
       Pattern pattern = bind.patterns().get(i);
       Home home = fields.getOrDefault(new Field(route, i), EMPTY);
       Integer keeper = flow.successions().keeperOf(route);
-      if (keeper != null && !(home instanceof Piece) && publishers.mayBe(keeper, it -> it.joins)) {
+      if (keeper != null && publishers.mayBe(keeper, Handouts::sharesPools)) {
         home = new Pool();
       } else if (!routes.isClosed(route) && !(home instanceof Pool || home instanceof Piece)) {
         Expr caller = balances.callerOf(receive);
         home = new One(caller == null ? valueOf(pattern) : caller);
       } else if (home instanceof Keyed(int key)
-          && !(bind.patterns().get(key) instanceof Pattern.Wildcard)) {
+          && !valueOf(bind.patterns().get(key)).equals(NAMELESS)) {
         home = new One(valueOf(bind.patterns().get(key)));
       } else if (home instanceof Keyed || home instanceof Each) {
         home = new One(valueOf(pattern));
@@ -174,7 +193,7 @@ final class Homes {
   }
 
   private void bind(Pattern pattern, Home home, Proc scope) {
-    if (pattern instanceof Pattern.Wildcard && home instanceof Piece piece) {
+    if (Terms.wholeBinders(pattern).isEmpty() && home instanceof Piece piece) {
       dropped = piece;
     }
     Terms.wholeBinders(pattern).forEach(variable -> hold(variable, home, scope));
@@ -219,12 +238,16 @@ final class Homes {
             && (flow.draft.inputs().contains(slot) || flow.draft.purses().contains(slot)));
   }
 
-  /** What a pattern matched, or a term that equals no other if that has no name. */
+  /** What a pattern matched. */
   private static Expr valueOf(Pattern pattern) {
     return switch (pattern) {
       case Pattern.Same same -> new Expr.Var(same.slot());
       case Pattern.Literal literal -> new Expr.Const(literal.value());
-      default -> new Expr.Var(Terms.wholeBinders(pattern).stream().findFirst().orElse(-1));
+      default ->
+          Terms.wholeBinders(pattern).stream()
+              .<Expr>map(Expr.Var::new)
+              .findFirst()
+              .orElse(NAMELESS);
     };
   }
 }

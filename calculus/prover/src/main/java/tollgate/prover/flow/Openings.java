@@ -78,7 +78,7 @@ final class Openings {
   private static Proc onEachPath(
       Proc proc, int stack, UnaryOperator<Proc> moving, BiFunction<Proc, Expr, Proc> leaving) {
     Expr variable = new Expr.Var(stack);
-    if (!mayMove(proc, stack)) {
+    if (!Terms.mayMove(proc, stack)) {
       return leaving.apply(proc, variable);
     }
     if (proc instanceof Proc.Split split && split.stack().equals(variable)) {
@@ -86,7 +86,8 @@ final class Openings {
     }
     List<Proc> children = new ArrayList<>(Terms.children(proc));
     if (proc instanceof Proc.Par) {
-      Proc mover = children.stream().filter(it -> mayMove(it, stack)).findFirst().orElseThrow();
+      Proc mover =
+          children.stream().filter(it -> Terms.mayMove(it, stack)).findFirst().orElseThrow();
       children.set(children.indexOf(mover), onEachPath(mover, stack, moving, leaving));
       return Terms.withChildren(proc, children);
     }
@@ -98,11 +99,6 @@ final class Openings {
     children.replaceAll(it -> onEachPath(it, stack, moving, leaving));
     return Terms.orElse(
         Terms.withChildren(proc, children), () -> leaving.apply(Proc.NIL, variable));
-  }
-
-  private static boolean mayMove(Proc proc, int stack) {
-    return Terms.moves(Terms.operands(proc), stack)
-        || Terms.children(proc).stream().anyMatch(it -> mayMove(it, stack));
   }
 
   private static Proc emptying(int at, Expr box, Proc use) {

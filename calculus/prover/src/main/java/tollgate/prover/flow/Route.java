@@ -72,6 +72,11 @@ public final class Route {
     return given;
   }
 
+  /** Its shape, in a finished program. */
+  Shape builtShape() {
+    return listeners.isEmpty() ? sends.getFirst().shape() : binds().getFirst().shape();
+  }
+
   public List<Proc.Send> sends() {
     return sends;
   }

@@ -59,6 +59,14 @@ public final class Routes {
     return routes;
   }
 
+  /** Those of a finished program, whose fields all have their sorts. */
+  static Routes ofBuilt(Flow flow) {
+    Routes routes = of(flow, false);
+    routes.all.forEach(it -> Collections.copy(it.sorts, it.builtShape().fields()));
+    Sorts.noteStacks(flow, routes);
+    return routes;
+  }
+
   private Partition byChannelAndArity() {
     Partition partition = new Partition();
     Map<Key, Object> firstSites = new LinkedHashMap<>();

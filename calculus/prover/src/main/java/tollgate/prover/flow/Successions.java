@@ -68,6 +68,10 @@ final class Successions {
     return route.channels.stream().map(kept::get).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
+  @Nullable Integer keeperOf(Value name) {
+    return kept.get(name);
+  }
+
   /** The variable of the import that a successor takes the calls of. */
   int succeeded(Proc.Receive successor) {
     return Objects.requireNonNull(imports.get(successor));

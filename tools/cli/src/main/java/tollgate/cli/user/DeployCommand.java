@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,6 +18,7 @@ import tollgate.cli.Pairs;
 import tollgate.cli.language.Cautions;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
@@ -64,10 +64,7 @@ final class DeployCommand implements Action {
       linking.fuel.check(call, built.markup());
       boolean isChecked = !linking.proving.allowsFaults && !signing.sending.isDryRun;
       if (isChecked) {
-        audit(
-            call,
-            deployment.intent().imports().stream().map(Import::pin).toList(),
-            () -> supplyOf(target));
+        audit(call, deployment, target);
       }
       if (signing.out == null) {
         if (isChecked) {
@@ -77,6 +74,11 @@ final class DeployCommand implements Action {
       }
       return signing.finish(deployment, console);
     }
+  }
+
+  private List<VerifiedProgram> importedBy(Deployment deployment, Target target)
+      throws IOException {
+    return signing.out == null ? TollProbe.imported(deployment, target.session()) : List.of();
   }
 
   private static long supplyOf(Target target) {
@@ -93,15 +95,19 @@ final class DeployCommand implements Action {
   }
 
   /** The prover saw neither the arguments, nor the pins, nor a program that came built. */
-  private void audit(Call call, List<Hash> pins, LongSupplier supply) {
+  private void audit(Call call, Deployment deployment, Target target) throws IOException {
+    List<Hash> pins = deployment.intent().imports().stream().map(Import::pin).toList();
     Optional<Unproved> built =
         file.toString().endsWith(BuiltProgram.EXTENSION)
-            ? Inspection.objectionToBuilt(call.program())
+            ? Inspection.objectionToBuilt(call.program(), importedBy(deployment, target))
             : Optional.empty();
     Unproved why =
         built
             .or(() -> Inspection.objectionToPins(call.program(), pins))
-            .or(() -> Inspection.objectionToArguments(call.instance(), supply))
+            .or(
+                () ->
+                    Inspection.objectionToArguments(
+                        call.instance(), () -> supplyOf(target), System.currentTimeMillis()))
             .orElse(null);
     if (why != null) {
       throw Failure.of(why.code(), "in line " + why.line() + ", " + why.message())

@@ -64,7 +64,7 @@ final class TollProbe {
   }
 
   /** The programs of all its imports, or none if a name or its code is not there. */
-  private static List<VerifiedProgram> imported(Deployment deployment, Session session) {
+  static List<VerifiedProgram> imported(Deployment deployment, Session session) {
     List<Optional<VerifiedProgram>> programs =
         deployment.intent().imports().stream()
             .map(each -> answerTo(session.client().published(each.name())))

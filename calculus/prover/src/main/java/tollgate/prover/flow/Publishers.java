@@ -1,0 +1,12 @@
+package tollgate.prover.flow;
+
+import java.util.function.Predicate;
+
+/** What is known of the programs that one imports from. */
+public interface Publishers {
+  /** For a built program whose imports are not at hand. Its prover has judged those. */
+  Publishers JUDGED = (_, _) -> false;
+
+  /** Whether the publisher of an import's variable may pass a test. */
+  boolean mayBe(int imported, Predicate<Handouts> test);
+}

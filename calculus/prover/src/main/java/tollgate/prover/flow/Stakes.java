@@ -1,0 +1,133 @@
+package tollgate.prover.flow;
+
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Nesting;
+import tollgate.prover.draft.Terms;
+
+/** What a fault at each place would lose, or keep in for ever, in the words of a refusal. */
+final class Stakes {
+  private final Flow flow;
+  private final Routes routes;
+  private final Custody custody;
+  private final Triggers triggers;
+  private final Chances chances;
+  private final IdentityHashMap<Proc, Optional<String>> captured = new IdentityHashMap<>();
+
+  Stakes(Flow flow, Routes routes, Triggers triggers, Chances chances) {
+    this.flow = flow;
+    this.routes = routes;
+    this.custody = new Custody(flow, routes);
+    this.triggers = triggers;
+    this.chances = chances;
+  }
+
+  /** Any state or stack that is in hand. */
+  Optional<String> heldAt(Proc proc) {
+    return custody.at(proc).held().stream().findFirst().map(Stakes::taken);
+  }
+
+  /** The tokens that a fault would keep in, if it came on every call. */
+  Optional<String> lockedAt(Proc proc) {
+    boolean isReplaceable =
+        flow.nesting().takers(proc).stream()
+            .anyMatch(it -> flow.successions().callerOf(it) != null);
+    // The next upgrade gets the names that the first version keeps, and no others.
+    return withTokens(
+            custody.at(proc).held().stream()
+                .filter(it -> !isReplaceable || flow.successions().keeperOf(it) == null)
+                .collect(Collectors.toCollection(LinkedHashSet::new)))
+        .map(Stakes::taken);
+  }
+
+  boolean losesStateWithTokens(Proc proc) {
+    return withTokens(lostAt(proc)).isPresent();
+  }
+
+  /** What a fault would lose. */
+  Optional<String> stakeAt(Proc proc) {
+    Set<Route> lost = lostAt(proc);
+    return withTokens(lost)
+        .map(Stakes::taken)
+        .or(() -> othersStack(proc))
+        .or(() -> lost.stream().findFirst().map(Stakes::taken));
+  }
+
+  private Set<Route> lostAt(Proc proc) {
+    Custody.Place place = custody.at(proc);
+    if (chances.isOnlyChance(proc)) {
+      return place.held();
+    }
+    Set<Route> lost = new LinkedHashSet<>(place.earlier());
+    for (Route route : place.held()) {
+      if (custody.isState(route)
+          ? !chances.goesBack(route, proc)
+          : bringsOthersTokens(route, new HashSet<>())) {
+        lost.add(route);
+      }
+    }
+    return lost;
+  }
+
+  /** Whether a private call may carry tokens that are not its caller's own. They would bounce. */
+  private boolean bringsOthersTokens(Route call, Set<Route> seen) {
+    return seen.add(call)
+        && call.sends.stream()
+            .anyMatch(
+                send ->
+                    othersStack(send).isPresent()
+                        || withTokens(custody.at(send).held()).isPresent()
+                        || custody.at(send).held().stream()
+                            .anyMatch(it -> !custody.isState(it) && bringsOthersTokens(it, seen)));
+  }
+
+  private Optional<Route> withTokens(Set<Route> held) {
+    return held.stream().filter(it -> custody.isState(it) && holdsTokens(it)).findFirst();
+  }
+
+  private boolean holdsTokens(Route route) {
+    return route.sorts.contains(Sort.Basic.STACK)
+        || route.sends.stream()
+            .flatMap(it -> flow.within(it.arguments()).stream())
+            .anyMatch(flow::isBox);
+  }
+
+  /** A stack that the activation captured, unless it can only be the present caller's own. */
+  private Optional<String> othersStack(Proc proc) {
+    return flow.nesting().around(proc).stream()
+        .filter(it -> it.quote() == null && it.around() instanceof Proc.Receive)
+        .findFirst()
+        .flatMap(
+            it ->
+                captured.computeIfAbsent(
+                    Terms.children(it.around()).get(it.branch()),
+                    body -> othersStack((Proc.Receive) it.around(), body)));
+  }
+
+  private Optional<String> othersStack(Proc.Receive receive, Proc body) {
+    Set<Integer> stacks = new LinkedHashSet<>();
+    Terms.forEachUse(body, stacks::add);
+    stacks.removeIf(it -> !routes.isStack(it));
+    Terms.forEachProc(receive, inner -> stacks.removeAll(Terms.bound(inner)));
+    boolean hasPassedACall = triggers.takesOthersMessages(receive);
+    for (Nesting.Step step : flow.nesting().around(receive)) {
+      Proc.Receive taker = step.taker();
+      if (taker != null && !hasPassedACall && triggers.takesOthersMessages(taker)) {
+        // What is bound from this call on is its caller's. What is bound before is another's.
+        Terms.forEachProc(taker, inner -> stacks.removeAll(Terms.bound(inner)));
+        break;
+      }
+    }
+    return stacks.stream().findFirst().map(it -> "`" + flow.draft.variables().name(it) + "`");
+  }
+
+  private static String taken(Route route) {
+    return "what it took from `" + route.name() + "`";
+  }
+}
