@@ -9,6 +9,7 @@
 - [The prover](prover.md)
 - [Proving ordinary business programs](business-programs.md)
 - [Saying it in the bytes](saying-it-in-the-bytes.md)
+- [Where a piece of a pool may be](pieces-of-a-pool.md)
 
 ## The machine
 

@@ -27,7 +27,6 @@ public final class CallerFaults {
   private static final String ADVICE =
       "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. For a number or a key, a test with `if` will do, and for the size of a text a test such as `note.length() <= 1000`. Emit a long list by itself, and a stack's `count` in its place. Keep what callers add to in one message for each entry, or in events.";
 
-  private final Flow flow;
   private final Chances chances;
   private final Stakes stakes;
   private final Hazards callers;
@@ -43,7 +42,6 @@ public final class CallerFaults {
       Function<Route, Shape> shapes,
       Entries entries,
       Publishers publishers) {
-    this.flow = flow;
     Triggers triggers = new Triggers(flow, routes, _ -> false);
     this.chances = new Chances(flow, routes, shapes, triggers);
     this.stakes = new Stakes(flow, routes, triggers, chances);

@@ -42,8 +42,7 @@ public final class Declines {
     this.routes = routes;
     this.custody = new Custody(flow, routes);
     this.triggers = new Triggers(flow, routes, _ -> false);
-    draws.forEach(
-        it -> allowances.add(routes.of((Proc.Send) Terms.children(it.tooFew()).getFirst())));
+    draws.forEach(it -> allowances.add(routes.of(Allowances.refillOf(it).orElseThrow())));
   }
 
   /** Where a draw's block only passes on state that it was handed, which it can do unpaid too. */

@@ -66,6 +66,9 @@ public final class Flow {
   /** The places in {@link #procs} of the sends on one channel. */
   private record Senders(SortedSet<Integer> places) {}
 
+  /** The terms that the checks have followed values through: a measure of their work. */
+  long termsFollowed;
+
   private boolean knowsArguments;
   private @Nullable Nesting nesting;
   private @Nullable Successions successions;

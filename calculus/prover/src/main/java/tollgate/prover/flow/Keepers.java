@@ -1,9 +1,11 @@
 package tollgate.prover.flow;
 
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ final class Keepers {
   private final Map<Value, Proc> makers = new HashMap<>();
 
   /** The root's contracts that anyone can call, and those that they call in turn. */
-  private final List<Proc.Receive> standing = new ArrayList<>();
+  private final Set<Proc.Receive> standing = Collections.newSetFromMap(new IdentityHashMap<>());
 
   Keepers(Flow flow, Routes routes) {
     this.flow = flow;
@@ -34,15 +36,17 @@ final class Keepers {
         makers.put(new Value.Name(fresh.slot()), fresh);
       }
     }
-    List<Proc.Receive> others =
-        new ArrayList<>(
-            flow.listeners.stream()
-                .map(Flow.Listener::receive)
-                .filter(it -> isContract(it) && isAlwaysIn(null, it))
-                .toList());
     for (int before = -1; before < standing.size(); ) {
       before = standing.size();
-      others.removeIf(it -> canAlwaysCome(it.binds().getFirst()) && standing.add(it));
+      for (Flow.Listener each : flow.listeners) {
+        Proc.Receive it = each.receive();
+        if (!standing.contains(it)
+            && isContract(it)
+            && isAlwaysIn(null, it)
+            && canAlwaysCome(each.bind())) {
+          standing.add(it);
+        }
+      }
     }
   }
 
@@ -85,8 +89,7 @@ final class Keepers {
 
   boolean isInAStandingContract(Proc proc) {
     return flow.nesting().around(proc).stream().allMatch(it -> it.quote() == null)
-        && flow.nesting().takers(proc).stream()
-            .anyMatch(taker -> standing.stream().anyMatch(it -> it == taker));
+        && flow.nesting().takers(proc).stream().anyMatch(standing::contains);
   }
 
   /** Whether it is sure to be parked, now or later, and all else that it needs can still come. */

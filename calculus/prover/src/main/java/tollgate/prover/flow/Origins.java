@@ -117,6 +117,7 @@ final class Origins {
     Set<List<Object>> seen = new HashSet<>();
     Deque<Lead> due = new ArrayDeque<>(List.of(new Lead(new Part(site, List.of()), site)));
     while (!due.isEmpty()) {
+      flow.termsFollowed++;
       Lead lead = due.remove();
       Part part = lead.part();
       boolean isWhole = part.path().isEmpty();

@@ -124,7 +124,11 @@ final class Products {
 
   private Range known(Expr number) {
     return flow.literals(List.of(number)).stream()
-        .map(it -> it instanceof Data.Int(long value) ? new Range(value, value) : Range.ZERO)
+        .map(
+            it ->
+                it instanceof Data.Int(long value)
+                    ? new Range((double) value, (double) value)
+                    : Range.ZERO)
         .reduce(Range::or)
         .orElse(Range.ZERO);
   }
@@ -151,14 +155,15 @@ final class Products {
   private Range driftOf(Expr.Apply total, Site site) {
     boolean isLast = origins.behind(site.operand(1)).stream().anyMatch(it -> it.expr() == total);
     double step = rangeOf(site.operand(isLast ? 0 : 1)).size();
-    double most = Math.min(CALLS_MAX * step, Math.max(supply.getAsLong(), nowMs + CENTURY_MS));
+    double most =
+        Math.min(CALLS_MAX * step, Math.max((double) supply.getAsLong(), nowMs + CENTURY_MS));
     return total.op() == Op.ADD ? new Range(0, most) : new Range(-most, 0);
   }
 
   private Range workOut(Expr.Apply apply, Site site) {
     return switch (apply.op()) {
-      case STACK_COUNT -> new Range(0, supply.getAsLong());
-      case NOW -> new Range(nowMs, nowMs + CENTURY_MS);
+      case STACK_COUNT -> new Range(0, (double) supply.getAsLong());
+      case NOW -> new Range((double) nowMs, nowMs + CENTURY_MS);
       case HEIGHT -> new Range(0, CENTURY_MS / 10);
       case LENGTH -> new Range(0, Limits.VALUE_BYTES_MAX);
       case ADD -> both(site, Double::sum);

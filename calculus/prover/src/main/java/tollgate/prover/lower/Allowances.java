@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -57,14 +58,22 @@ public final class Allowances {
 
   /** Whether a process is such a split, in a draft or in a finished program. */
   public static boolean isDraw(Proc proc) {
+    return refillOf(proc).isPresent();
+  }
+
+  /** The send by which such a split puts its pot back. Those of later draws may come before it. */
+  public static Optional<Proc.Send> refillOf(Proc proc) {
     List<Proc> declined = new ArrayList<>();
-    if (proc instanceof Proc.Split split
-        && split.tooFew() instanceof Proc.Par par
-        && !par.parts().isEmpty()
-        && par.parts().getFirst() instanceof Proc.Send) {
-      addStatements(par, declined);
+    if (proc instanceof Proc.Split split) {
+      addStatements(split.tooFew(), declined);
     }
-    return declined.size() > 1 && declined.get(1) instanceof Proc.Emit emit && saysUsedUp(emit);
+    int sends = (int) declined.stream().takeWhile(Proc.Send.class::isInstance).count();
+    return sends > 0
+            && sends < declined.size()
+            && declined.get(sends) instanceof Proc.Emit emit
+            && saysUsedUp(emit)
+        ? Optional.of((Proc.Send) declined.get(sends - 1))
+        : Optional.empty();
   }
 
   public static boolean saysUsedUp(Proc.Emit emit) {
