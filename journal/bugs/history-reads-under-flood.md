@@ -1,17 +1,26 @@
-# A flood of large history reads makes other pages of history wait, or time out
+# A flood of large history reads makes other pages of history wait
 
 - Ids: none
 - Status: open
 - Found by: a model developer, on real processes
-- Test: [`LargePagesTest.aSmallPageIsServedBesideACrowdOfLargeOnes`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java)
+- Test: [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java)
 - Exposed: readers of history who ask only a validator that is flooded
 - Meanwhile: use the clients, which ask another after a second. Limit connections for each source in front of the API
 
-**How it shows.** 2,000 connections read pages of 900 KB receipts from 12 cuts. A page of one small receipt then took 12 s or more, or was answered `busy` after 4 s. With 3 such cuts, which stay in the cache, only the first 16 s were slow.
-Health and submissions are not held up.
+**How it shows.** 2,000 connections read pages of 900 KB receipts from 12 cuts, as JSON, while another reads a page of one small receipt. Health and submissions are not held up. One run each, on a busy machine:
 
-**Cause,** from the code and those timings. A search's cost is not known until it has been made. So each pays the same for its turn, and all then wait in one queue of 1,024 for the disk, first come first served.
-We had blamed [the reserving of answers](../reserving-answers.md), but there small ones do overtake.
+| With | The small page took |
+|---|---|
+| No change | over 20 s, twice, and 7 s |
+| Dear searches queued apart | the same |
+| Also, overruns counted in the line | over 20 s at first, and then 12 to 14 s |
+| Also, refused connections put back in the line | 17 s at first, and then 0.8 to 4.7 s |
 
-**Why it is left.** Trying each search with a small allowance first, and queueing those that exceed it apart, would end the `busy`. It would not end the wait: until it has run, a flooder's request looks like any other,
-and 2,000 turns take 8 s. Taking turns by subject fails too, since one large cut serves any number of subjects. No answer is wrong, and the clients move on.
+**Three causes are mended.** A search that would read over 128 KiB starts again in a queue of its own, so it fills no one else's. We had taken that for the whole cause.
+Pieces of a large answer were priced at a twentieth of their cost, and so always came before searches; what they overrun now moves the line too.
+And a connection whose answer found no room came straight back as a cheap one. Its `busy` now waits in line as the answer would have.
+
+**What is left.** Until it has run, a flooder's first request looks like any other, and 2,000 turns take 8 s or more. Taking turns by subject fails too, since one large cut serves any number of subjects.
+The later seconds are probably spent behind pieces, which still go first. Pricing those in full would starve large answers beside any crowd of cheap reads.
+
+**Cost.** Under such a flood, `busy` for a large answer can take over a minute to come.

@@ -43,9 +43,13 @@ final class Budget {
     return true;
   }
 
-  /** Runs {@code proceed} once the cost has been taken. The result gives up the turn. */
-  Runnable await(long costMicros, Runnable proceed) {
-    Runnable giveUp = waiting.add(costMicros, new Turn(costMicros, proceed));
+  /**
+   * Runs {@code proceed} once the cost has been taken. The result gives up the turn.
+   *
+   * @param handicapMicros counts for its place in line, and is not taken
+   */
+  Runnable await(long costMicros, long handicapMicros, Runnable proceed) {
+    Runnable giveUp = waiting.add(costMicros + handicapMicros, new Turn(costMicros, proceed));
     scheduleTick();
     return giveUp;
   }
@@ -53,6 +57,12 @@ final class Budget {
   /** Takes the cost of work that has been done already, whatever the debt. */
   void take(long costMicros) {
     micros.spend(costMicros, clockMicros.getAsLong());
+  }
+
+  /** The same for what a turn took beyond its price, if more such turns will follow. */
+  void takeOverrun(long costMicros) {
+    take(costMicros);
+    waiting.pass(costMicros);
   }
 
   private long microsUntilPaidUp() {

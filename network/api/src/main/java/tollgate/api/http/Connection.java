@@ -46,6 +46,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long readerBytes;
   private long tlsBytes;
   private Budget reads;
+  private long refusedMicros;
   private boolean isSkippingBody;
   private boolean isEndless;
   private boolean reading;
@@ -131,7 +132,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Runs {@code proceed} once a read has been paid for. */
   void payForRead(long costMicros, Runnable proceed) {
-    pay(reads, costMicros, proceed);
+    long handicapMicros = refusedMicros;
+    refusedMicros = 0;
+    pay(reads, costMicros, handicapMicros, proceed);
+  }
+
+  /** Its next read is likely to be as dear, and must not stand in line as a cheap one. */
+  void onRefused(Draft draft) {
+    refusedMicros = draft.micros();
   }
 
   /** A connection whose deployments have been admitted lately need not wait. */
@@ -212,6 +220,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** An answer can come while a read waits for its turn, and then takes that read's place. */
   void pay(Budget budget, long costMicros, Runnable proceed) {
+    pay(budget, costMicros, 0, proceed);
+  }
+
+  private void pay(Budget budget, long costMicros, long handicapMicros, Runnable proceed) {
     leaveQueue();
     if (costMicros == 0 || budget.tryTake(costMicros)) {
       proceed.run();
@@ -221,6 +233,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       giveUpTurn =
           budget.await(
               costMicros,
+              handicapMicros,
               () -> {
                 giveUpTurn = null;
                 enter(before);

@@ -23,7 +23,7 @@ final class Entrance extends ChannelInboundHandlerAdapter {
     arrivals.take(connectionMicros);
     if (arrivals.isOverdrawn() && listener.isAutoRead()) {
       listener.setAutoRead(false);
-      arrivals.await(0, () -> listener.setAutoRead(true));
+      arrivals.await(0, 0, () -> listener.setAutoRead(true));
     }
     context.fireChannelRead(accepted);
   }

@@ -51,9 +51,9 @@ final class Rendering implements Workshop.Job {
       makeAtOnce();
       return;
     }
-    Optional<Runnable> held = crowd().holdings().hold(draft.weight(), exchange::turnAway);
+    Optional<Runnable> held = crowd().holdings().hold(draft.weight(), this::turnAway);
     if (held.isEmpty()) {
-      exchange.turnAway();
+      turnAway();
       return;
     }
     release = held.get();
@@ -98,6 +98,11 @@ final class Rendering implements Workshop.Job {
     }
   }
 
+  private void turnAway() {
+    connection.onRefused(draft);
+    exchange.turnAway();
+  }
+
   private void makeAtOnce() {
     long begunMicros = crowd().nowMicros();
     ByteArrayOutputStream out = new ByteArrayOutputStream(1024);
@@ -119,7 +124,7 @@ final class Rendering implements Workshop.Job {
   }
 
   private void onPiece(Spool.Piece piece) {
-    budget.take(Math.max(0, piece.micros() - PIECE_MICROS));
+    budget.takeOverrun(Math.max(0, piece.micros() - PIECE_MICROS));
     exchange.run(
         () -> {
           if (piece.isLast()) {

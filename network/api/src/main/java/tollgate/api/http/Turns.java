@@ -34,8 +34,13 @@ final class Turns<T> {
     return waiting.first().value();
   }
 
+  /** Counts work that had no turn, or else work that is priced too low would always come first. */
+  void pass(long cost) {
+    share += (double) cost / Math.max(1, waiting.size());
+  }
+
   T take() {
-    share += (double) waiting.first().cost() / waiting.size();
+    pass(waiting.first().cost());
     return waiting.removeFirst().value();
   }
 }

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.api.http.Bench.Socket;
+import tollgate.schema.MediaType;
 
 /** Two percent of a second pays for about 27 wasted requests of 64 KiB. */
 class FloodTest {
@@ -98,6 +103,67 @@ class FloodTest {
     Socket cheap = bench.connect().get("/echo/cheap");
     keepFlooding(List.of(), 20);
     assertThat(cheap.received()).contains("200 OK");
+  }
+
+  @Test
+  void aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom() {
+    List<Socket> crowd = Stream.generate(bench::connect).limit(2_000).toList();
+    IntStream.range(0, 2)
+        .forEach(_ -> bench.server.crowd().holdings().hold(Weight.of(1L << 30, 0), () -> {}));
+    for (int ms = 0; ms < 12_000; ms += 10) {
+      boolean isFirst = ms == 0;
+      crowd.stream()
+          .filter(it -> isFirst || !it.received().isEmpty())
+          .forEach(it -> it.get("/wait"));
+      search(
+          exchange ->
+              exchange.reply(new Draft(MediaType.JSON, Weight.of(1L << 30, 0), 50_000, _ -> {})));
+      bench.advanceMs(10);
+    }
+    assertASearchIsServedSoon();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/history-reads-under-flood.md",
+      withExceptions = AssertionError.class)
+  void aSearchOvertakesACrowdThatHasJustCome() {
+    Stream.generate(bench::connect).limit(2_000).forEach(each -> each.get("/wait"));
+    search(exchange -> exchange.replyJson("large"));
+    assertASearchIsServedSoon();
+  }
+
+  @Test
+  void piecesThatOverrunTheirPriceDoNotAlwaysComeFirst() {
+    Budget reads = bench.server.crowd().reads();
+    AtomicInteger searches = new AtomicInteger();
+    IntStream.range(0, 500).forEach(_ -> reads.await(1_000, 0, searches::incrementAndGet));
+    makePieces(reads);
+    keepFlooding(List.of(), 5_000);
+    assertThat(searches).hasValue(500);
+  }
+
+  private static void makePieces(Budget budget) {
+    budget.await(
+        300,
+        0,
+        () -> {
+          budget.takeOverrun(6_000);
+          makePieces(budget);
+        });
+  }
+
+  private void assertASearchIsServedSoon() {
+    Socket reader = bench.connect().get("/wait");
+    search(exchange -> exchange.replyJson("small"));
+    keepFlooding(List.of(), 1_000);
+    assertThat(reader.received()).contains("200 OK");
+  }
+
+  /** Has all who wait pay for a search of history. */
+  private void search(Consumer<Exchange> onFound) {
+    bench.waiting.forEach(exchange -> exchange.afterPaying(1_000, () -> onFound.accept(exchange)));
+    bench.waiting.clear();
   }
 
   @Test
