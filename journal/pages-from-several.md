@@ -27,7 +27,7 @@ An archive may be the only witness. A validator that says `pruned` also says, in
 A liar could then name the next height each time, and make a reader crawl. So after an empty page the client goes on at once, and no longer heeds those who named that place.
 A liar who plays the archive hides nothing that an honest validator keeps. `PageTallyTest` tries 20,000 random mixes of pruning, silence and lies.
 
-An honest page that ends with no receipt has reached the present, a gap or its oldest height. So on this stretch only pages with receipts hold the others back, and a liar can slow a reader only by showing it true receipts.
+An honest page with no receipt and no `more` has reached the present or its oldest height, so on this stretch it holds no other back. One with `more` has paused, before a gap or after a very large cut. The client goes on from there at once, and heeds each validator for [eight pauses in a row](bugs/liar-skips-paused-archive.md).
 
 ## Many followers in one process
 

@@ -190,8 +190,14 @@ export class Client {
     const receipts = [last];
     for (let oldest = last; hasEarlier(oldest); oldest = receipts.at(-1) ?? last) {
       const leg = new Leg(`${oldest.height}.0`, false);
-      const earlier = await this.#read(async (peer, signal) => {
-        const pages = new Pages({ deployment: last.id }, this.#committee, peer, signal);
+      const earlier = await this.#read(async (peer, signal, offTheClock) => {
+        const pages = new Pages(
+          { deployment: last.id },
+          this.#committee,
+          peer,
+          signal,
+          offTheClock,
+        );
         const { items } = await pages.unplaced(leg, PAGE_ITEMS_MAX);
         const page = items.map(({ receipt }) => receipt);
         const broken = page.findIndex((receipt, i) => !follows(page[i - 1] ?? oldest, receipt));

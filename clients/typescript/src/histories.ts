@@ -80,11 +80,11 @@ export class Histories {
     if (pastHeight === Infinity) await this.present.recent(signal);
     const endMs = performance.now() + waitMs;
     const leftMs = () => Math.max(0, Math.floor(endMs - performance.now()));
-    const ask: Read<History> = async (peer, request) => {
+    const ask: Read<History> = async (peer, request, offTheClock) => {
       // One that is not current may be the only archive, but its page must not seem the last.
       const isOld = leg.isForward && (await isStalePast(leg.from[0], peer, request));
       if (!isOld) await demandCurrentOrPast(pastHeight, peer, request);
-      const pages = new Pages(subject, this.roster.committee, peer, request);
+      const pages = new Pages(subject, this.roster.committee, peer, request, offTheClock);
       const page = await pages
         .placed(leg, limit, isOld ? 0 : leftMs())
         .catch(async (thrown: unknown) => {

@@ -1,4 +1,3 @@
-import { setImmediate } from "node:timers/promises";
 import { Decoder, demand } from "./codec.js";
 import { type Checkpoint, type Committee, decodeCheckpoint } from "./committee.js";
 import { isAbout, type News, pathOf, type Subject } from "./events.js";
@@ -7,6 +6,8 @@ import { formatCursor, indexAt, type Leg, parseCursor } from "./place.js";
 import { ApiError } from "./problem.js";
 import { readPlacedReceipt } from "./proofs.js";
 import { decodeReceipt } from "./receipt.js";
+import type { OffTheClock } from "./timers.js";
+import { inTurn } from "./turns.js";
 
 export const PAGE_ITEMS_MAX = 200;
 const VERSION = 1;
@@ -34,6 +35,7 @@ export class Pages {
     private readonly committee: Committee,
     private readonly peer: Peer,
     private readonly signal: AbortSignal,
+    private readonly offTheClock: OffTheClock,
   ) {}
 
   /** Each receipt is past the one before, under the only cursor that its Merkle path allows. */
@@ -69,18 +71,17 @@ export class Pages {
     const count = page.nat();
     demand(count <= Math.min(limit, PAGE_ITEMS_MAX), "the page is longer than was asked for");
     const items: Item[] = [];
-    while (items.length < count) {
-      items.push(this.#readItem(page));
-      // Each may have cost a pairing, and payments share this thread.
-      await setImmediate();
-      this.signal.throwIfAborted();
-    }
+    await this.offTheClock(async () => {
+      // Each may cost a pairing, and payments share this thread.
+      while (items.length < count) items.push(await inTurn(() => this.#readItem(page)));
+    });
     const rest = { cursor: page.text(), more: page.bool(), retainedFromHeight: page.nat() };
     demand(page.isAtEnd, "bytes follow the end");
     return { items, ...rest };
   }
 
   #readItem(from: Decoder): Item {
+    this.signal.throwIfAborted();
     const cursor = from.text();
     const [{ receipt, ...place }, proof] = from.withBytes(() =>
       readPlacedReceipt(from, this.committee),

@@ -1,16 +1,17 @@
 import { toHex } from "./codec.js";
 import { type Denial, Denials } from "./denials.js";
-import { afterReading, Itinerary, type Timing } from "./failover.js";
+import { Itinerary, type Timing } from "./failover.js";
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 import { Agreement, type Tally } from "./tally.js";
+import { type OffTheClock, Timers } from "./timers.js";
 
 const PAUSE_MS_MIN = 25;
 const PAUSE_MS_MAX = 500;
 const REQUEST_TIMEOUT_MS = 10_000;
 
-export type Read<T> = (peer: Peer, signal: AbortSignal) => Promise<T>;
+export type Read<T> = (peer: Peer, signal: AbortSignal, offTheClock: OffTheClock) => Promise<T>;
 
 export interface Question<T> {
   readonly ask: Read<T>;
@@ -47,7 +48,7 @@ class Inquiry<T> {
   readonly #prunings = new Denials();
   readonly #answered: Peer[] = [];
   readonly #toAskAgain: Peer[] = [];
-  readonly #timers = new Set<NodeJS.Timeout>();
+  readonly #timers = new Timers();
   #setback = new ApiError("unreachable", "no validator answered in time");
   #pauseMs = PAUSE_MS_MIN;
   #isPausing = false;
@@ -132,7 +133,7 @@ class Inquiry<T> {
     this.#awaited.add(request);
     this.#awaitFor(request, peer, patienceMs);
     this.#after(this.#waitMs + Math.max(REQUEST_TIMEOUT_MS, patienceMs), () => request.abort());
-    const ask = () => this.question.ask(peer, request.signal);
+    const ask = () => this.question.ask(peer, request.signal, this.#timers.offTheClock);
     const outcome = await this.roster.following(peer, request.signal, ask).then(
       (answer) => () => this.#onAnswer(peer, answer),
       (thrown: unknown) => () => this.#onProblem(peer, peer.judge(thrown)),
@@ -157,7 +158,7 @@ class Inquiry<T> {
   #onAnswer(peer: Peer, answer: T): void {
     const identity = toHex(peer.validator.voteKey);
     if (peer.standing === "left" && !this.#needsOneOnly) {
-      this.#tally.hearFromFormer?.(answer);
+      this.#tally.hearFromFormer?.(answer, identity);
     } else if (!this.#witnesses.has(identity) || this.#tally.asksAgain) {
       this.#witnesses.add(identity);
       this.#answered.push(peer);
@@ -204,13 +205,13 @@ class Inquiry<T> {
   }
 
   #after(delayMs: number, step: () => void): void {
-    this.#timers.add(afterReading(delayMs, () => !this.#isOver && step()));
+    if (!this.#isOver) this.#timers.after(delayMs, step);
   }
 
   readonly #finish = (): void => {
     this.#isOver = true;
     this.question.signal?.removeEventListener("abort", this.#finish);
-    for (const timer of this.#timers) clearTimeout(timer);
+    this.#timers.clear();
     for (const request of this.#open.keys()) request.abort();
     const verdict = this.#tally.verdict(this.#haveOthersPruned);
     if (verdict === undefined) this.reject(this.#problem);

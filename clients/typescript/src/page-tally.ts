@@ -5,6 +5,9 @@ import { LAG_HEIGHTS_MAX } from "./present.js";
 import { ApiError } from "./problem.js";
 import type { Tally } from "./tally.js";
 
+/** How many empty pages in a row one validator is heeded for. Each gap that it has takes one. */
+export const PAUSES_MAX = 8;
+
 /** That a validator has pruned a page, and where it has receipts again. */
 export class Lack extends ApiError {
   constructor(
@@ -23,7 +26,7 @@ export class Lack extends ApiError {
  */
 export class PageTally implements Tally<History> {
   /** Those that reach furthest come first. */
-  readonly #pages: { page: History; reach: Place; validator?: string }[] = [];
+  readonly #pages: { page: History; reach: Place; validator: string; isMember: boolean }[] = [];
   readonly #items = new Map<string, News>();
   readonly #lacking = new Map<string, Place>();
 
@@ -33,6 +36,8 @@ export class PageTally implements Tally<History> {
     readonly limit: number,
     /** Those who said that they have receipts from where this leg or an earlier one starts. */
     private readonly tried: readonly string[] = [],
+    /** Each validator as often as an earlier leg has ended where it paused. */
+    private readonly pauses: readonly string[] = [],
   ) {}
 
   get wanted(): number {
@@ -53,14 +58,23 @@ export class PageTally implements Tally<History> {
   }
 
   /**
-   * The tally to go on with, if an empty page ends where a validator says it has receipts again. So
-   * each can hold a reader back only once for each receipt.
+   * The tally to go on with, if an empty page ends where a validator has paused, or says it has
+   * receipts again. So each can hold a reader back only a few times for each receipt.
    */
   after({ cursor, items, more }: History): PageTally | undefined {
     const keepers = this.#untried.filter(([, end]) => formatCursor(end) === cursor);
-    if (keepers.length === 0 || items.length > 0 || !more) return undefined;
+    const pausers = this.#pausing
+      .filter(({ reach }) => formatCursor(reach) === cursor)
+      .map(({ validator }) => validator);
+    if (keepers.length + pausers.length === 0 || items.length > 0 || !more) return undefined;
     const tried = [...this.tried, ...keepers.map(([validator]) => validator)];
-    return new PageTally(new Leg(cursor, this.leg.isForward), this.witnesses, this.limit, tried);
+    return new PageTally(
+      new Leg(cursor, this.leg.isForward),
+      this.witnesses,
+      this.limit,
+      tried.filter((validator) => !pausers.includes(validator)),
+      [...this.pauses, ...pausers],
+    );
   }
 
   /** Whether every page begins with this receipt. */
@@ -68,15 +82,15 @@ export class PageTally implements Tally<History> {
     return this.#pages.every(({ page }) => page.items[0]?.cursor === cursor);
   }
 
-  hear(page: History, validator?: string): void {
+  hear(page: History, validator: string, isMember = true): void {
     const reach = this.#further(parseCursor(page.cursor), this.leg.from);
-    this.#pages.push({ page, reach, validator });
+    this.#pages.push({ page, reach, validator, isMember });
     this.#pages.sort((a, b) => this.leg.compare(b.reach, a.reach));
     for (const item of page.items) this.#items.set(item.cursor, item);
   }
 
-  hearFromFormer(page: History): void {
-    this.hear(page);
+  hearFromFormer(page: History, validator: string): void {
+    this.hear(page, validator, false);
   }
 
   hearOfLack(problem: ApiError, validator: string): void {
@@ -102,7 +116,18 @@ export class PageTally implements Tally<History> {
 
   /** The pages of the committee's members. */
   get #vouched() {
-    return this.#pages.filter(({ validator }) => validator !== undefined);
+    return this.#pages.filter(({ isMember }) => isMember);
+  }
+
+  /** The empty pages whose validators say that they have more. */
+  get #pausing() {
+    return this.#pages.filter(
+      ({ page, reach, validator }) =>
+        page.items.length === 0 &&
+        page.more &&
+        this.leg.isPast(reach, this.leg.from) &&
+        this.pauses.filter((pauser) => pauser === validator).length < PAUSES_MAX,
+    );
   }
 
   get #agreed(): Place {
@@ -113,9 +138,10 @@ export class PageTally implements Tally<History> {
     return this.#pages[0]?.reach ?? this.leg.from;
   }
 
-  /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */
+  /** An honest page with no receipt and no more has nothing beyond it, so it holds no one back. */
   get #ofTheFew(): Place {
-    const reaches = this.#pages.filter(({ page }) => page.items.length > 0).map((it) => it.reach);
+    const showing = this.#pages.filter(({ page }) => page.items.length > 0);
+    const reaches = [...showing, ...this.#pausing].map(({ reach }) => reach);
     // Up to here, enough validators lack each height, and too few have said that they keep it.
     const [ends, witnesses] = [this.endsOfLack, this.witnesses()];
     const lacked = ends[Math.min(witnesses - 1, ends.length - witnesses)] ?? this.leg.from;
@@ -131,7 +157,7 @@ export class PageTally implements Tally<History> {
 
   #merged(agreed: Place): History {
     const binding = this.#pages.reduce((a, b) => (this.leg.isPast(agreed, b.reach) ? a : b));
-    const { more, retainedFromHeight } = binding.page;
+    const { retainedFromHeight } = binding.page;
     const items = this.#itemsUpTo(agreed);
     const merged = { items, cursor: formatCursor(agreed), more: true, retainedFromHeight };
     const last = items[this.limit - 1];
@@ -140,6 +166,7 @@ export class PageTally implements Tally<History> {
     }
     if (this.leg.isForward) {
       const isCutShort = items.length < this.#items.size || this.leg.isPast(binding.reach, agreed);
+      const more = this.#pages.some((it) => it.page.more && !this.leg.compare(it.reach, agreed));
       return { ...merged, more: more || isCutShort };
     }
     const goesOn =

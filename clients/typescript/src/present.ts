@@ -95,7 +95,7 @@ export class Present {
     return inquire({ ask }, this.roster, this.timing);
   }
 
-  readonly #latest: Read<Checkpoint> = async (peer, request) => {
+  readonly #latest = async (peer: Peer, request: AbortSignal): Promise<Checkpoint> => {
     const proof = await peer.fetch({ path: "/v1/checkpoints/latest" }, request);
     return Decoder.whole(proof, (from) => this.roster.committee.readCertified(from));
   };

@@ -4,7 +4,7 @@ import type { ApiError } from "./problem.js";
 export interface Tally<T> {
   hear(answer: T, validator: string): void;
   /** One that has left may still be the only archive, but it bears out no one else. */
-  hearFromFormer?(answer: T): void;
+  hearFromFormer?(answer: T, validator: string): void;
   /** A validator has pruned the answer. */
   hearOfLack?(problem: ApiError, validator: string): void;
   /** Whether answers change with the ledger, so that those who differ may yet agree. */

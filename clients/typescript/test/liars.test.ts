@@ -9,7 +9,7 @@ import { Bell } from "../src/bell.js";
 import { Encoder } from "../src/codec.js";
 import { SEATS } from "../src/followers.js";
 import { Histories } from "../src/histories.js";
-import { Pages } from "../src/history.js";
+import { type History, Pages } from "../src/history.js";
 import {
   address,
   type Client,
@@ -20,13 +20,14 @@ import {
   Purse,
   SigningKey,
 } from "../src/index.js";
-import { inquire } from "../src/inquiry.js";
-import { Lack, PageTally } from "../src/page-tally.js";
+import { inquire, type Read } from "../src/inquiry.js";
+import { Lack, PageTally, PAUSES_MAX } from "../src/page-tally.js";
 import { Peer } from "../src/peer.js";
 import { Leg, parseCursor } from "../src/place.js";
 import type { Present } from "../src/present.js";
 import { ApiError } from "../src/problem.js";
 import { Roster } from "../src/roster.js";
+import { Timers } from "../src/timers.js";
 import { Devnet } from "./devnet.js";
 import {
   clientOf,
@@ -184,6 +185,47 @@ test("nor what only one of them keeps", async (t) => {
   assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
 });
 
+const emptyTo = (height: number, more: boolean) => ({
+  items: [],
+  cursor: String(height),
+  more,
+  retainedFromHeight: 0,
+});
+const lackTo = (height: number) => new Lack(new ApiError("pruned", ""), parseCursor(`${height}`));
+
+/** Two have pruned up to height 500, and the liar has the last word. */
+function goOn(tally: PageTally, lie: ReturnType<typeof emptyTo>, expectedEnd: number): PageTally {
+  for (const pruned of ["b", "c"]) tally.hearOfLack(lackTo(500), pruned);
+  tally.hear(lie, "liar");
+  const merged = tally.verdict(true)?.result;
+  assert.equal(merged?.cursor, String(expectedEnd));
+  return tally.after(merged) ?? assert.fail("the reader stops");
+}
+
+test("a liar leads no reader past an archive that pauses before each of its gaps", () => {
+  let tally = new PageTally(new Leg("0", true), () => 2, 50);
+  for (let end = 10; end <= 60; end += 10) {
+    if (end % 20 === 0) tally.hearOfLack(lackTo(end), "archive");
+    else tally.hear(emptyTo(end, true), "archive");
+    tally = goOn(tally, emptyTo(999, false), end);
+  }
+});
+
+test("a liar who always pauses holds a reader back only a few times", () => {
+  let tally = new PageTally(new Leg("0", true), () => 2, 50);
+  for (let end = 1; end <= PAUSES_MAX + 1; end++) {
+    tally.hear(emptyTo(999, false), "archive");
+    tally = goOn(tally, emptyTo(end, true), end <= PAUSES_MAX ? end : 500);
+  }
+});
+
+test("a liar who ends where an honest page does cannot say that it is the last", () => {
+  const tally = new PageTally(new Leg("0", true), () => 2, 50);
+  tally.hear(emptyTo(7, true), "honest");
+  tally.hear(emptyTo(7, false), "liar");
+  assert.equal(tally.verdict(false)?.result.more, true);
+});
+
 test("an archive that is cut off still gives what it has", async (t) => {
   const height = heightAt(all.length - 1);
   const stale = onlyAt(/status/, sending(JSON.stringify({ phase: "stale", height: 1e9 })));
@@ -225,11 +267,42 @@ test("a page is no longer than was asked for, and other work goes on while it is
   const committee = new Committee(net.network);
   const peer = new Peer(at(net.network.validators, 0));
   peer.fetch = () => Promise.resolve(page(all, "0"));
-  const pages = new Pages(payee.address, committee, peer, new AbortController().signal);
+  const pages = new Pages(payee.address, committee, peer, new AbortController().signal, (work) =>
+    work(),
+  );
   await assert.rejects(pages.unplaced(new Leg("0", true), all.length - 1), /longer than was asked/);
   const reading = pages.unplaced(new Leg("0", true), all.length);
   assert.equal(await Promise.race([reading, setImmediate("other work")]), "other work");
   assert.equal((await reading).items.length, all.length);
+});
+
+test("the time that checking a page takes is no validator's", async () => {
+  const committee = new Committee(net.network);
+  const roster = new Roster(committee, []);
+  const timing = { hedgeMs: 10, patienceMs: 30 };
+  const readCertified = committee.readCertified.bind(committee);
+  committee.readCertified = (from) => {
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, timing.patienceMs);
+    return readCertified(from);
+  };
+  const asked: Peer[] = [];
+  const ask: Read<History> = (peer, signal, offTheClock) => {
+    asked.push(peer);
+    peer.fetch = () => Promise.resolve(page(all, "0"));
+    const pages = new Pages(payee.address, committee, peer, signal, offTheClock);
+    return pages.unplaced(new Leg("0", true), all.length);
+  };
+  const { items } = await inquire({ ask }, roster, timing);
+  assert.deepEqual([items.length, asked.length], [all.length, 1]);
+});
+
+test("a read's timers go on once its own work is done", async () => {
+  const timers = new Timers();
+  const order: string[] = [];
+  const rung = new Promise((resolve) => timers.after(1, () => resolve(order.push("timer"))));
+  await timers.offTheClock(() => sleep(20).then(() => order.push("work")));
+  await rung;
+  assert.deepEqual(order, ["work", "timer"]);
 });
 
 test("a liar with two addresses is one witness", async (t) => {

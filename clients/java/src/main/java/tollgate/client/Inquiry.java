@@ -177,7 +177,7 @@ final class Inquiry<T> implements Dispatch.Job {
       peer.markAsArchive();
     }
     if (!dispatch.isWitness(peer) && !needsOneOnly) {
-      tally.hearFromFormer(answer);
+      tally.hearFromFormer(peer.identity(), answer);
     } else if (witnesses.add(peer.identity()) || tally.asksAgain()) {
       tally.hear(peer.identity(), answer);
       answered.add(peer);

@@ -22,6 +22,9 @@ import tollgate.schema.History;
  * believed only of heights that all others lack.
  */
 final class PageTally implements Tally<History> {
+  /** How many empty pages in a row one validator is heeded for. Each gap that it has takes one. */
+  static final int PAUSES_MAX = 8;
+
   private final Leg leg;
   private final IntSupplier witnesses;
   private final int limit;
@@ -39,6 +42,12 @@ final class PageTally implements Tally<History> {
   /** Those who said that they have receipts from where this leg or an earlier one starts. */
   private final Set<PublicKey> tried = new HashSet<>();
 
+  /** Where each has ended an empty page, and said that it has more. */
+  private final Map<PublicKey, Place> pausing = new HashMap<>();
+
+  /** How many earlier legs have ended where each paused. */
+  private final Map<PublicKey, Integer> pauses = new HashMap<>();
+
   PageTally(Leg leg, IntSupplier witnesses, int limit) {
     this.leg = leg;
     this.witnesses = witnesses;
@@ -53,11 +62,15 @@ final class PageTally implements Tally<History> {
   @Override
   public void hear(PublicKey validator, History page) {
     vouched.put(validator, reachOf(page));
-    hearFromFormer(page);
+    hearFromFormer(validator, page);
   }
 
   @Override
-  public void hearFromFormer(History page) {
+  public void hearFromFormer(PublicKey validator, History page) {
+    boolean isPause = page.items().isEmpty() && page.more() && !reachOf(page).equals(leg.from());
+    if (isPause && pauses.getOrDefault(validator, 0) < PAUSES_MAX) {
+      pausing.put(validator, reachOf(page));
+    }
     pages.add(page);
     pages.sort(Comparator.comparing(this::reachOf, leg.order().reversed()));
     page.items().forEach(item -> items.putIfAbsent(placeOf(item), item));
@@ -74,18 +87,25 @@ final class PageTally implements Tally<History> {
   }
 
   /**
-   * The tally to go on with, if an empty page ends where a validator says it has receipts again. So
-   * each can hold a reader back only once for each receipt.
+   * The tally to go on with, if an empty page ends where a validator has paused, or says it has
+   * receipts again. So each can hold a reader back only a few times for each receipt.
    */
   Optional<PageTally> after(History page) {
     Place end = reachOf(page);
     List<PublicKey> keepers = untried().filter(it -> lacking.get(it).equals(end)).toList();
-    if (keepers.isEmpty() || !page.items().isEmpty() || !page.more()) {
+    List<PublicKey> pausers =
+        pausing.keySet().stream().filter(it -> pausing.get(it).equals(end)).toList();
+    if ((keepers.isEmpty() && pausers.isEmpty()) || !page.items().isEmpty() || !page.more()) {
       return Optional.empty();
     }
     PageTally next = new PageTally(new Leg(end, leg.isForward()), witnesses, limit);
     next.tried.addAll(tried);
     next.tried.addAll(keepers);
+    next.pauses.putAll(pauses);
+    for (PublicKey pauser : pausers) {
+      next.pauses.merge(pauser, 1, Integer::sum);
+      next.tried.remove(pauser);
+    }
     return Optional.of(next);
   }
 
@@ -138,7 +158,7 @@ final class PageTally implements Tally<History> {
         .orElse(leg.from());
   }
 
-  /** An honest page that ends with no receipt has nothing beyond it, so it holds no other back. */
+  /** An honest page with no receipt and no more has nothing beyond it, so it holds no one back. */
   private Place reachOfTheFew() {
     List<Place> ends = endsOfLack();
     if (pages.isEmpty() || ends.size() < witnesses()) {
@@ -149,6 +169,7 @@ final class PageTally implements Tally<History> {
     return Stream.of(
             Stream.of(lacked, reachOf(pages.getFirst())),
             untried().map(lacking::get),
+            pausing.values().stream(),
             pages.stream().filter(page -> !page.items().isEmpty()).map(this::reachOf))
         .flatMap(places -> places)
         .min(leg.order())
@@ -176,7 +197,9 @@ final class PageTally implements Tally<History> {
     }
     if (leg.isForward()) {
       boolean more =
-          binding.more() || found.size() < items.size() || leg.isPast(reachOf(binding), reach);
+          pages.stream().anyMatch(it -> it.more() && reachOf(it).equals(reach))
+              || found.size() < items.size()
+              || leg.isPast(reachOf(binding), reach);
       return new History(found, reach.toString(), more, binding.retainedFromHeight());
     }
     boolean more =

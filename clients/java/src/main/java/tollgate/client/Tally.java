@@ -13,7 +13,7 @@ interface Tally<T> {
   }
 
   /** One that has left may still be the only archive, but it bears out no one else. */
-  default void hearFromFormer(T answer) {}
+  default void hearFromFormer(PublicKey validator, T answer) {}
 
   /** A validator has pruned the answer, and may have said where its history goes on. */
   default void hearOfLack(PublicKey validator, Optional<Place> end) {}

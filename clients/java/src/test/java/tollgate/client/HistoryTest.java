@@ -285,6 +285,18 @@ class HistoryTest {
     assertThat(followed("0.0")).isEqualTo(all.subList(1, all.size()));
   }
 
+  /** As it does after the last receipt of a purse in a very large cut. */
+  @Test
+  void norWhatFollowsAnArchivesEmptyPage() {
+    IntStream.range(2, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    ledger.serve(network.get(0), _ -> new History(List.of(), "5", false, 0));
+    var whole = network.get(1).routes;
+    byte[] pause = new History(List.of(), "1", true, 0).encode(new Encoder()).toArray();
+    network.get(1).routes =
+        uri -> uri.toString().contains("cursor=1.0") ? Optional.of(pause) : whole.apply(uri);
+    assertThat(followed("1.0")).isEqualTo(all.subList(1, all.size()));
+  }
+
   @Test
   void aLiarWhoAlwaysKeepsTheNextHeightHoldsAReaderBackOnce() {
     PageTally tally = new PageTally(Leg.after("7"), () -> 2, 50);

@@ -23,6 +23,8 @@ class PageTallyTest {
   private static final List<PublicKey> KEYS =
       IntStream.range(0, 4).mapToObj(i -> DevelopmentPurses.key(i).publicKey()).toList();
 
+  private static final PublicKey FORMER = DevelopmentPurses.key(4).publicKey();
+
   private final Random random = new Random(1);
   private final List<History.Item> items;
 
@@ -45,7 +47,7 @@ class PageTallyTest {
         int who = order.get(heard);
         // With a member silent too, two of four would be out.
         if (tally.wanted() > 0 && count >= 4 && random.nextInt(4) == 0) {
-          tally.hearFromFormer(anyPage(leg));
+          tally.hearFromFormer(FORMER, anyPage(leg));
         }
         if (tally.wanted() > 0 && who < 3) {
           answer(tally, KEYS.get(who), lows.get(who));
@@ -76,6 +78,50 @@ class PageTallyTest {
         assertThat(reach.height()).as(story).isLessThanOrEqualTo(lows.get(2));
       }
     }
+  }
+
+  /** The archive has three gaps, and nothing for this reader but in its last run of heights. */
+  @Test
+  void aLiarLeadsNoReaderPastAnArchiveThatPausesBeforeEachGap() {
+    PageTally tally = new PageTally(Leg.after("0"), () -> 2, LIMIT);
+    for (int end = 10; end <= 60; end += 10) {
+      if (end % 20 == 0) {
+        tally.hearOfLack(KEYS.get(0), Optional.of(Place.endOf(end)));
+      } else {
+        tally.hear(KEYS.get(0), emptyTo(end, true));
+      }
+      tally = goOn(tally, emptyTo(999, false), end);
+    }
+  }
+
+  @Test
+  void aLiarWhoAlwaysPausesHoldsAReaderBackOnlyAFewTimes() {
+    PageTally tally = new PageTally(Leg.after("0"), () -> 2, LIMIT);
+    for (int end = 1; end <= PageTally.PAUSES_MAX + 1; end++) {
+      tally.hear(KEYS.get(0), emptyTo(999, false));
+      tally = goOn(tally, emptyTo(end, true), end <= PageTally.PAUSES_MAX ? end : 500);
+    }
+  }
+
+  @Test
+  void aLiarWhoEndsWhereAnHonestPageDoesCannotSayThatItIsTheLast() {
+    PageTally tally = new PageTally(Leg.after("0"), () -> 2, LIMIT);
+    tally.hear(KEYS.get(0), emptyTo(7, true));
+    tally.hear(KEYS.get(3), emptyTo(7, false));
+    assertThat(tally.verdict(false).orElseThrow().more()).isTrue();
+  }
+
+  /** Two have pruned up to height 500, and the liar has the last word. */
+  private static PageTally goOn(PageTally tally, History lie, int expectedEnd) {
+    KEYS.subList(1, 3).forEach(key -> tally.hearOfLack(key, Optional.of(Place.endOf(500))));
+    tally.hear(KEYS.get(3), lie);
+    History page = tally.verdict(true).orElseThrow();
+    assertThat(page.cursor()).isEqualTo(String.valueOf(expectedEnd));
+    return tally.after(page).orElseThrow();
+  }
+
+  private static History emptyTo(int height, boolean more) {
+    return new History(List.of(), String.valueOf(height), more, 0);
   }
 
   private void answer(PageTally tally, PublicKey key, int low) {
