@@ -139,6 +139,7 @@ class PromisesTest(unittest.TestCase):
             Exchange("status", 1, "", 9, 9, 503, b'{"phase": "forked"}'),
             metrics(900, more="tollgate_forked 1"),
             metrics(900, more="tollgate_twins 1"),
+            metrics(900, more="tollgate_false_short_receipt 1"),
         ):
             self.story.lines = [told]
             self.assert_breaks("no-alarm")
@@ -148,6 +149,11 @@ class PromisesTest(unittest.TestCase):
             lie = Fault("lie", 700, 800, may_halt=True, liars=[liar])
             self.story.lines = [lie, metrics(900, more="tollgate_" + more)]
             self.assert_breaks(*["no-alarm"] * is_alarm)
+
+    def test_a_twin_is_not_excused_by_a_later_lie(self) -> None:
+        lie = Fault("lie", 2_000, 3_000, may_halt=True, liars=[1])
+        self.story.lines = [metrics(900, more="tollgate_twins 1"), lie]
+        self.assert_breaks("no-alarm")
 
     def test_rules_that_go_back(self) -> None:
         self.story.rules = (3, 3, 4)

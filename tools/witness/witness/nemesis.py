@@ -212,13 +212,14 @@ class Nemesis:
         others = self._random.sample([i for i in self._everyone if i != leader], self._limit - 1)
         lies = {leader: next(self._leaders_lies)} | {i: next(self._other_lies) for i in others}
         print(f"{name}: {lies}", file=sys.stderr)
+        from_ms = now_ms()
         for liar, lie in lies.items():
             self._devnet.lie(liar, lie)
         fault = self._hold(f"{name} {lies[leader]}", [], _wait)
         for liar in lies:
             self._devnet.stop_lying(liar)
         time.sleep(_IGNORED_S)
-        return replace(fault, liars=sorted(lies))
+        return replace(fault, from_ms=from_ms, liars=sorted(lies))
 
     def _upgrade(self, name: str) -> Fault:
         """As many as may be out, but never the last old one."""

@@ -139,12 +139,16 @@ def no_fork(evidence: Evidence) -> Iterator[Finding]:
 def no_alarm(evidence: Evidence) -> Iterator[Finding]:
     """No key runs in two places here, and a fork that only validators saw is still one.
 
-    A liar does sign what its own code never did, and so rightly takes itself for a twin.
+    A liar does sign what its own code never did, and so rightly takes itself for a twin, but
+    only once it has begun to lie.
     """
-    liars = {liar for fault in evidence.faults for liar in fault.liars}
     for asked in evidence.metrics + evidence.statuses:
+        liars = {
+            i for fault in evidence.faults if fault.from_ms <= asked.got_ms for i in fault.liars
+        }
         twins = asked.metric("twins") or 0
         is_quiet = not asked.admits("forked", "forked") and twins <= (asked.validator in liars)
+        is_quiet &= not asked.metric("false_short_receipt")
         yield expect(is_quiet, f"validator {asked.validator} saw a fork or twin by {asked.got_ms}")
 
 
