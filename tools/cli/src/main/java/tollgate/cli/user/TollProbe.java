@@ -9,14 +9,15 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import tollgate.cli.Failure;
 import tollgate.client.ApiException;
+import tollgate.client.Client;
 import tollgate.client.Published;
 import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
 import tollgate.schema.ErrorCode;
-import tollgate.schema.Problem;
 
 /**
  * Tries a deployment out before it is sent, if it may meet a toll that no type shows: that of a
@@ -67,12 +68,16 @@ final class TollProbe {
   static List<VerifiedProgram> imported(Deployment deployment, Session session) {
     List<Optional<VerifiedProgram>> programs =
         deployment.intent().imports().stream()
-            .map(each -> answerTo(session.client().published(each.name())))
+            .map(each -> published(each.name(), session.client()))
             .map(published -> published.flatMap(Published::program))
             .toList();
     return programs.contains(Optional.empty())
         ? List.of()
         : programs.stream().flatMap(Optional::stream).toList();
+  }
+
+  private static Optional<Published> published(Name name, Client client) {
+    return answerTo(client.agreed(it -> unlessDenied(it.published(name)), Function.identity()));
   }
 
   /** Validators need agree only on the faults, since the rest changes while a contract is busy. */
@@ -81,24 +86,31 @@ final class TollProbe {
             session
                 .client()
                 .borneOut(
-                    validator ->
-                        validator.dryRun(deployment).thenApply(it -> it.effects().faults()),
-                    Function.identity()))
+                    validator -> unlessDenied(validator.dryRun(deployment)),
+                    answer -> answer.map(it -> it.effects().faults())))
+        .map(it -> it.effects().faults())
         .orElse(List.of());
   }
 
   /**
-   * Empty if validators deny the question, as they will the deployment. Silence fails the check.
+   * Empty if a validator denies the question, as it will the deployment. That skips the check, so
+   * it is an answer like any other, which others must bear out.
    */
-  private static <T> Optional<T> answerTo(CompletableFuture<T> question) {
+  private static <T> CompletableFuture<Optional<T>> unlessDenied(CompletableFuture<T> answer) {
+    return answer
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            thrown ->
+                UNANSWERED.contains(ApiException.problemOf(thrown).code())
+                    ? CompletableFuture.failedFuture(thrown)
+                    : CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  private static <T> T answerTo(CompletableFuture<T> question) {
     try {
-      return Optional.of(question.join());
+      return question.join();
     } catch (CompletionException e) {
-      Problem problem = ApiException.problemOf(e);
-      if (!UNANSWERED.contains(problem.code())) {
-        return Optional.empty();
-      }
-      throw Session.failureOf(problem)
+      throw Session.failureOf(ApiException.problemOf(e))
           .explained(
               "Nothing was sent, since its tolls could not be tried. To send it all the same, add --allow-faults.");
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,10 @@ import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.schema.ErrorCode;
 import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
 
 /** What others' tolls may cost a signer, against four real validators. */
 @Timeout(300)
@@ -141,6 +145,30 @@ class TollsTest {
         .isEqualTo("toll-unknown");
     assertThat(runs("offer", "for (it: Name<20> <- @\"adverts\") { it!(1) }", ""))
         .containsExactly("1");
+  }
+
+  @Test
+  void oneValidatorsDenialDoesNotPassForATrial() throws IOException {
+    Files.writeString(folder.resolve("untried.rho"), "for (it <- @\"nowhere\") { it!(1) }");
+    NetworkFile network = Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL).network();
+    StandIns.Answers answers =
+        (validator, path) ->
+            Optional.of(new Problem(validator == 0 ? ErrorCode.UNKNOWN : ErrorCode.BUSY, "no"))
+                .filter(_ -> path.equals("/v1/dry-runs"))
+                .map(StandIns.Reply::of);
+    try (StandIns standIns = new StandIns(network, answers)) {
+      Path file = Files.writeString(folder.resolve("stand-ins.json"), standIns.network.toText());
+      Call call =
+          Call.of(
+              "deploy",
+              folder.resolve("untried.rho"),
+              "--network",
+              file,
+              "--key=dev:0",
+              "--timeout=5");
+
+      assertThat(call.err()).contains("Nothing was sent, since its tolls could not be tried");
+    }
   }
 
   @Test
