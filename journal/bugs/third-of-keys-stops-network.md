@@ -8,6 +8,7 @@
 **Cause.** `ForkWatch` took a peer's short certificate that differed from a full one as proof of a fork. 102 keys of 300 can sign one for any result.
 
 **Fix.** A peer's claim needs a quorum. A validator still stops if it has itself served a short receipt that a quorum then contradicts.
+It shows both certificates to its peers every 2 s, and each of those raises an alarm in its log, status and metrics. The first fix left that out: peers dropped the evidence in silence, which a model checker noticed.
 
 **Cost.** A wrong short receipt no longer stops the others. Validators of 0.4.0 still stop for one. That a split can give two short answers is a property of the form, which must be asked for.
 
@@ -20,5 +21,5 @@ but someone has those 102 keys, and sends just what the drifted sent. The other 
 More evidence does not help: the finalization is public, and whatever the server adds is signed by one of the 102 keys. A client's complaint can be made up too.
 
 Only the server knows which run it is in, so only the server stops. The stop never undid anything: in both releases the wrong receipt is already in its user's hands, and the full certificate stands.
-What a user loses is a network-wide alarm. What replaces it is a stopped validator with `fork-evidence.txt`, and a default under which no such receipt is taken at all.
+The alarm still reaches every operator, and a third of the keys can raise it falsely only by signing the proof that they are faulty. There is also a stopped validator with `fork-evidence.txt`, and a default under which no such receipt is taken at all.
 Validators could keep both promises by never serving the short form, but users who have asked for it would then lose it to keep a promise about it.

@@ -76,6 +76,10 @@ final class MetricsRoute {
         status.rules().awaited().size());
     text.gauge("held_back_lanes", "lanes left out for misconduct", status.heldBackLanes().size());
     text.gauge("forked", "1 if it has stopped at a fork", status.phase() == Phase.FORKED ? 1 : 0);
+    text.gauge(
+        "false_short_receipt",
+        "1 if it has seen a short certificate that a full one contradicts",
+        status.falseShortCertificate().isPresent() ? 1 : 0);
     status.storage().ifPresent(use -> addStorage(text, use));
     Optional.ofNullable(status.consensus()).ifPresent(consensus -> addConsensus(text, consensus));
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
+import tollgate.crypto.Votes;
 import tollgate.kernel.Tariff;
 import tollgate.protocol.Checkpoint;
 import tollgate.schema.ErrorCode;
@@ -107,6 +108,7 @@ final class StatusRoutes {
 
   private static List<Status.Warning> warningsOf(ValidatorStatus status) {
     List<Status.Warning> all = new ArrayList<>();
+    status.falseShortCertificate().map(StatusRoutes::warningOf).ifPresent(all::add);
     List<Integer> twins = status.warnings().twins();
     if (!twins.isEmpty()) {
       all.add(new Status.Warning("twin", "these validators' keys run in two places", twins));
@@ -124,5 +126,13 @@ final class StatusRoutes {
           new Status.Warning("clock", "these validators' clocks differ from this one's", clocks));
     }
     return all;
+  }
+
+  private static Status.Warning warningOf(Votes falseShortCertificate) {
+    return new Status.Warning(
+        "false-short-receipt",
+        "these validators, as they were numbered at height %d, signed a wrong result there, and are enough for a short receipt"
+            .formatted(falseShortCertificate.ballot().number()),
+        falseShortCertificate.voters().stream().boxed().toList());
   }
 }

@@ -53,6 +53,16 @@ final class ForkEvidence {
     if (isHeld) {
       return;
     }
+    String text = textOf(fork);
+    hold(text);
+    try (Disk.File file = host.disk().open(FILE)) {
+      file.append(text.getBytes(StandardCharsets.UTF_8));
+      file.sync();
+    }
+    host.disk().syncNames();
+  }
+
+  static String textOf(Fork fork) {
     StringBuilder text = new StringBuilder(fork.summary()).append('\n');
     for (Votes votes : fork.certificates()) {
       text.append('\n')
@@ -62,12 +72,7 @@ final class ForkEvidence {
       text.append("\ncertificate ").append(Bytes.wrap(votes.encode(new Encoder()).toArray()));
       text.append('\n');
     }
-    hold(text.toString());
-    try (Disk.File file = host.disk().open(FILE)) {
-      file.append(text.toString().getBytes(StandardCharsets.UTF_8));
-      file.sync();
-    }
-    host.disk().syncNames();
+    return text.toString();
   }
 
   private void hold(String text) {

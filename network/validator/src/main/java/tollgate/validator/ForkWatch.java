@@ -1,14 +1,17 @@
 package tollgate.validator;
 
+import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.consensus.Fork;
 import tollgate.crypto.Ballot;
+import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 import tollgate.host.Host;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -26,6 +29,7 @@ import tollgate.validator.peers.Peers;
  * against the full ones that we have had.
  */
 final class ForkWatch {
+  private static final System.Logger LOG = System.getLogger(ForkWatch.class.getName());
   private static final int RECENT_MAX = 2048;
   private static final int LOOKUPS_PER_PEER_PER_SECOND = 2;
   private static final long ROUND_MICROS = 500_000;
@@ -41,6 +45,7 @@ final class ForkWatch {
   private final NavigableMap<Long, Ours> recent = new TreeMap<>();
   private final ServedCertificates served;
   private final List<TokenBucket> allowances;
+  private @Nullable Votes contradicted;
   private long askedHeight = -1;
   private int roundsLeft;
   private boolean isStopped;
@@ -132,14 +137,17 @@ final class ForkWatch {
   }
 
   /**
-   * Takes what a peer shows as a checkpoint's certificate. A short one counts only if we served it,
-   * or a third of the keys could stop every validator for good.
+   * Takes what a peer shows as a checkpoint's certificate. A short one only raises an alarm, or a
+   * third of the keys could stop every validator for good.
    */
   void onClaim(int peer, Votes theirs) {
     long height = theirs.ballot().number();
-    if (theirs.count() < peers.committee().at(height).quorum()) {
+    Committee voters = peers.committee().at(height);
+    boolean isShort = theirs.count() < voters.quorum();
+    if (isShort && (theirs.count() < voters.overlap() || contradicted != null)) {
       return;
     }
+    Consumer<Fork> onConflict = isShort ? fork -> raiseAlarm(theirs, fork) : onFork;
     Ours ours = recent.get(height);
     boolean isDoubtful =
         ours == null
@@ -151,10 +159,23 @@ final class ForkWatch {
       return;
     }
     if (ours == null) {
-      lookUp(height, stored -> compare(theirs, stored));
+      lookUp(height, stored -> conflict(theirs, stored).ifPresent(onConflict));
     } else {
-      compare(theirs, ours);
+      conflict(theirs, ours).ifPresent(onConflict);
     }
+  }
+
+  /** The first short certificate that a peer has shown, and a full one contradicts. */
+  Optional<Votes> contradicted() {
+    return Optional.ofNullable(contradicted);
+  }
+
+  private void raiseAlarm(Votes shortCertificate, Fork fork) {
+    contradicted = shortCertificate;
+    LOG.log(
+        Level.ERROR,
+        "FALSE SHORT RECEIPT: more validators than may be faulty have signed a wrong result. This one goes on, but %s"
+            .formatted(ForkEvidence.textOf(fork)));
   }
 
   /**
@@ -199,7 +220,7 @@ final class ForkWatch {
   }
 
   private void checkServed(long height, Ours certified) {
-    served.remove(height).ifPresent(ours -> compare(ours, certified));
+    served.remove(height).flatMap(ours -> conflict(ours, certified)).ifPresent(onFork);
   }
 
   private void lookUp(long height, Consumer<Ours> onFound) {
@@ -212,10 +233,10 @@ final class ForkWatch {
         });
   }
 
-  private void compare(Votes theirs, Ours ours) {
+  private Optional<Fork> conflict(Votes theirs, Ours ours) {
     Ballot ballot = theirs.ballot();
     if (!ballot.digest().equals(ours.checkpoint) && peers.committee().certifiesShort(theirs)) {
-      onFork.accept(
+      return Optional.of(
           new Fork(
               "%s certified checkpoint %s at height %d, and a quorum also certified %s there"
                   .formatted(
@@ -227,5 +248,6 @@ final class ForkWatch {
                       ours.checkpoint),
               List.of(theirs, ours.votes)));
     }
+    return Optional.empty();
   }
 }

@@ -294,7 +294,8 @@ public final class Validator implements Network.Receiver {
         lane.conduct().heldBack(),
         peers.unlinked(),
         switcher.status(),
-        executor.ledger().flatMap(Ledger::storageUse));
+        executor.ledger().flatMap(Ledger::storageUse),
+        forkWatch.contradicted());
   }
 
   public Metrics metrics() {

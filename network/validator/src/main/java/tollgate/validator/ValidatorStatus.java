@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Status;
 import tollgate.consensus.Warnings;
+import tollgate.crypto.Votes;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.StorageUse;
 import tollgate.validator.history.Coverage;
@@ -22,6 +23,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param mempool how many admitted deployments await a receipt
  * @param unlinked the other validators that it has no link to
  * @param storage as of the last cut executed. Absent while it has no ledger, and under rules 3
+ * @param falseShortCertificate one that a peer has shown, and a full certificate contradicts
  */
 public record ValidatorStatus(
     int index,
@@ -37,7 +39,8 @@ public record ValidatorStatus(
     List<Integer> heldBackLanes,
     List<Integer> unlinked,
     RulesStatus rules,
-    Optional<StorageUse> storage) {
+    Optional<StorageUse> storage,
+    Optional<Votes> falseShortCertificate) {
 
   public Warnings warnings() {
     return consensus == null ? Warnings.NONE : consensus.warnings();

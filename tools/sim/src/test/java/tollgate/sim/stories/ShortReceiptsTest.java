@@ -151,6 +151,20 @@ class ShortReceiptsTest {
     assertThat(waits).allMatch(Wait::wasShort);
     assertThat(rig.at(0).phase()).isEqualTo(Phase.FORKED);
     assertThat(rig.members().skip(1)).allMatch(member -> rig.at(member).isReady());
+    assertAlarmAtAllBut0(rig);
+
+    // The server goes on showing its evidence, so a restart does not end the alarm.
+    rig.member(3).losePower();
+    rig.start(3);
+    rig.world.runFor(20 * SECOND);
+    assertAlarmAtAllBut0(rig);
+  }
+
+  private static void assertAlarmAtAllBut0(Rig rig) {
+    for (int member = 1; member < 7; member++) {
+      assertThat(rig.at(member).status().falseShortCertificate().map(it -> it.voters().toString()))
+          .contains("{0, 5, 6}");
+    }
   }
 
   /** Only a restart ends such a split, so the contradiction always comes after one. */
@@ -202,6 +216,8 @@ class ShortReceiptsTest {
 
     assertThat(List.of(0, 1)).allMatch(member -> rig.count(member, Count.DRIFTS) == 1);
     assertThat(List.of(0, 1, 2, 3)).allMatch(member -> rig.at(member).isReady());
+    assertThat(List.of(0, 1, 2, 3))
+        .allMatch(member -> rig.at(member).status().falseShortCertificate().isEmpty());
     assertThat(waits).anyMatch(Wait::wasShort);
     for (Wait wait : waits.stream().filter(Wait::wasShort).toList()) {
       CertifiedReceipt full = rig.receipt(5, wait.payment.id());
