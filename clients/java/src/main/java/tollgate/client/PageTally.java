@@ -92,9 +92,9 @@ final class PageTally implements Tally<History> {
    */
   Optional<PageTally> after(History page) {
     Place end = reachOf(page);
-    List<PublicKey> keepers = untried().filter(it -> lacking.get(it).equals(end)).toList();
+    List<PublicKey> keepers = untried().filter(it -> end.equals(lacking.get(it))).toList();
     List<PublicKey> pausers =
-        pausing.keySet().stream().filter(it -> pausing.get(it).equals(end)).toList();
+        pausing.keySet().stream().filter(it -> end.equals(pausing.get(it))).toList();
     if ((keepers.isEmpty() && pausers.isEmpty()) || !page.items().isEmpty() || !page.more()) {
       return Optional.empty();
     }
