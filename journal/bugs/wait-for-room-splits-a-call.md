@@ -18,6 +18,7 @@
 | Rejected | Why |
 |---|---|
 | Looking again at every deadline | A confirmation that came too late would beat a refund |
+| Rehearsing a timer to its end as well | It was tried. A close was then late for the sake of an archive that came after it, and late bids got in |
 | Holding the author's later deadlines and calls | Whoever rations room could stop the contract |
 | Parking the receive again | Its next run would lack the room that this one was lent, and wait for ever |
 

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import tollgate.machine.state.Continuation;
+import tollgate.machine.state.DepositMark;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Term;
 import tollgate.machine.value.Fault;
+import tollgate.machine.value.Name;
 import tollgate.machine.value.Stack;
 
 /**
@@ -29,6 +31,8 @@ final class Rehearsal {
   private final CutContext cut;
   private final Run run;
   private final long author;
+  private final boolean isWhole;
+  private final List<Message> stateOut = new ArrayList<>();
   private final ArrayDeque<Task.Work> due = new ArrayDeque<>();
   private final List<Message> sent = new ArrayList<>();
   private final List<Continuation> parked = new ArrayList<>();
@@ -39,10 +43,11 @@ final class Rehearsal {
   private long growth;
   private long lackingUnits;
 
-  private Rehearsal(Activation first) {
+  private Rehearsal(Activation first, Task.Work work) {
     this.cut = first.cut();
     this.run = first.run();
     this.author = first.author().serial();
+    this.isWhole = run.account() != null || WholeCalls.actsOnAbsence(work);
   }
 
   /**
@@ -57,7 +62,10 @@ final class Rehearsal {
         || first.author().serial() == run.nextAuthor()) {
       return 0;
     }
-    Rehearsal rehearsal = new Rehearsal(first);
+    Rehearsal rehearsal = new Rehearsal(first, work);
+    if (!rehearsal.mustGoOn(first, work)) {
+      return 0;
+    }
     long namesBefore = run.namesMade();
     rehearsal.count(first, work);
     try {
@@ -81,6 +89,9 @@ final class Rehearsal {
         break;
       }
       count(next, work);
+      if (!mustGoOn(next, work)) {
+        break;
+      }
       next.effects().forEach(effect -> apply(effect, next));
     }
     return this;
@@ -99,6 +110,41 @@ final class Rehearsal {
     }
     lackingUnits = Math.max(lackingUnits, growth - cut.deposits().roomAfter(steps, run));
     run.addNames(activation.namesMade());
+  }
+
+  /** A timer must not be late for what comes after its state is back: it may close a sale. */
+  private boolean mustGoOn(Activation activation, Task.Work work) {
+    return isWhole || leavesStateOut(activation, work);
+  }
+
+  private boolean leavesStateOut(Activation activation, Task.Work work) {
+    Taken messages = work instanceof Task.Firing firing ? Taken.by(firing, cut) : null;
+    if (messages != null && messages.canBeUnpaired()) {
+      for (Message state : messages.state()) {
+        Name name = state.port().anchor();
+        if (name == null || name.run() != run.serial()) {
+          stateOut.add(state);
+        }
+      }
+    }
+    for (Effect effect : activation.effects()) {
+      if (effect instanceof Effect.Send send) {
+        notePutBack(send);
+      }
+    }
+    return !stateOut.isEmpty();
+  }
+
+  /** A row of a book is known by its key, and a channel's only message may change in any way. */
+  private void notePutBack(Effect.Send send) {
+    cut.meter().count(stateOut.size());
+    List<Message> out =
+        stateOut.stream().filter(it -> it.port().id().equals(send.port().id())).toList();
+    boolean isSole = out.size() == 1 && !cut.state().space().channel(send.port()).hasMessages();
+    out.stream()
+        .filter(it -> isSole || send.mark().equals(DepositMark.of(it, true)))
+        .findFirst()
+        .ifPresent(back -> stateOut.removeIf(it -> it.serial() == back.serial()));
   }
 
   private void apply(Effect effect, Activation activation) {

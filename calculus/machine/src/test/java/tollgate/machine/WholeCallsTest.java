@@ -88,6 +88,27 @@ class WholeCallsTest {
     assertThat(world.history).flatMap(Progress::output).containsExactly("\"late\"");
   }
 
+  @Test
+  void aTimerClosesOnTimeThoughItsLaterBodiesMustWait() {
+    start(
+        Budget.DEFAULT,
+        """
+        new open, bid, ring, archive, state, out(`rho:io:stdout`) in {
+          publish open | publish bid | state!(true) | contract open() = { ring!() at 500 } |
+          contract ring() = { for (_ <- state) { state!(false) | archive!() } } |
+          contract archive() = { @"copies"!(text, text) } |
+          contract bid() = { for (@isOpen: Bool <- state) { state!(isOpen) | out!(isOpen) } }
+        }""");
+    world.deploy("ann", "import open\nopen!()");
+    world.cut();
+    world.cutAt(500);
+    world.deploy("bob", "import bid\nbid!()");
+    world.cut();
+
+    assertThat(world.machine.carried()).isPositive();
+    assertThat(world.history).flatMap(Progress::output).containsExactly("false");
+  }
+
   /** The first of the two receives would be cheap, but takes only a message with a caller. */
   @Test
   void aRehearsalPassesOverWhatTheCallWill() {
