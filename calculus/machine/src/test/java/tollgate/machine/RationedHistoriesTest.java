@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
@@ -103,7 +104,7 @@ class RationedHistoriesTest {
     if (random.nextBoolean()) {
       world.restartingAfterEachCut();
     }
-    // Rules 4 would fault some of the counters if they had to wait.
+    // Rules 4 would fault some of the counters if they had to wait together.
     if (isSwitched) {
       ration();
     }
@@ -117,6 +118,9 @@ class RationedHistoriesTest {
       }
       world.deploy("owner", source, new Data.Text("x".repeat(random.nextInt(3_000))));
       calls.add(new ArrayList<>());
+      if (!isSwitched) {
+        finish();
+      }
     }
     finish();
     if (!isSwitched) {
@@ -186,9 +190,16 @@ class RationedHistoriesTest {
   private void finish() {
     int cuts = 0;
     do {
-      assertThat(cuts++).as("cuts that it took for all to end").isLessThan(2_000);
+      assertThat(cuts++).as("cuts that it took for all to end").isLessThan(secondsToEnd());
       cut(1_000);
     } while (world.machine.carried() > 0 || world.machine.nextTimerMs().isPresent());
+  }
+
+  /** More than usual only if lending all that is unpaid, at the promised rate, takes longer. */
+  private int secondsToEnd() {
+    double unpaid = (double) world.machine.usage().unpaidUnits();
+    long free = Tariff.units(CollectorTest.SCARCE.unpaidBytesMax());
+    return (int) Math.max(2_000, 1.2 * unpaid * unpaid / (2 * free * Credit.UNITS_PER_SECOND));
   }
 
   private void cut(long afterMs) {
