@@ -2,9 +2,11 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Expr;
@@ -41,7 +43,9 @@ final class Activation implements Patterns.Slots {
   static final int MADE_BYTES_MAX = 512 * 1024;
 
   private static final Gate TELLS_THE_PRESENT = Gate.since(5);
+  private static final Gate LIMITS_OWNERS = Gate.since(5);
 
+  private static final int FEW_OWNERS = 16;
   private static final int SPARE_SLOTS = 8;
   private static final int LOOK_UPS_MAX = 16;
   private static final int SCANNED_RUNS_MAX = 4 * Stack.UNORDERED_RUNS_MAX;
@@ -57,6 +61,10 @@ final class Activation implements Patterns.Slots {
   private final Stack hand;
   private final List<Effect> effects = new ArrayList<>();
   private @Nullable SequencedMap<Port.Id, Port> openPorts;
+
+  /** The other deployments whose names and quotes it publishes. */
+  private @Nullable Set<Long> owners;
+
   private Value[] frame;
   private final List<Parties.LookUp> lookUps = new ArrayList<>(0);
   private @Nullable Hash caller;
@@ -275,9 +283,25 @@ final class Activation implements Patterns.Slots {
 
   void add(Effect effect) {
     requireInHand(effect.fuel());
-    ForeignCode.check(effect.values(), author, cut.state().edition(), cut.meter());
+    noteOwners(ForeignCode.check(effect.values(), author, cut.state().edition(), cut.meter()));
     promised += effect.fuel();
     effects.add(effect);
+  }
+
+  private void noteOwners(Set<Long> more) {
+    if (!more.isEmpty() && cut.has(LIMITS_OWNERS)) {
+      owners = owners == null ? new HashSet<>() : owners;
+      owners.addAll(more);
+      if (owners.size() > ForeignCode.OWNERS_MAX) {
+        String detail = "one activation may publish names of 5,300 other deployments";
+        throw new Fault(Fault.Reason.SIZE_LIMIT, detail);
+      }
+    }
+  }
+
+  /** Whether filing the names that it publishes may take more than a slice. */
+  boolean hasManyOwners() {
+    return owners != null && owners.size() > FEW_OWNERS;
   }
 
   /** The index that the run's next fresh name gets. */

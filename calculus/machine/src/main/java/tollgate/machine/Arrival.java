@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Shape;
 import tollgate.machine.edition.Gate;
@@ -13,6 +14,7 @@ import tollgate.machine.primitive.Patterns;
 import tollgate.machine.state.Channel;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Cost;
+import tollgate.machine.state.ForeignCode;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
@@ -53,6 +55,9 @@ final class Arrival {
   private static final Gate LIMITS_JOINS = Gate.since(5);
 
   private static final long JOIN_BYTES_MAX = 5 << 20;
+
+  /** A lighter one cannot hold too many names. */
+  private static final long LIGHT_JOIN_BYTES = (long) ForeignCode.OWNERS_MAX * Hash.BYTES;
 
   private static final int ARRIVAL_TICKS = 24;
   private static final int CANDIDATE_TICKS = 6;
@@ -374,6 +379,13 @@ final class Arrival {
         messages.add(found);
       }
       Task.Firing firing = new Task.Firing(continuation, messages);
+      if (binds > 1
+          && bytes > LIGHT_JOIN_BYTES
+          && cut.has(LIMITS_JOINS)
+          && ForeignCode.hasTooManyOwners(firing, meter)) {
+        String detail = "a join and its messages may hold names of 5,300 other deployments";
+        return turnAway(Fault.Reason.SIZE_LIMIT, detail);
+      }
       firing.taken().forEach(state::remove);
       fire(firing, offered != null);
       isTaken = offered == null ? !continuation.receive().persistent() : !isInChannel(offered);
@@ -514,6 +526,7 @@ final class Arrival {
       state.remove(message);
     }
     cut.books().turnAway(term, new Fault(reason, detail));
+    isTaken = true;
     return Outcome.PASSED;
   }
 

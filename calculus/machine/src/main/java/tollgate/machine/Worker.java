@@ -264,6 +264,10 @@ final class Worker {
     if (fault == null) {
       opened.forEach(cut.placeholders()::open);
       publisher.publish(activation);
+      if (activation.hasManyOwners()) {
+        // Otherwise that work would count only when the slice ends, however many such it held.
+        state.indexNames();
+      }
     } else {
       publisher.unwind(activation, task.work(), fault);
       leftovers.noteFault(activation, task.work());

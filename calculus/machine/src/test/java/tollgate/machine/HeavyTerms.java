@@ -28,7 +28,10 @@ import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Shape;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
 
 /** Histories whose terms take far more to read back than they were charged under rules 4. */
 enum HeavyTerms {
@@ -249,6 +252,16 @@ enum HeavyTerms {
       nest = new Data.ListOf(List.of(nest));
     }
     return listOf(130, new Expr.Const(nest));
+  }
+
+  /** One activation that sends on what the registry has under some printed URIs. */
+  static VerifiedProgram copying(List<String> uris) {
+    Proc[] sends =
+        uris.stream()
+            .map(uri -> apply(Op.LOOKUP, new Expr.Const(new Data.Uri(uri.replace("`", "")))))
+            .map(found -> send(text("copies"), Shape.plain(1), found))
+            .toArray(Proc[]::new);
+    return Checker.check(ProgramCodec.encode(program(0, par(sends)))).orThrow();
   }
 
   private static Program program(long bound, Proc body) {

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
@@ -90,6 +95,78 @@ class HeavyTermsTest {
   @ExpectedToFail("journal/bugs/filing-names-cannot-stop.md")
   void aListOfManyOwnersNamesKeepsACutWithinItsLimit() {
     assertThat(mostTicksToList(1_600, "for (<- me) { emit(text) }")).isLessThan(CUT_TICKS_MAX);
+  }
+
+  /** Sixteen such messages would have a cut rewrite over 500 MB of their owners' pages. */
+  @Test
+  void noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold() {
+    int vast = 10_000_000;
+    World world = new World(new Budget(vast, vast, vast, vast, 9, 100_000)).recounting(false);
+    String merging =
+        IntStream.range(0, 10)
+            .mapToObj(
+                level ->
+                    "for (@%1$d, @a: List <= g & @%1$d, @b: List <= g) { g!(%1$d + 1, a ++ b) }"
+                        .formatted(level))
+            .collect(Collectors.joining(" | "));
+    world.deploy(
+        "club",
+        """
+        new enter, two, three, file, g, full, insert(`rho:registry:insertArbitrary`), out(`rho:io:stdout`) in {
+          publish file | contract file() = { for (@a, @b <- full) { insert!(a, *out) | insert!(b, *out) } } |
+          publish enter | publish two | publish three | contract enter(who) = { g!(0, [*who]) } | %s |
+          for (@10, @a: List <= g & @10, @b: List <= g) { full!(a, b) } |
+          contract two() = { for (@a, @b <- full & @c, @d <- full) { full!(a, b) | full!(c, d) | out!(2) } } |
+          contract three() = { for (_, _ <- full & _, _ <- full & _, _ <- full) { out!(3) } }
+        }"""
+            .formatted(merging));
+    world.settle();
+    VerifiedProgram guest = world.prove("import enter\nnew me in { enter!(*me) }");
+    IntStream.range(0, 3 * 2_048).forEach(_ -> world.deploy("guest", guest));
+    world.settle();
+
+    Hash two = world.deploy("eve", "import two\ntwo!()");
+    world.settle();
+    Hash three = world.deploy("eve", "import three\nthree!()");
+    world.settle();
+    assertThat(world.outputOf(two)).containsExactly("2");
+    assertThat(world.noticesOf(three))
+        .extracting(Notice::reason)
+        .containsExactly(Fault.Reason.SIZE_LIMIT);
+
+    // One activation may load fewer, but the first has loaded half of them for the second.
+    Hash filed = world.deploy("eve", "import file\nfile!() | file!() | file!()");
+    world.settle();
+    List<String> uris = world.outputOf(filed);
+    Hash half = world.deploy("eve", HeavyTerms.copying(uris.subList(0, 3)));
+    Hash all = world.deploy("eve", HeavyTerms.copying(uris));
+    world.settle();
+    assertThat(world.noticesOf(half)).isEmpty();
+    assertThat(world.noticesOf(all))
+        .extracting(Notice::reason)
+        .containsExactly(Fault.Reason.SIZE_LIMIT);
+  }
+
+  /** It was parked as well as dropped, and so its reserve was counted twice. */
+  @Test
+  void aJoinThatIsTooHeavyForItsMessagesIsDroppedIfItComesLast() {
+    World world = new World();
+    String fields = String.join(", ", Collections.nCopies(16, "text"));
+    String binds = String.join(" & ", Collections.nCopies(6, "_, ".repeat(15) + "_ <- c"));
+    String source =
+        """
+        param text: String
+        new c, send in {
+          send!(6) | contract send(@i) = { if (i > 0) { c!(%s) | send!(i - 1) } else { for (%s) { emit(1) } } }
+        }"""
+            .formatted(fields, binds);
+    Hash id = world.deploy("eve", source, new Data.Text("x".repeat(60_000)));
+    world.settle();
+
+    assertThat(world.noticesOf(id))
+        .extracting(Notice::reason)
+        .containsExactly(Fault.Reason.SIZE_LIMIT);
+    assertThat(world.machine.census().isEmpty()).isTrue();
   }
 
   /** The dearest cut of a run that gathers the names of so many deployments in one list. */

@@ -29,6 +29,12 @@ public final class ForeignCode {
   /** The work of loading 128 KiB of different programs. */
   static final long TICKS_MAX = 1 << 20;
 
+  /**
+   * The deployments whose names one activation may take, and again publish: those of two terms. A
+   * page of each is then rewritten in one cut, which must fit the heap.
+   */
+  public static final int OWNERS_MAX = 5_300;
+
   private static final int NODE_TICKS = 2;
 
   private final long own;
@@ -46,10 +52,14 @@ public final class ForeignCode {
     this.own = own;
   }
 
-  /** Faults if an author may not put these values in one term. */
-  public static void check(Rope values, Author author, Edition edition, Meter meter) {
+  /**
+   * Faults if an author may not put these values in one term.
+   *
+   * @return the other deployments that they refer to
+   */
+  public static Set<Long> check(Rope values, Author author, Edition edition, Meter meter) {
     if (!values.holdsCode()) {
-      return;
+      return Set.of();
     }
     ForeignCode found =
         new ForeignCode(author.serial(), edition.has(NAMES_LOAD_ON_USE) ? 0 : Long.MAX_VALUE);
@@ -63,6 +73,19 @@ public final class ForeignCode {
               : "names and code of 128 KiB of other programs";
       throw new Fault(Fault.Reason.SIZE_LIMIT, "one message or receive may hold " + held);
     }
+    return found.authors();
+  }
+
+  /** Whether a firing's terms together refer to over {@link #OWNERS_MAX} other deployments. */
+  public static boolean hasTooManyOwners(Task.Firing firing, Meter meter) {
+    ForeignCode found = new ForeignCode(firing.continuation().author().serial(), 0);
+    found.visit(firing);
+    meter.count(NODE_TICKS * found.nodes);
+    return found.authors().size() > OWNERS_MAX;
+  }
+
+  private Set<Long> authors() {
+    return authors == null ? Set.of() : authors;
   }
 
   /** The work of loading what a term refers to, besides the owner of its table. */
@@ -77,7 +100,7 @@ public final class ForeignCode {
   static boolean refersTo(Term term, Author author) {
     ForeignCode found = new ForeignCode(Task.NO_AUTHOR, 0);
     found.visit(term);
-    return found.authors != null && found.authors.contains(author.serial());
+    return found.authors().contains(author.serial());
   }
 
   private void visit(Term term) {
