@@ -10,8 +10,8 @@ import tollgate.prover.Proof;
 import tollgate.prover.Prover;
 
 /**
- * An escrow that proves with no flag pays its carrier, whatever a stranger has left with the honest
- * programs that it asks or pays. Each test tries every combination of its lists.
+ * An escrow that proves with no flag pays its carrier, whatever a stranger has left in its state,
+ * or with the honest programs that it asks or pays. Each test tries every combination of its lists.
  */
 class ThirdPartiesTest {
   /** {@code DESK} is what it answers with, until a stranger lists something else. */
@@ -153,6 +153,50 @@ class ThirdPartiesTest {
       }
     }
     assertThat(proved).isGreaterThan(CLAIMS.size() * WAYS.size());
+  }
+
+  /**
+   * A first value {@code x}, and the next, given a caller's new number {@code i} and text {@code
+   * t}.
+   */
+  private static final List<List<String>> GROWTHS =
+      List.of(
+          List.of("[]", "x ++ [t]"),
+          List.of("[]", "x.slice(0, 99) ++ [(i, NOTE)]"),
+          List.of("[]", "[x.slice(0, 1)]"),
+          List.of("[]", "x ++ [x.take(99)]"),
+          List.of("[]", "(x ++ [(i, NOTE)]).toSet().toList()"),
+          List.of("{}", "x.set(i, t)"),
+          List.of("{}", "x.set(0, t)"),
+          List.of("{}", "x.delete(0).set(i, NOTE)"),
+          List.of("[]", "[t]"));
+
+  @Test
+  void noCallerGrowsAValueUntilTheCloseCannotReportIt() {
+    String attack =
+        """
+        import add
+        new loop in { loop!(70) | contract loop(@i) = { if (i > 0) { add!(i, "%s") | loop!(i - 1) } } }"""
+            .formatted("€".repeat(1000));
+    int proved = 0;
+    for (List<String> growth : GROWTHS) {
+      for (String test : List.of("true", "x.length() < 3", "x.length() < 50")) {
+        for (String report :
+            List.of("(x, x)", "[x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x, x]")) {
+          String escrow =
+              """
+              purse carrier
+              new add, close, state in { publish add | publish close | state!(%s, draw(payer, 5000)) |
+                contract add(@i: Nat, @t: String) = { if (t.length() <= 1000) { for (@x, @pot <- state) {
+                  if (%s) { state!(%s, pot) } else { state!(x, pot) } } } } |
+                for (<- close & @x, @pot <- state) { emit(%s) | deposit(pot, carrier) } }"""
+                  .formatted(growth.getFirst(), test, growth.getLast(), report)
+                  .replace("NOTE", "[" + "i, ".repeat(70) + "i]");
+          proved += paysItsCarrier("Nil", escrow, attack, 5000) ? 1 : 0;
+        }
+      }
+    }
+    assertThat(proved).isGreaterThanOrEqualTo(GROWTHS.size() - 1);
   }
 
   /** Returns whether it proved. */

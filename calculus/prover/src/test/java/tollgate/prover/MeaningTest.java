@@ -342,6 +342,16 @@ class MeaningTest {
         .isEqualTo(verdict);
   }
 
+  @Test
+  void aCallersValueMayLieUnderAnotherKeyThanAStack() {
+    String source =
+        """
+        new put, take, state in { publish put | publish take | state!({"pot": draw(payer, 500), "n": 0}) |
+          contract put(@x: Nat) = { for (@all <- state) { state!(all.set("n", x)) } } |
+          contract take() = { for (@all <- state) { deposit(all.get("pot"), caller()) | state!(all) } } }""";
+    assertThat(verdict(source)).isEqualTo("proves");
+  }
+
   private static String verdictGiven(String imported, String source) {
     Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> imported));
     return Prover.prove(source, options) instanceof Unproved why ? why.code() : "proves";

@@ -25,7 +25,7 @@ import tollgate.prover.draft.Terms;
  */
 public final class CallerFaults {
   private static final String ADVICE =
-      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. For a number or a key, a test with `if` will do, and for the size of a text a test such as `note.length() <= 1000`. Emit a long list by itself, and a stack's `count` in its place. Keep what callers add to in one message for each entry, or in events.";
+      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. For a number or a key, a test with `if` will do. Emit a stack's `count` in its place.";
 
   private final Chances chances;
   private final Stakes stakes;
@@ -43,13 +43,14 @@ public final class CallerFaults {
       Entries entries,
       Publishers publishers) {
     Triggers triggers = new Triggers(flow, routes, _ -> false);
+    Origins origins = new Origins(flow, routes);
     this.chances = new Chances(flow, routes, shapes, triggers);
     this.stakes = new Stakes(flow, routes, triggers, chances);
     this.callers = new Hazards(flow, routes, shapes, entries);
     this.others = new Hazards(flow, routes, shapes, entries, entries::isOthers);
-    this.dealings = new Dealings(flow, routes, entries, publishers);
-    this.doubts = new Doubts(flow, routes, others, triggers);
-    this.sizes = new Sizes(flow, routes, entries, others, doubts::addsWithCalls);
+    this.dealings = new Dealings(flow, routes, entries, origins, publishers);
+    this.doubts = new Doubts(flow, routes, others, origins);
+    this.sizes = new Sizes(flow, entries, others, origins, triggers);
     this.handlesTokens = routes.handleTokens();
   }
 
@@ -93,6 +94,9 @@ public final class CallerFaults {
       return;
     }
     stakes
+        .heldAt(proc)
+        .ifPresent(what -> object(dealings.ofItems(proc), what, Dealings.ITEMS_ADVICE));
+    stakes
         .stakeAt(proc)
         .ifPresent(
             what -> {
@@ -101,12 +105,13 @@ public final class CallerFaults {
                   others.of(proc).stream().filter(it -> !dealings.picksATrustedName(it, proc)),
                   what,
                   ADVICE);
-              object(sizes.of(proc, stakes.losesStateWithTokens(proc)).stream(), what, ADVICE);
+              object(
+                  sizes.of(proc, stakes.losesStateWithTokens(proc)).stream(), what, Sizes.ADVICE);
               object(doubts.of(proc), what, ADVICE);
             });
     checkForLocks(proc, () -> dealings.of(proc), Dealings.ADVICE);
-    checkForLocks(
-        proc, () -> Stream.concat(sizes.of(proc, false).stream(), doubts.of(proc)), ADVICE);
+    checkForLocks(proc, () -> sizes.of(proc, false).stream(), Sizes.ADVICE);
+    checkForLocks(proc, () -> doubts.of(proc), ADVICE);
   }
 
   private void checkForLocks(Proc proc, Supplier<Stream<Hazards.Hazard>> hazards, String advice) {

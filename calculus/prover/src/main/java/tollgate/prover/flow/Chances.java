@@ -68,11 +68,12 @@ final class Chances {
             .map(routes::of)
             .toList();
     // Of a contract's own messages the machine bounces those that it does not send again, or all.
-    if (taker.binds().stream().noneMatch(it -> routes.of(it).sends.isEmpty())) {
-      return !spent.isEmpty() && !spent.contains(taken);
+    if (taker.binds().stream().noneMatch(it -> routes.of(it).sends.isEmpty())
+        && (spent.isEmpty() || spent.contains(taken))) {
+      return false;
     }
     // All bounce, too, if the call's toll alone does not pay for the steps.
-    return !spent.contains(taken) || shapes.apply(taken).toll().isZero();
+    return shapes.apply(taken).toll().isZero();
   }
 
   /** Whether it may run when no call can set it off again. A timer rings once. */

@@ -9,25 +9,32 @@ import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Hazards.Hazard;
+import tollgate.prover.flow.Origins.Site;
 
 /**
- * The faults that a stranger can cause where a program deals with a third: by a name that comes
- * back in an answer, or by a payment that the third's pool will not take.
+ * The faults that a stranger can cause with what a program only passes on: a name that comes back
+ * in an answer, a value among a collection's stacks, or a payment that another's pool will not
+ * take.
  */
 final class Dealings {
   static final String ADVICE =
       "Put it under `try { ... } else { ... }`, or do it before taking the state. Give a payment that is passed on one home, with `rehome(stack, address)`.";
 
+  static final String ITEMS_ADVICE =
+      "Keep callers' values and stacks in different collections, or in different columns of a tuple.";
+
   private final Flow flow;
   private final Routes routes;
   private final Entries entries;
   private final Publishers publishers;
+  private final Origins origins;
   private final Homes homes;
 
   /** Whether only the imports can answer, and each only with what it has made itself. */
   private final boolean trustsAnswers;
 
-  Dealings(Flow flow, Routes routes, Entries entries, Publishers publishers) {
+  Dealings(Flow flow, Routes routes, Entries entries, Origins origins, Publishers publishers) {
+    this.origins = origins;
     this.flow = flow;
     this.routes = routes;
     this.entries = entries;
@@ -71,6 +78,19 @@ final class Dealings {
       case Proc.Eval eval -> ofName(eval.at(), eval.code());
       default -> Stream.empty();
     };
+  }
+
+  /** An item is a name, on which a stranger's own would keep the program waiting for ever. */
+  Stream<Hazard> ofItems(Proc proc) {
+    return proc instanceof Proc.Match opening
+            && Terms.bound(opening).stream().anyMatch(flow.draft.variables()::isBox)
+            && origins.behind(new Site(opening.target(), proc)).stream()
+                .flatMap(it -> flow.valuesOrLiteral(it.expr()).stream())
+                .anyMatch(entries::isOthers)
+        ? Stream.of(
+            new Hazard(
+                opening.at(), opening.target(), "this item may be a caller's value, and no stack"))
+        : Stream.empty();
   }
 
   private Stream<Hazard> ofName(int at, Expr name) {

@@ -34,18 +34,15 @@ final class Doubts {
   private final Nesting nesting;
   private final Hazards hazards;
   private final Routes routes;
-  private final Triggers triggers;
   private final Origins origins;
   private final Numbers numbers;
-  private final IdentityHashMap<Expr, List<Site>> built = new IdentityHashMap<>();
 
-  Doubts(Flow flow, Routes routes, Hazards hazards, Triggers triggers) {
-    this.triggers = triggers;
+  Doubts(Flow flow, Routes routes, Hazards hazards, Origins origins) {
     this.routes = routes;
     this.flow = flow;
     this.nesting = flow.nesting();
     this.hazards = hazards;
-    this.origins = new Origins(flow, routes);
+    this.origins = origins;
     this.numbers = new Numbers(flow, origins);
   }
 
@@ -101,9 +98,6 @@ final class Doubts {
     int at = apply.at();
     if (apply.operands().isEmpty() || flow.trust.isFixed(apply)) {
       return Optional.empty();
-    }
-    if (growsWithCalls(site)) {
-      return doubt(at, site, "may grow until it is too large or too deep");
     }
     Site first = site.operand(0);
     Site last = site.operand(apply.operands().size() - 1);
@@ -312,36 +306,6 @@ final class Doubts {
                                         && Terms.fieldOf(sent.get(stack), it) == stack));
   }
 
-  /** Whether it builds on a value that each call can make from the last one. */
-  private boolean growsWithCalls(Site site) {
-    return builds(site)
-        && Stream.concat(Stream.of(site), parts(site).stream())
-            .anyMatch(
-                it ->
-                    addsWithCalls(it) && parts(it).stream().anyMatch(part -> isSameTerm(part, it)));
-  }
-
-  /** Whether others can set a term off, unless it adds one of a few numbers to a set. */
-  boolean addsWithCalls(Site site) {
-    return triggers.isForOthers(site.proc())
-        && !(flow.op((Expr.Apply) site.expr()) == Op.INSERT && numbers.isOneOfFew(site.operand(1)));
-  }
-
-  private boolean builds(Site site) {
-    return site.expr() instanceof Expr.Apply it && Sizes.mayGrow(flow, it);
-  }
-
-  /** The terms that built a value's operands, and their operands in turn. */
-  private List<Site> parts(Site whole) {
-    return built.computeIfAbsent(
-        whole.expr(), _ -> origins.beneath(whole.operands(), this::builds));
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-  private static boolean isSameTerm(Site one, Site other) {
-    return one.expr() == other.expr();
-  }
-
   /** Whether a pattern or a sort has already kept Nil out. */
   private boolean isNarrowed(Site site) {
     return site.expr() instanceof Expr.Var(int variable)
@@ -359,7 +323,7 @@ final class Doubts {
     Predicate<Site> isArithmetic =
         it -> it.expr() instanceof Expr.Apply apply && ARITHMETIC.contains(apply.op());
     return origins.beneath(List.of(site), isArithmetic).stream()
-        .anyMatch(it -> isSameTerm(it, term));
+        .anyMatch(it -> it.isSameTerm(term));
   }
 
   private boolean isInRange(Site sequence, Site index) {

@@ -9,6 +9,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Op;
+import tollgate.kernel.Position;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.flow.Origins.Site;
 
@@ -46,35 +47,63 @@ final class Numbers {
         || isAtLeast(site, 1);
   }
 
-  /** Whether a test has shown that a number is no more than a limit. */
-  boolean isAtMost(Site site, long limit) {
-    return hasCeiling(site, limit, it -> nesting.isSame(it, site.expr()));
+  /** The most that tests let a value's length be, if that is within a limit. Otherwise -1. */
+  long mostLength(Site site, long limit) {
+    Expr length = new Expr.Apply(Position.NONE, Op.LENGTH, List.of(site.expr()));
+    return ceiling(site, limit, it -> nesting.isSame(it, length));
   }
 
   /**
-   * Whether tests keep a value within a collection that the deployment gives, or keep a number, or
-   * the count of a fixed step in it, from 0 to a small literal.
+   * How many of a term's additions its collection can hold at once, or -1 if nothing says. A test
+   * keeps the collection short or a set's items few, or the key is fixed. An argument's members
+   * count as 0.
    */
-  boolean isOneOfFew(Site site) {
-    Predicate<Expr> isIt = it -> nesting.isSame(it, site.expr());
-    return nesting.facts(site.proc()).stream()
-            .anyMatch(
-                it ->
-                    it.op() == Op.CONTAINS
-                        && flow.trust.isFixed(it.left())
-                        && isIt.test(it.right()))
-        || (hasCeiling(site, Limits.ITEMS_MAX / 2, isIt.or(it -> countsSteps(it, site)))
-            && isNatural(site));
+  long mostAdditions(Site adding) {
+    Site added = adding.operand(1);
+    Op op = flow.op((Expr.Apply) adding.expr());
+    long few = op == Op.INSERT ? mostValues(added) : -1;
+    // An item that holds a collection might hold this one, and so nest ever deeper.
+    boolean isFlat =
+        flow.within(adding.operands().stream().skip(1).map(Site::expr).toList()).stream()
+                .filter(it -> it instanceof Value.Collection && it.kind() != Kind.TUPLE)
+                .count()
+            <= (op == Op.CONCAT ? 1 : 0);
+    if (isFlat && (op == Op.PUT || op == Op.INSERT) && flow.trust.isFixed(added.expr())) {
+      return 1;
+    }
+    boolean addsAnItem =
+        op == Op.INSERT
+            || op == Op.PUT
+            || (nesting.resolve(added.expr()) instanceof Expr.Apply list && list.op() == Op.LIST);
+    long length = addsAnItem && isFlat ? mostLength(adding.operand(0), Limits.ITEMS_MAX) : -1;
+    return few >= 0 || length < 0 ? few : length + 1;
   }
 
-  private boolean hasCeiling(Site site, long limit, Predicate<Expr> isTested) {
-    return nesting.facts(site.proc()).stream()
+  /** Tests may keep a number, or the count of a fixed step in it, from 0 to a small literal. */
+  private long mostValues(Site site) {
+    Predicate<Expr> isIt = it -> nesting.isSame(it, site.expr());
+    if (nesting.facts(site.proc()).stream()
         .anyMatch(
             it ->
-                ORDERS.contains(it.op())
-                    && nesting.resolve(it.right()) instanceof Expr.Const(Data.Int(long most))
-                    && most <= limit
-                    && isTested.test(it.left()));
+                it.op() == Op.CONTAINS && flow.trust.isFixed(it.left()) && isIt.test(it.right()))) {
+      return 0;
+    }
+    long most = ceiling(site, Limits.ITEMS_MAX / 2, isIt.or(it -> countsSteps(it, site)));
+    return most >= 0 && isNatural(site) ? most + 1 : -1;
+  }
+
+  private long ceiling(Site site, long limit, Predicate<Expr> isTested) {
+    long least = -1;
+    for (Nesting.Fact fact : nesting.facts(site.proc())) {
+      if (ORDERS.contains(fact.op())
+          && nesting.resolve(fact.right()) instanceof Expr.Const(Data.Int(long bound))
+          && bound <= limit
+          && isTested.test(fact.left())) {
+        long most = Math.max(0, fact.op() == Op.LESS ? Math.max(bound, 0) - 1 : bound);
+        least = least < 0 ? most : Math.min(least, most);
+      }
+    }
+    return least;
   }
 
   private boolean countsSteps(Expr steps, Site site) {

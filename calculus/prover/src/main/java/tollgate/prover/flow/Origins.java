@@ -26,6 +26,11 @@ final class Origins {
       return new Site(((Expr.Apply) expr).operands().get(index), proc);
     }
 
+    @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+    boolean isSameTerm(Site other) {
+      return expr == other.expr;
+    }
+
     List<Site> operands() {
       return ((Expr.Apply) expr).operands().stream().map(it -> new Site(it, proc)).toList();
     }
@@ -153,6 +158,21 @@ final class Origins {
         : null;
   }
 
+  /** The values that an origin holds some of: its operands, or what a pattern took it from. */
+  List<Site> contentsOf(Site origin) {
+    if (origin.expr() instanceof Expr.Var(int variable)) {
+      return parts.getOrDefault(variable, List.of()).stream().map(Part::whole).toList();
+    }
+    if (!(origin.expr() instanceof Expr.Apply apply) || apply.operands().isEmpty()) {
+      return List.of();
+    }
+    return switch (flow.op(apply)) {
+      case GET, NTH, SLICE, TAKE, DELETE, DIFF -> List.of(origin.operand(0));
+      case GET_OR_ELSE -> List.of(origin.operand(0), origin.operand(2));
+      default -> origin.operands();
+    };
+  }
+
   boolean isOfSortNat(Expr expr) {
     return naturals.contains(expr) || flow.isWithin(expr, Kind.NAT);
   }
@@ -192,7 +212,7 @@ final class Origins {
       for (Site origin : behind(due.remove())) {
         if (seen.add(origin.expr()) && isOfKind.test(origin)) {
           found.add(origin);
-          due.addAll(origin.operands());
+          due.addAll(contentsOf(origin));
         }
       }
     }

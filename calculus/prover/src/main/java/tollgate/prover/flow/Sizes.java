@@ -10,11 +10,10 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
-import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Hazards.Hazard;
@@ -22,6 +21,9 @@ import tollgate.prover.flow.Origins.Site;
 
 /** Where a process makes a value that others can take past the limit on size. */
 final class Sizes {
+  static final String ADVICE =
+      "Limit it where callers add to it, with a test such as `note.length() <= 1000` or `if (list.length() < 100)`. Or send or emit a long value by itself, not inside another. Or put that one send under `try { ... } else { ... }`, after taking any stack out of the collection with `let`. Or keep what callers add in one message for each entry, or in events.";
+
   private static final Set<Op> ADDING = EnumSet.of(Op.PUT, Op.INSERT, Op.CONCAT, Op.UNION);
   private static final Set<Op> WRAPPING =
       EnumSet.of(
@@ -37,32 +39,31 @@ final class Sizes {
           Op.BUNDLE_SEND,
           Op.BUNDLE_RECEIVE,
           Op.BUNDLE_NONE);
-  private static final Set<Kind> SMALL =
-      EnumSet.of(Kind.NIL, Kind.BOOL, Kind.NAT, Kind.INT, Kind.ADDRESS);
-
-  /** A text or byte array that a test keeps this short leaves room for the rest of a value. */
-  private static final int SHORT_LENGTH_MAX = 1024;
+  static final Set<Kind> SMALL = EnumSet.of(Kind.NIL, Kind.BOOL, Kind.NAT, Kind.INT, Kind.ADDRESS);
 
   private final Flow flow;
   private final Entries entries;
   private final Hazards hazards;
   private final Origins origins;
   private final Numbers numbers;
+  private final Weights weights;
+  private final Triggers triggers;
+  private final IdentityHashMap<Expr, List<Site>> built = new IdentityHashMap<>();
 
   /** The collections that calls can add to without end. */
   private final Set<Value> grown = new HashSet<>();
 
-  Sizes(Flow flow, Routes routes, Entries entries, Hazards hazards, Predicate<Site> addsWithCalls) {
+  Sizes(Flow flow, Entries entries, Hazards hazards, Origins origins, Triggers triggers) {
+    this.triggers = triggers;
     this.flow = flow;
     this.entries = entries;
     this.hazards = hazards;
-    this.origins = new Origins(flow, routes);
+    this.origins = origins;
     this.numbers = new Numbers(flow, origins);
+    this.weights = new Weights(flow, entries, origins, numbers);
     for (Proc proc : flow.procs) {
       for (Expr part : Terms.parts(proc)) {
-        if (part instanceof Expr.Apply it
-            && feedsItself(it)
-            && addsWithCalls.test(new Site(it, proc))) {
+        if (part instanceof Expr.Apply it && feedsItself(it) && addsWithCalls(new Site(it, proc))) {
           grown.addAll(flow.values(it));
         }
       }
@@ -92,8 +93,17 @@ final class Sizes {
             apply.at(),
             new Site(apply, proc),
             apply.operands(),
-            countsAll && feedsItself(apply),
+            countsAll && feedsItself(apply) && !isLimited(new Site(apply, proc)),
             found);
+        if (growsWithCalls(new Site(apply, proc))) {
+          String how =
+              "a value depends on the calls, and may grow until it is too large or too deep";
+          found.add(new Hazard(apply.at(), apply, how));
+        } else if (weights.mayBeTooHeavy(new Site(apply, proc))) {
+          found.add(
+              new Hazard(
+                  apply.at(), apply, "the parts that calls bring may together be too large"));
+        }
       } else if (part instanceof Expr.Quote quote) {
         addFor(quote.at(), new Site(quote, proc), capturesOf(quote), false, found);
       }
@@ -118,17 +128,47 @@ final class Sizes {
     }
   }
 
+  /** Whether it builds on a value that each call can make from the last one, by any steps. */
+  private boolean growsWithCalls(Site site) {
+    return Stream.concat(Stream.of(site), parts(site).stream())
+        .filter(it -> it.expr() instanceof Expr.Apply apply && mayGrow(flow, apply))
+        .anyMatch(it -> parts(it).stream().anyMatch(it::isSameTerm) && addsWithCalls(it));
+  }
+
+  /** Whether others can set a term off, unless a test limits what it adds to a collection. */
+  private boolean addsWithCalls(Site site) {
+    return triggers.isForOthers(site.proc()) && !isLimited(site);
+  }
+
+  private boolean isLimited(Site site) {
+    return adds(flow, site.expr()) && numbers.mostAdditions(site) >= 0;
+  }
+
+  /** The terms that a value's operands were made by, and theirs in turn, but for small ones. */
+  private List<Site> parts(Site whole) {
+    return built.computeIfAbsent(
+        whole.expr(),
+        _ ->
+            origins.beneath(
+                whole.operands(),
+                it ->
+                    !flow.values(it.expr()).stream()
+                        .map(entries::kindOf)
+                        .allMatch(SMALL::contains)));
+  }
+
   /** Whether another deployment's text or collection may be in it, with no test of its length. */
   private boolean mayBeLarge(Site whole) {
     Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Deque<Site> due = new ArrayDeque<>(List.of(whole)); !due.isEmpty(); ) {
       for (Site origin : origins.of(due.remove(), this::isBounded)) {
-        if (!(origin.expr() instanceof Expr.Apply apply && WRAPPING.contains(flow.op(apply)))) {
+        if (!(origin.expr() instanceof Expr.Apply apply
+            && (WRAPPING.contains(flow.op(apply))
+                || apply.op() == Op.DELETE
+                || isLimited(origin)))) {
           return true;
         }
-        for (int i = seen.add(apply) ? apply.operands().size() : 0; i > 0; i--) {
-          due.add(origin.operand(i - 1));
-        }
+        due.addAll(seen.add(apply) ? origins.contentsOf(origin) : List.of());
       }
     }
     return false;
@@ -141,14 +181,7 @@ final class Sizes {
             .map(entries::kindOf)
             .filter(it -> !SMALL.contains(it))
             .toList();
-    return others.isEmpty()
-        || (flow.values(site.expr()).stream()
-                .map(entries::kindOf)
-                .allMatch(it -> it == Kind.TEXT || it.isWithin(Kind.BYTES))
-            && numbers.isAtMost(
-                new Site(
-                    new Expr.Apply(Position.NONE, Op.LENGTH, List.of(site.expr())), site.proc()),
-                SHORT_LENGTH_MAX));
+    return others.isEmpty() || weights.shortLength(site) >= 0;
   }
 
   /** Its values, and all that their collections and quotes hold. */
