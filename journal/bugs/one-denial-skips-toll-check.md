@@ -7,6 +7,6 @@
 
 **How it showed.** One validator answered a dry run with `unknown`, and the others were busy. `tollgate deploy` went on to send the deployment untried.
 
-**Cause.** `TollProbe` took a denial to mean that the network would refuse the deployment anyway. A read may end as `unknown` on one validator's word, since that proves nothing.
+**Cause.** `TollProbe` took a denial to mean that the network would refuse the deployment anyway. A read could end as `unknown` on one validator's word.
 
 **Fix.** There a denial is an answer like any other, which as many validators must bear out. Any failure of the read stops the command.

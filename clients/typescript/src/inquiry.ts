@@ -195,8 +195,9 @@ class Inquiry<T> {
     const isLacked = this.#prunings.count >= this.roster.witnessesMin;
     const lack = isLacked ? this.#prunings.commonest?.problem : undefined;
     const denial = this.#denials.commonest;
-    // `unknown` proves nothing, so it takes no second witness, unless it would hide `pruned`.
-    const isHarmless = denial?.problem.code === "unknown" && lack?.code !== "pruned";
+    // Of what proves itself, `unknown` says nothing, so one will do, unless it would hide `pruned`.
+    const isHarmless =
+      this.#needsOneOnly && denial?.problem.code === "unknown" && lack?.code !== "pruned";
     if (denial && (this.#isBorneOut(denial) || isHarmless)) return denial.problem;
     if (lack) return lack;
     return this.#witnesses.size === 0 && denial === undefined

@@ -27,6 +27,7 @@ import { Leg, parseCursor } from "../src/place.js";
 import type { Present } from "../src/present.js";
 import { ApiError } from "../src/problem.js";
 import { Roster } from "../src/roster.js";
+import { Agreement } from "../src/tally.js";
 import { Timers } from "../src/timers.js";
 import { Devnet } from "./devnet.js";
 import {
@@ -254,6 +255,17 @@ test("one validator does not choose the error of a read", async (t) => {
       assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
     }
   }
+});
+
+test("one validator cannot say that a contract has retired", async () => {
+  const roster = new Roster(new Committee(net.network), [0, 1, 2, 3]);
+  const ask = (peer: Peer) =>
+    Promise.reject(new ApiError(peer === roster.peers[0] ? "unknown" : "busy", "so I say"));
+  const asking = inquire({ ask, tally: new Agreement(() => 2) }, roster, {
+    hedgeMs: 200,
+    patienceMs: 200,
+  });
+  await assert.rejects(asking, { code: "not-ready" });
 });
 
 test("no look-up says that a payment never ran", async (t) => {

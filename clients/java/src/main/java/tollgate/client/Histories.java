@@ -143,8 +143,20 @@ final class Histories {
             page ->
                 tally
                     .after(page)
-                    .map(next -> read(next, waitMs, question).exceptionally(_ -> page))
+                    .map(next -> readOn(page, next, waitMs, question))
                     .orElseGet(() -> CompletableFuture.completedFuture(page)));
+  }
+
+  /** Going forward, the search began with those who gave the empty page. */
+  private CompletableFuture<History> readOn(
+      History empty, PageTally tally, long waitMs, Question question) {
+    return read(tally, waitMs, question)
+        .thenApply(
+            it ->
+                tally.leg().isForward()
+                    ? new History(it.items(), it.cursor(), it.more(), empty.retainedFromHeight())
+                    : it)
+        .exceptionally(_ -> empty);
   }
 
   private static CompletableFuture<History> withEndOfLack(

@@ -240,11 +240,12 @@ final class Inquiry<T> implements Dispatch.Job {
   /** A reader who is told {@code pruned} skips ahead, so that takes as many as a page does. */
   private Problem problem() {
     Optional<Denials.Denial> lack = prunings.commonest().filter(_ -> prunings.count() >= enough());
-    // `unknown` proves nothing, so it takes no second witness, unless it would hide `pruned`.
+    // Of what proves itself, `unknown` says nothing, so one will do, unless it would hide `pruned`.
     boolean isPruned = lack.filter(it -> it.problem().code() == ErrorCode.PRUNED).isPresent();
+    boolean isHarmless = needsOneOnly && !isPruned;
     return denials
         .commonest()
-        .filter(it -> isBorneOut(it) || (it.problem().code() == ErrorCode.UNKNOWN && !isPruned))
+        .filter(it -> isBorneOut(it) || (it.problem().code() == ErrorCode.UNKNOWN && isHarmless))
         .or(() -> lack)
         .map(Denials.Denial::problem)
         .orElse(witnesses.isEmpty() && denials.count() == 0 ? setback : UNCONFIRMED);

@@ -285,6 +285,20 @@ class HistoryTest {
     assertThat(followed("0.0")).isEqualTo(all.subList(1, all.size()));
   }
 
+  @Test
+  void aPageThatBeganAtAnArchiveDoesNotSayThatItsStartWasPruned() {
+    MockLedger late = new MockLedger(network, 0, 0, 0, 0, 2);
+    IntStream.range(1, 4).forEach(i -> late.serveFrom(network.get(i), 5));
+    late.serve(network.get(0), identity());
+    try (Client reader = Client.open(network.file, Options.DEFAULT.withSilenceMs(600_000))) {
+      for (int i = 0; i < CLIENTS; i++) {
+        History page = reader.news(SUBJECT, "0.0", 0).join();
+        assertThat(page.items()).hasSize(2);
+        assertThat(page.retainedFromHeight()).isZero();
+      }
+    }
+  }
+
   /** As it does after the last receipt of a purse in a very large cut. */
   @Test
   void norWhatFollowsAnArchivesEmptyPage() {

@@ -112,6 +112,15 @@ class OneValidatorsWordTest {
     assertThat(errorOf(client.receipt(TRUE_PIN, 0))).isEqualTo(ErrorCode.FALSE_ANSWER);
   }
 
+  @Test
+  void oneValidatorCannotSayThatAContractHasRetired() {
+    reopen(Options.DEFAULT.withPatienceMs(1_000));
+    network.get(0).refuseReads(new Problem(ErrorCode.UNKNOWN, "it has been retired"));
+    Problem busy = new Problem(ErrorCode.BUSY, "later");
+    IntStream.range(1, 4).forEach(i -> network.get(i).refuseReads(busy));
+    assertThat(errorOf(client.state(StateQuery.of(NAME), 0))).isNotEqualTo(ErrorCode.UNKNOWN);
+  }
+
   private static ErrorCode errorOf(CompletableFuture<?> read) {
     return read.handle((_, thrown) -> ApiException.problemOf(thrown).code()).join();
   }
