@@ -35,6 +35,11 @@ final class ClockWatch {
   /** Marks one whose clock is the time that its sender knows to have {@link Clocks#passedMs}. */
   private static final long PASSED_NONCE = -4;
 
+  /** Marks one whose clock is how long its sender's {@link Pace#syncMicros syncs} take. */
+  private static final long SYNC_NONCE = -5;
+
+  private static final long SLOW_SYNC_MS = 50;
+
   private final Context context;
   private final Order order;
   private final Clocks clocks;
@@ -88,6 +93,10 @@ final class ClockWatch {
           .carriedMs()
           .ifPresent(timeMs -> context.peers().reply(peer, telling(CARRIED_NONCE, timeMs)));
     }
+    long syncMs = context.pace().syncMicros() / 1000;
+    if (syncMs > SLOW_SYNC_MS && RoundTrips.isProbe(ask)) {
+      context.peers().reply(peer, telling(SYNC_NONCE, syncMs));
+    }
     boolean mayLackTime = ask.isJoining() || (isPoll && leadMs > 0);
     if (mayLackTime && order.chain().tip().height() > 0 && context.peers().knowsNewFrames(peer)) {
       context.peers().reply(peer, telling(PASSED_NONCE, clocks.passedMs()));
@@ -99,6 +108,8 @@ final class ClockWatch {
       clocks.onCarried(peer, answer.clockMs());
     } else if (answer.nonce() == PASSED_NONCE) {
       clocks.onToldPassed(peer, answer.clockMs());
+    } else if (answer.nonce() == SYNC_NONCE) {
+      roundTrips.onSlowSync(peer, answer.clockMs());
     } else {
       clocks.onReport(peer, answer.clockMs());
       roundTrips.onAnswer(peer, answer.nonce()).ifPresent(micros -> clocks.onTimed(peer, micros));

@@ -33,6 +33,8 @@ final class Pace {
   private double runStrain;
   private double certifyStrain;
   private long roundTripMicros;
+  private long lastSyncMicros;
+  private long syncMicros;
 
   /** The share of a full cut that recent cuts would have held at the usual pace. */
   private double fullness;
@@ -54,6 +56,17 @@ final class Pace {
 
   void onQuorumRoundTrip(long micros) {
     roundTripMicros = micros;
+  }
+
+  /** One slow sync, as across a pause, says nothing of the next. */
+  void onSync(long tookMicros) {
+    syncMicros = Math.min(tookMicros, lastSyncMicros);
+    lastSyncMicros = tookMicros;
+  }
+
+  /** How long a vote of ours waits for the disk. */
+  long syncMicros() {
+    return syncMicros;
   }
 
   /** Whether cuts are small. */

@@ -6,8 +6,9 @@ import java.util.stream.IntStream;
 import tollgate.consensus.Message.Ask;
 
 /**
- * How long it takes to hear back from a quorum. It is measured while nothing is being finalized,
- * and then for as long as it is long. Those whom a quorum can spare cannot lengthen it.
+ * How long it takes to hear back from a quorum, with the time that each needs to sync a vote. It is
+ * measured while nothing is being finalized, and then for as long as it is long. Those whom a
+ * quorum can spare cannot lengthen it.
  */
 final class RoundTrips {
   /** The widest round trip for which the timeouts were chosen, and some. */
@@ -30,6 +31,7 @@ final class RoundTrips {
   private final Context context;
   private final long startMicros;
   private final long[] latestMicros;
+  private final long[] syncsMicros;
   private final long[] askedMicros;
   private final long[] unansweredSinceMicros;
   private int nextPeer;
@@ -42,6 +44,7 @@ final class RoundTrips {
     this.context = context;
     startMicros = context.nowMicros();
     latestMicros = new long[context.committee().size()];
+    syncsMicros = new long[latestMicros.length];
     askedMicros = new long[latestMicros.length];
     unansweredSinceMicros = new long[latestMicros.length];
     Arrays.fill(unansweredSinceMicros, NOT_ASKED);
@@ -70,18 +73,35 @@ final class RoundTrips {
       nextPeer = (nextPeer + 1) % latestMicros.length;
       probe(nextPeer);
     }
+    latestMicros[context.self()] = withSyncs(0, context.pace().syncMicros());
     quorumMicros = slowestNeededMicros();
   }
 
   /** Takes the nonce of any answer, and returns its round trip if it answers a probe. */
   OptionalLong onAnswer(int peer, long nonce) {
+    long syncMicros = syncsMicros[peer];
+    syncsMicros[peer] = 0;
     if (nonce > FIRST_NONCE || nonce < nonceAt(askedMicros[peer])) {
       return OptionalLong.empty();
     }
     long micros = nonce - nonceAt(context.nowMicros());
-    latestMicros[peer] = Math.min(MICROS_MAX, micros);
+    latestMicros[peer] = withSyncs(micros, syncMicros);
     unansweredSinceMicros[peer] = NOT_ASKED;
     return OptionalLong.of(micros);
+  }
+
+  static boolean isProbe(Ask ask) {
+    return ask.nonce() <= FIRST_NONCE && !ask.isJoining();
+  }
+
+  /** Takes what a peer says ahead of an answer, if its disk is slow. */
+  void onSlowSync(int peer, long ms) {
+    syncsMicros[peer] = 1000 * Math.min(MICROS_MAX / 1000, ms);
+  }
+
+  /** A sync costs each round of votes as much as a journey does. */
+  private static long withSyncs(long roundTripMicros, long syncMicros) {
+    return Math.min(MICROS_MAX, roundTripMicros + 2 * syncMicros);
   }
 
   void probe(int peer) {

@@ -168,6 +168,7 @@ final class VoteLog {
             log::sync,
             () -> {
               context.counters().time("sync", context.microsSince(startMicros));
+              context.pace().onSync(context.microsSince(startMicros));
               served.forEach(Runnable::run);
               isSyncing = !waiting.isEmpty();
               if (isSyncing) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.consensus.Message;
+import tollgate.host.Loop;
 import tollgate.host.fake.FakeLinks;
 
 /** Messages may take up to 10 s, and timeouts must follow them both ways. Times are simulated. */
@@ -31,6 +33,33 @@ class SlowLinksTest {
     rig.cluster.conditions().add((from, to, _) -> from == 1 || to == 1 ? 5_000_000 : 0);
     assertThat(new Payers(rig, rig.members().skip(2), LIFETIME_MS).payFor(100).waitsMs())
         .isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 2_000})
+  void soIsOneWhoseDiskIsSlow(int syncMs) {
+    Rig rig = new Rig(1);
+    rig.kill(3);
+    rig.member(2).loop().setJobMicros(it -> it == Loop.Worker.SYNC ? syncMs * 1_000L : 500);
+    rig.payFor(30);
+    long longestSeconds = 0;
+    for (int second = 0, stillSeconds = 0; second < 60; second++) {
+      long height = rig.at(0).executedHeight();
+      rig.payFor(1);
+      stillSeconds = rig.at(0).executedHeight() > height ? 0 : stillSeconds + 1;
+      longestSeconds = Math.max(longestSeconds, stillSeconds);
+    }
+    assertThat(longestSeconds * 1_000).isLessThanOrEqualTo(2L * syncMs);
+  }
+
+  @Test
+  void onceItIsQuickAgainAPausedLeaderIsReplacedWithinTwoSeconds() {
+    Rig rig = new Rig(1);
+    rig.cluster.members().forEach(it -> it.loop().setJobMicros(_ -> 1_000_000));
+    rig.payFor(30);
+    rig.cluster.members().forEach(it -> it.loop().setJobMicros(_ -> 500));
+    rig.payFor(6);
+    assertAPausedLeaderIsSoonReplaced(rig);
   }
 
   @ParameterizedTest
