@@ -61,12 +61,12 @@ final class Bundler {
    */
   void publishAgain(List<Block> blocks) {
     if (isDirect()) {
-      publish(blocks);
+      context.peers().sendAgainToAll(new Blocks(Hop.LAST, blocks));
       return;
     }
-    context.peers().send(leader.getAsInt(), new Blocks(Hop.LAST, blocks));
+    context.peers().sendAgain(new int[] {leader.getAsInt()}, new Blocks(Hop.LAST, blocks));
     int[] forwarders = IntStream.range(0, context.groups().count()).map(this::anyOf).toArray();
-    context.peers().send(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
+    context.peers().sendAgain(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
   }
 
   /** Passes on blocks that we have verified, as their sender asked. */

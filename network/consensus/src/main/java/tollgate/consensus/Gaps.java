@@ -24,6 +24,8 @@ final class Gaps {
 
   private static final long NEARBY_RETRY_MICROS = 100_000;
   private static final long RETRY_MICROS = 300_000;
+  private static final long MICROS_PER_BYTE = 2;
+  private static final long MICROS_PER_BYTE_MAX = 8;
   private static final int BLOCKS_WANTED_MAX = 2048;
   private static final int GONE_WITNESSES = 3;
   private static final int RECENT_VIEWS = 16;
@@ -174,7 +176,18 @@ final class Gaps {
 
     @Override
     public long timeoutMicros(Gap gap, int attempt) {
-      return attempt == 0 ? GRACE_MICROS : attempt % 2 == 0 ? NEARBY_RETRY_MICROS : RETRY_MICROS;
+      long micros = attempt % 2 == 0 ? NEARBY_RETRY_MICROS : RETRY_MICROS;
+      return attempt == 0
+          ? GRACE_MICROS
+          : micros + openBytes(gap) * Math.min(attempt * MICROS_PER_BYTE, MICROS_PER_BYTE_MAX);
+    }
+
+    /** The blocks of a cut that is not final are likely on their way already, over a thin link. */
+    private long openBytes(Gap gap) {
+      Wanted wanted = missingBlocks.get(gap);
+      long bytes =
+          wanted == null ? 0 : wanted.blocks().stream().mapToLong(Block.Id::payloadBytes).sum();
+      return bytes >= Peers.BULKY_BYTES && gap.link().view() > chain.tip().cut().view() ? bytes : 0;
     }
 
     @Override

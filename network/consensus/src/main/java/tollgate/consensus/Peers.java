@@ -3,6 +3,7 @@ package tollgate.consensus;
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tollgate.host.Host;
 
@@ -21,7 +22,11 @@ final class Peers {
   private static final int REPLY_OVERHEAD_BYTES = 4 << 10;
   private static final long REPLY_BURST_MICROS = 4_000_000;
 
+  /** A smaller frame holds up no link, however often it is sent. */
+  static final int BULKY_BYTES = 16 << 10;
+
   private final Host host;
+  private final Backlogs backlogs;
   private final Counters counters;
   private final int self;
   private final int[] everyone;
@@ -41,6 +46,7 @@ final class Peers {
     this.counters = counters;
     this.host = host;
     this.self = self;
+    backlogs = new Backlogs(host.loop(), size, this::send);
     everyone = IntStream.range(1, size).map(i -> (self + i) % size).toArray();
     nearby = groups.members(groups.of(self)).stream().filter(i -> i != self).toArray();
     nearbyReversed =
@@ -67,12 +73,32 @@ final class Peers {
     send(peers, message.toFrame());
   }
 
-  /** Sends what a peer asked for, at the cost of its share. */
+  /**
+   * Sends what may have been sent before, and will be again if need be. If it is bulky it does not
+   * go behind a backlog, which may hold the last copy, and behind which votes wait.
+   */
+  void sendAgain(int[] peers, Message message) {
+    byte[] frame = message.toFrame();
+    IntPredicate isClear = peer -> frame.length < BULKY_BYTES || !backlogs.wasBackedUp(peer);
+    send(Arrays.stream(peers).filter(isClear).toArray(), frame);
+  }
+
+  void sendAgainToAll(Message message) {
+    sendAgain(everyone, message);
+  }
+
+  void onAnswer(int peer, Message.Answer answer) {
+    backlogs.onAnswer(peer, answer.nonce());
+  }
+
+  /** Sends what a peer asked for, at the cost of its share, and as for {@link #sendAgain}. */
   void reply(int peer, Message message) {
     byte[] frame = message.toFrame();
     long costMicros = (REPLY_OVERHEAD_BYTES + frame.length) * 1_000_000L / replyBytesPerSecond;
     paidUntilMicros[peer] = Math.max(paidUntilMicros[peer], host.loop().nowMicros()) + costMicros;
-    send(new int[] {peer}, frame);
+    if (frame.length < BULKY_BYTES || !backlogs.isBackedUp(peer)) {
+      send(new int[] {peer}, frame);
+    }
   }
 
   /** Whether a peer has some of its share left. A small request can call for a large reply. */
@@ -119,6 +145,7 @@ final class Peers {
     for (int peer : peers) {
       if (peer != self && !isMuted && host.network().isLinked(peer)) {
         host.network().send(peer, frame);
+        backlogs.onSent(peer, frame.length);
       }
     }
   }

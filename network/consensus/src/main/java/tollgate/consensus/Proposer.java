@@ -153,7 +153,7 @@ final class Proposer {
       resentView = relayed.getLast().proposal.cut().view();
       while (!relayed.isEmpty()) {
         context.counters().count("proposals_resent");
-        context.peers().sendToAll(relayed.removeFirst().proposal);
+        context.peers().sendAgainToAll(relayed.removeFirst().proposal);
       }
     }
   }

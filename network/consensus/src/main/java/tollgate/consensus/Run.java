@@ -293,6 +293,7 @@ final class Run implements Recovery.Progress {
   }
 
   private void onAnswer(int peer, Message.Answer answer) {
+    context.peers().onAnswer(peer, answer);
     clockWatch.onAnswer(peer, answer);
     if (agreement.takeCertificates(peer, answer.certificates())) {
       recovery.onAnswer(peer, answer);

@@ -58,6 +58,10 @@ final class Cluster {
   BiPredicate<Integer, Integer> seemsUnlinked = (_, _) -> false;
   long extraDelayMicros;
   long bytesSent;
+
+  /** What each member can send in a second, to all its peers together. */
+  long uplinkBytes = Long.MAX_VALUE;
+
   boolean seemAllLinked;
   boolean mayObject = true;
 
@@ -189,6 +193,7 @@ final class Cluster {
             || (isDropped != null && isDropped.test(from, Message.fromFrame(frame)))
         ? FakeLinks.LinkConditions.LOST
         : get(from).core.taskMicros()
+            + get(from).queueMicros(frame)
             + extraDelayMicros
             + ROUND_TRIP_MS[from % 4][to % 4] * 500L
             + world.random().nextLong(costs.scale() > 0 ? Costs.JITTER_MICROS : 2_000);
@@ -228,6 +233,7 @@ final class Cluster {
     private final Map<Long, Long> waiting = new HashMap<>();
     private final Map<Long, Long> heights = new HashMap<>();
 
+    private long sendingUntilMicros;
     boolean isCopy;
 
     Member(int index) {
@@ -291,6 +297,12 @@ final class Cluster {
     public boolean isLinked(int peer) {
       return seemAllLinked
           || (links.networkOf(index).isLinked(peer) && !seemsUnlinked.test(index, peer));
+    }
+
+    private long queueMicros(byte[] frame) {
+      sendingUntilMicros =
+          Math.max(sendingUntilMicros, world.nowMicros()) + frame.length * SECOND / uplinkBytes;
+      return sendingUntilMicros - world.nowMicros();
     }
 
     void shakeHands() {

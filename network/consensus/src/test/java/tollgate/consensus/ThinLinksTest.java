@@ -1,0 +1,50 @@
+package tollgate.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.consensus.Cluster.SECOND;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Copies of what is still on its way must not fill the links. Times here are simulated. */
+final class ThinLinksTest {
+  private static final int PAYLOADS = 130;
+  private static final int PAYLOAD_BYTES = 30_000;
+
+  /** Two doors take it, of which one may be the leader. */
+  @ParameterizedTest
+  @CsvSource({"4, 0", "4, 1", "4, 2", "7, 0"})
+  void aBurstIsServedInTwiceTheTimeThatSendingItTakes(int size, int firstDoor) {
+    Cluster cluster = new Cluster(firstDoor + 1, size, Tuning.STANDARD);
+    cluster.awaitReady();
+    cluster.load(10, 2);
+    cluster.uplinkBytes = 500_000;
+    int door = cluster.leader().index + firstDoor;
+    for (int i = 0; i < PAYLOADS; i++) {
+      cluster.get((door + i % 2) % size).submit(PAYLOAD_BYTES);
+      cluster.world.runFor(2_000);
+    }
+    cluster.load(2, 10);
+    cluster.assertAllServed();
+
+    long sendingMs = 1_000L * PAYLOADS / 2 * PAYLOAD_BYTES * (size - 1) / cluster.uplinkBytes;
+    assertThat(cluster.waitMs(1)).isLessThan(2 * sendingMs);
+  }
+
+  @Test
+  void aBurstThatWasLostWithItsMarkersIsSentAgain() {
+    Cluster cluster = new Cluster(1, 4, Tuning.STANDARD);
+    cluster.awaitReady();
+    Cluster.Member door = cluster.get((cluster.leader().index + 1) % 4);
+    cluster.isCut = (from, _) -> from == door.index;
+    for (int i = 0; i < 10; i++) {
+      door.submit(PAYLOAD_BYTES);
+    }
+    cluster.world.runFor(3 * SECOND);
+    cluster.isCut = (_, _) -> false;
+    cluster.assertAllServed();
+
+    assertThat(cluster.waitMs(1)).isLessThan(7_000);
+  }
+}
