@@ -79,6 +79,10 @@ final class Lanes {
       List<Block> news = take(sender, message.blocks());
       news.addAll(order.blocks().markShared(message.blocks()));
       bundler.passOn(message.hop(), news);
+      if (message.hop() == Message.Hop.LAST) {
+        // Perhaps only we have fetched it, so it is still to be passed on if its cut fails.
+        news.stream().filter(it -> gaps.wants(it.id())).forEach(order.blocks()::markUnshared);
+      }
     }
   }
 
