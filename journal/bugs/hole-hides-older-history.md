@@ -12,6 +12,6 @@
 **Fix.** A member's denial names the highest lower height that it can prove, in bytes that 0.4.0 ignores. If that lies in the gap it is no denial, and the height is fetched before anything is given up. A leaver's status says the same.
 A leaver also denies what is above its last height, where it used to say `behind` for ever. The API answers `pruned` for heights whose certificate lies in a gap.
 
-**What remains.** Members of 0.4.0 name nothing, and are only probed. So is a leaver that was down at its handover, if the members have pruned past its last height.
+**What remains.** Members of 0.4.0 name nothing, and are only probed. [Two more cases](leaver-misread.md) were found in this fix.
 
 **Cost.** Half a second for each hole.

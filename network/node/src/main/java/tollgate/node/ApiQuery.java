@@ -60,10 +60,11 @@ final class ApiQuery {
     return http;
   }
 
-  /** The binary answer, or none if it has been pruned. */
+  /** The binary answer, or none if the validator says that it lacks it. */
   Optional<byte[]> get(String path, int bytesMax) throws IOException {
     HttpURLConnection http = open(path, MediaType.BINARY);
-    if (http.getResponseCode() == HttpURLConnection.HTTP_GONE) {
+    int code = http.getResponseCode();
+    if (code == HttpURLConnection.HTTP_GONE || code == HttpURLConnection.HTTP_NOT_FOUND) {
       http.disconnect();
       return Optional.empty();
     }

@@ -105,24 +105,17 @@ final class LeaverApi implements Leaver {
     if (top == 0) {
       return genesis(api);
     }
-    if (top <= place.lastHeight()) {
-      List<CutRecord> records =
-          window(api, Math.max(1, top - windowHeights + 1), top, /* endsAtLack= */ false);
-      if (!records.isEmpty()) {
-        return records;
-      }
-    }
-    return under(api, Math.max(1, wanted.fromHeight()), Math.min(top - 1, place.lastHeight()));
-  }
-
-  /**
-   * The highest few that it has in a range. Its status says where to look, and it cannot prove the
-   * last heights under a gap, so it may take a few steps down.
-   */
-  private List<CutRecord> under(ApiQuery api, long lowest, long highest) throws IOException {
+    long lowest = Math.max(1, wanted.fromHeight());
+    long highest = Math.min(top, place.lastHeight());
     if (highest < lowest) {
       return List.of();
     }
+    List<CutRecord> records = window(api, highest, windowHeights);
+    return records.isEmpty() && highest > lowest ? under(api, lowest, highest - 1) : records;
+  }
+
+  /** The highest few that it has in a range. Its status says where its spans begin. */
+  private List<CutRecord> under(ApiQuery api, long lowest, long highest) throws IOException {
     JsonValue status = api.status();
     List<Gap> spans = new ArrayList<>();
     long low = status.get("retainedFromHeight").nat();
@@ -134,15 +127,24 @@ final class LeaverApi implements Leaver {
     for (Gap span : spans.reversed()) {
       long floor = Math.max(lowest, span.fromHeight());
       long top = Math.min(highest, span.toHeight());
-      for (long above = top + 1; above > floor; above -= Backfill.HEIGHTS_PER_CERTIFICATE) {
-        long from = Math.max(floor, above - Backfill.HEIGHTS_PER_CERTIFICATE);
-        List<CutRecord> records = window(api, from, top, /* endsAtLack= */ true);
-        if (!records.isEmpty()) {
-          return records;
-        }
+      if (floor <= top && get(api, floor, 1).isPresent()) {
+        return window(api, lastProvable(api, floor, top), Backfill.HEIGHTS_PER_CERTIFICATE);
       }
     }
     return List.of();
+  }
+
+  /** It may have stopped before it left, and cannot prove the last heights under a gap. */
+  private static long lastProvable(ApiQuery api, long held, long top) throws IOException {
+    long low = held;
+    for (long high = top, next = top; low < high; next = low + Math.ceilDiv(high - low, 2)) {
+      if (get(api, next, 1).isPresent()) {
+        low = next;
+      } else {
+        high = next - 1;
+      }
+    }
+    return low;
   }
 
   private static List<CutRecord> genesis(ApiQuery api) throws IOException {
@@ -151,17 +153,13 @@ final class LeaverApi implements Leaver {
         .toList();
   }
 
-  private List<CutRecord> window(ApiQuery api, long lowest, long top, boolean endsAtLack)
-      throws IOException {
+  private List<CutRecord> window(ApiQuery api, long top, int heights) throws IOException {
     List<CutRecord> records = new ArrayList<>();
     Map<Long, Votes> votesByHeight = new HashMap<>();
     long heldBytes = 0;
-    for (long from = lowest; from <= top; ) {
+    for (long from = Math.max(1, top - heights + 1); from <= top; ) {
       Optional<byte[]> page =
           get(api, from, Math.min(Backfill.HEIGHTS_PER_CERTIFICATE, top - from + 1));
-      if (page.isEmpty() && endsAtLack) {
-        break;
-      }
       if (page.isEmpty() || heldBytes > WINDOW_BYTES_MAX) {
         records.clear();
         heldBytes = 0;

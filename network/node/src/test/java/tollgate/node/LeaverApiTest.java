@@ -35,7 +35,15 @@ class LeaverApiTest {
       {"retainedFromHeight": 10, "gaps": [{"fromHeight": 200, "toHeight": 209}]}""";
 
   @ParameterizedTest
-  @CsvSource({"0, 250, 250", "0, 209, 150", "151, 209,", "0, 9,", "0, 900, 300", "301, 900,"})
+  @CsvSource({
+    "0, 250, 250",
+    "0, 209, 150",
+    "151, 209,",
+    "0, 9,",
+    "0, 900, 300",
+    "301, 900,",
+    "0, 9000, 300"
+  })
   void itGivesTheHighestThatALeaverCanProveInAGap(long from, long to, Long highest)
       throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -48,7 +56,7 @@ class LeaverApiTest {
           new NetworkFile.Seat(
               new ValidatorKey(new SigningKey(new byte[32])).toMember("here"), "a:1", api);
       var records =
-          new LeaverApi(null, new LeaverApi.Place(seat, 300))
+          new LeaverApi(null, new LeaverApi.Place(seat, 5_000))
               .attempt(new Gap(from, to), Duration.ofSeconds(60))
               .orElseThrow();
 
@@ -63,7 +71,7 @@ class LeaverApiTest {
     long from = Long.parseLong(query[1]);
     long last = Math.min(from + Long.parseLong(query[3]) - 1, from <= 209 ? 150 : 300);
     if (from < 10 || last < from) {
-      reply(exchange, from > 300 ? 503 : 410, new byte[1]);
+      reply(exchange, from > 300 ? 404 : 410, new byte[1]);
       return;
     }
     Hash any = Hash.ZERO;

@@ -197,7 +197,12 @@ final class Inquiries {
       return;
     }
     boolean isStale = now == Phase.STALE || isOldByClock.getAsBoolean();
-    Doubts doubts = new Doubts(now == Phase.FILLING, Optional.of(STALE).filter(_ -> isStale));
+    // One that has left is never filling, but its disk may yet give back what it lacks.
+    Supplier<Doubts> doubts =
+        () ->
+            new Doubts(
+                now == Phase.FILLING || (hasLeft.getAsBoolean() && history.awaitsDisk()),
+                Optional.of(STALE).filter(_ -> isStale));
     history.askInTurn(
         lookups ->
             answer instanceof Asker<T> asker && asker.hasLeft().getAsBoolean()
@@ -208,7 +213,7 @@ final class Inquiries {
             case Answer.Withheld<Optional<T>>(Unavailable why) ->
                 answer.accept(new Answer.Withheld<>(why));
             case Answer.Given<Optional<T>>(Optional<T> found) ->
-                found.ifPresent(value -> answer.accept(judge.apply(value, doubts)));
+                found.ifPresent(value -> answer.accept(judge.apply(value, doubts.get())));
           }
         });
   }

@@ -112,7 +112,7 @@ public final class HostFolder {
         TextFile.replace(validator.configFile(), updated(name, kept, options).toText());
       }
     }
-    startLeftArchives(real, main);
+    startLeftArchives(real, options, main);
     Fleet fleet = fleet(logs);
     int firstCore = 0;
     for (ValidatorProcess validator : fleet.members()) {
@@ -126,7 +126,7 @@ public final class HostFolder {
    * Those whose keys, data and ports are still theirs. A successor may have yet to fetch what no
    * one else has.
    */
-  private void startLeftArchives(Path logs, Class<?> main) throws IOException {
+  private void startLeftArchives(Path logs, Options options, Class<?> main) throws IOException {
     List<Integer> taken = members().stream().flatMap(it -> portsOf(tenureOf(it).seat())).toList();
     for (String name : tenures.keySet()) {
       NodeConfig config = keptConfig(logs, name).orElse(null);
@@ -134,10 +134,13 @@ public final class HostFolder {
       if (tenure.hasLeft()
           && config != null
           && config.retention().isArchive()
-          && !DataFolder.isUnused(config.data())
+          && !(DataFolder.isUnused(config.data())
+              && DataFolder.isUnused(firstConfig(name, options.data()).data()))
           && portsOf(tenure.seat()).noneMatch(taken::contains)) {
-        ValidatorProcess archive = validator(logs, name, config);
+        NodeConfig now = updated(name, config, options);
+        ValidatorProcess archive = validator(logs, name, now);
         if (!archive.isRunning()) {
+          TextFile.replace(archive.configFile(), now.toText());
           archive.start(main, List.of(), 1);
         }
       }

@@ -97,7 +97,7 @@ public final class History {
   }
 
   /** Whether what is lacking may yet come from our own disk. */
-  boolean awaitsDisk() {
+  public boolean awaitsDisk() {
     return rereading.isHopeful();
   }
 

@@ -144,7 +144,7 @@ class FoundingCommandsTest {
           "start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--archive", "--ready");
       change(2, "--remove", 0);
       host("stop", "--logs", logs);
-      host("start", "--data", data, "--logs", logs, "--ready");
+      host("start", "--data", Files.move(data, dir.resolve("moved")), "--logs", logs, "--ready");
       assertThat(DevnetCommandTest.states(host("status", "--logs", logs)))
           .containsExactly("ready", "left");
     } finally {
