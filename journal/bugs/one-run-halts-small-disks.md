@@ -9,6 +9,6 @@
 
 **Cause.** Doors closed at a lower debt than cuts stopped, and an accepted run held the debt at the higher mark. That mark also allowed a burst only a third of the disk.
 
-**Fix.** Ordinary deployments are admitted for as long as cuts are taken, and a burst may take over half.
+**Fix.** Ordinary deployments are admitted for as long as cuts are taken, and a burst may take over three quarters.
 
 **What no fix can change.** A run that prints more in an hour than the disks hold must lose receipts, or be slowed. What a cut runs cannot depend on one validator's disk, so the cuts are slowed with it. Release 0.4.0 halted there.

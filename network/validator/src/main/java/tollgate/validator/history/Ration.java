@@ -5,9 +5,10 @@ import static java.lang.System.Logger.Level.WARNING;
 import tollgate.host.Loop;
 
 /**
- * Keeps history from filling the disk, without pruning what is promised. It may grow by the spare
- * space in an hour, which leaves some however long a flood lasts. Growth past that pace is a debt,
- * and the debt's share of the free space says what must wait.
+ * Keeps history from filling the disk, without pruning what is promised. It grows freely until only
+ * twice the reserve is left. Then it may grow by the spare space in an hour, which leaves some
+ * however long a flood lasts. Growth past that pace is a debt, and the debt's share of the free
+ * space says what must wait.
  */
 public final class Ration {
   private static final System.Logger LOG = System.getLogger(Ration.class.getName());
@@ -56,9 +57,11 @@ public final class Ration {
 
   /** Says how much new heights have added, less what was pruned, and what is left. */
   void onGrown(long grownBytes, long keptBytes, long nowFreeBytes) {
-    debtBytes = Math.max(0, debt() + grownBytes);
+    long reserveBytes = Math.min(RESERVE_BYTES_MAX, nowFreeBytes / 8 + keptBytes / 8);
+    long owedBytes = Math.min(grownBytes, Math.max(0, 2 * reserveBytes - nowFreeBytes));
+    debtBytes = Math.max(0, debt() + owedBytes);
     freeBytes = nowFreeBytes;
-    spareBytes = freeBytes - Math.min(RESERVE_BYTES_MAX, freeBytes / 8 + keptBytes / 8);
+    spareBytes = freeBytes - reserveBytes;
     if (!(admitsDear() && hasSpareSpace()) && loop.nowMicros() >= nextWarningMicros) {
       nextWarningMicros = loop.nowMicros() + WARNING_GAP_MICROS;
       LOG.log(

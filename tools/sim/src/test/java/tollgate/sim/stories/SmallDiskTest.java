@@ -85,6 +85,19 @@ class SmallDiskTest {
   }
 
   @Test
+  void aBurstThatLeavesOverAQuarterOfTheRoomTurnsNoOneAway() {
+    rig.payFor(1);
+    rig.members().forEach(this::shrinkDisk);
+    for (int i = 0; i < 28; i++) {
+      rig.deploy(i % 4, printing(i));
+      rig.world.runFor(SECOND / 2);
+    }
+
+    assertThat(rig.member(0).disk().freeBytes()).isLessThan(ROOM_BYTES / 2);
+    assertThat(rig.members()).allMatch(member -> rig.count(member, Count.DENIED_DISK) == 0);
+  }
+
+  @Test
   void aSmallGapIsMendedWithNoSpaceToSpare() {
     rig.payFor(5);
     rig.deploy(0, rig.deployments.run(printer(5_500), 0, rig.window(30_000)));
