@@ -1,11 +1,14 @@
 # After about 600 changes of 300 validators, the committee can no longer change
 
 - Ids: none
-- Status: open
+- Status: fixed
 - Found by: a model developer
-- Test: [`NetworkFileTest.aCommitteeOf300CanChangeDailyForThreeYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java)
-- Exposed: large networks that change their committee very often
-- Meanwhile: make several changes in one
+- Test: [`NetworkFileTest.aCommitteeOf300CanChangeDailyForTenYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java), [`handovers.test.ts`](../../clients/typescript/test/handovers.test.ts)
 
-Every handover is kept in one file, which [once halted the network at 16 MiB](handovers-outgrow-their-file.md). A change that would take it past 56 MiB is now refused, and a recovery past 62 MiB.
-Nothing lets old handovers go: each is needed to verify its epoch's receipts from the genesis. Storing only the seats that change would lift the limit, but released clients could not read such a file.
+**Cause.** Every handover is kept in one file, each with its whole lineup. That [once halted the network at 16 MiB](handovers-outgrow-their-file.md), and then changes were refused at 56 MiB.
+
+**Fix.** Past 16 MiB, a handover lists only the seats that the one before lacks. We had rejected that since released clients could not read it, but 0.4.0 cannot run a network with so large a file anyway. Smaller files are unchanged.
+`committee follow` also failed on an unchanged file of over 16 MiB, and no longer does.
+
+**What remains.** Each epoch's keys are needed to verify its receipts, so every process holds them, and there must be a limit. It is now 4,000 changes of 300 validators, or one a day for 11 years. Such a network was tested only as a file.
+A start verifies every handover, and each handover rewrites the file.

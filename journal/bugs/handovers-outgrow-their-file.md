@@ -11,4 +11,4 @@
 
 **Fix.** Files with handovers may have 64 MiB. A change that would take them past 56 MiB is refused when it is proposed, approved or submitted, and a recovery past 62 MiB. A process verifies each handover once.
 
-**What remains.** That is about 600 changes of 300 validators, or 25,000 of four, after which the committee is fixed. Each move still writes and reads the whole file. Storing only the seats that change would lift both, but changes a format that clients read.
+**What remains.** That was about 600 changes of 300 validators, until [later handovers were abridged](handovers-have-a-ceiling.md).

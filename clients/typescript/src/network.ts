@@ -1,5 +1,6 @@
 import { hex } from "@scure/base";
 import { demand, Encoder, type Hash } from "./codec.js";
+import { proofsIn } from "./handovers.js";
 import { Json } from "./json.js";
 
 /** The network and epoch in which a signature holds. */
@@ -37,10 +38,8 @@ export function parseNetwork(text: string): Network {
       voteKey: seat.get("voteKey").hex(),
     }));
   demand(validators.length > 0, "a network has at least one validator");
-  const handovers = json
-    .find("handovers")
-    ?.list()
-    .map((each) => each.get("proof").base64());
+  const entries = json.find("handovers")?.list();
+  const handovers = entries && proofsIn(entries);
   const apis = json
     .find("addresses")
     ?.list()

@@ -13,6 +13,7 @@ import tollgate.crypto.Committee;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.HandoverList;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
@@ -58,7 +59,7 @@ final class CommitteeRoutes {
                   exchange,
                   Weight.of(SEAT_BYTES * seats, SEAT_BYTES * seats),
                   out -> out.list(page, Handover::encode),
-                  () -> Json.object("handovers", NetworkFile.toJson(page)));
+                  () -> Json.object("handovers", HandoverList.toJson(page)));
             }));
   }
 

@@ -40,6 +40,7 @@ import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
 import tollgate.schema.Batch;
 import tollgate.schema.Cuts;
+import tollgate.schema.HandoverList;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Shapes;
@@ -393,7 +394,7 @@ class ApiTest {
       assertThat(door.postBinary("/v1/committee-changes", approved).status()).isEqualTo(200);
       ending.awaitPhase(Phase.STALE);
 
-      var shown = NetworkFile.handoversIn(door.get("/v1/handovers").json().get("handovers"));
+      var shown = HandoverList.fromJson(door.get("/v1/handovers").json().get("handovers"));
       NetworkFile next = ending.network.following(shown);
       assertThat(next.validators().getFirst().peer()).isEqualTo("moved:1");
       assertThat(next.fingerprint()).isEqualTo(ending.network.fingerprint());

@@ -61,6 +61,16 @@ class MovedValidatorsTest {
     assertThat(files().seat().api()).isEqualTo(MOVED);
   }
 
+  @Test
+  void anEditEndsWithTheFirstChangeThatListsItsValidatorOtherwise() throws IOException {
+    NetworkFile edited = write(after(founded, own, "second").toText().replace("second", "moved"));
+    NetworkFile untouched = after(edited, own, "second");
+    NetworkFile back = after(after(untouched, own, "moved"), own, "second");
+
+    assertThat(untouched.validators().getFirst().api()).isEqualTo(MOVED);
+    assertThat(back.validators().getFirst().api()).hasHost("second");
+  }
+
   private NetworkFile write(String text) throws IOException {
     return NetworkFile.read(Files.writeString(folder.resolve(NetworkFile.NAME), text));
   }

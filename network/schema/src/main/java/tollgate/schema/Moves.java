@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
+import tollgate.protocol.Handover;
 import tollgate.schema.NetworkFile.Seat;
 
 /**
@@ -105,6 +106,17 @@ public record Moves(Map<Seat, Seat> targets) {
             .sorted(Comparator.comparing(seat -> seat.member().identity().toString()))
             .toList();
     return leavers.isEmpty() ? null : toJson(leavers, List.of());
+  }
+
+  /** Less those that a later committee has overtaken, by listing their validator otherwise. */
+  Moves before(List<Handover> later) {
+    Map<Seat, Seat> left = new HashMap<>(targets);
+    for (Handover handover : targets.isEmpty() ? List.<Handover>of() : later) {
+      Map<PublicKey, Seat> listed = byIdentity(NetworkFile.seatsOf(handover.next()));
+      left.keySet()
+          .removeIf(from -> !listed.getOrDefault(from.member().identity(), from).equals(from));
+    }
+    return new Moves(left);
   }
 
   List<Seat> applyTo(List<Seat> certified) {

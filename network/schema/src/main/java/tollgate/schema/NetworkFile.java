@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,6 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -51,14 +49,6 @@ public record NetworkFile(
 
   /** For it, and for any other file that holds the handovers. */
   public static final int BYTES_MAX = 64 << 20;
-
-  /** The rest is left to recoveries, and to the other fields. */
-  private static final int CHANGES_BYTES_MAX = 56 << 20;
-
-  private static final int RECOVERIES_BYTES_MAX = 62 << 20;
-
-  /** A handover's checkpoint, certificate and JSON take less than this, beside its lineup. */
-  private static final int HANDOVER_BYTES = 1 << 10;
 
   private static final String FORMAT = "tollgate-network";
   private static final int VERSION = 1;
@@ -139,14 +129,15 @@ public record NetworkFile(
   /** Whether a file has handovers, and was written by a release that gave no addresses to edit. */
   public static boolean lacksAddresses(Path file) throws IOException {
     return JsonValue.read(
-        file, json -> json.find("handovers").isPresent() && json.find(Moves.FIELD).isEmpty());
+        file,
+        BYTES_MAX,
+        json -> json.find("handovers").isPresent() && json.find(Moves.FIELD).isEmpty());
   }
 
   public static NetworkFile fromJson(JsonValue json) {
     json.checkFormat(FORMAT, VERSION);
     List<Seat> founders = json.get("validators").list(Seat::fromJson);
-    List<Handover> handovers =
-        json.find("handovers").map(NetworkFile::handoversIn).orElse(List.of());
+    List<Handover> handovers = json.find("handovers").map(HandoverList::fromJson).orElse(List.of());
     NetworkFile certified =
         new NetworkFile(
             json.get("networkId").hash(),
@@ -197,7 +188,7 @@ public record NetworkFile(
             Moves.LEAVERS_FIELD,
             moves.leaversToJson(this),
             "handovers",
-            handovers.isEmpty() ? null : toJson(handovers)));
+            handovers.isEmpty() ? null : HandoverList.toJson(handovers)));
     return json;
   }
 
@@ -231,8 +222,9 @@ public record NetworkFile(
 
   /** Takes the handovers on trust. */
   public NetworkFile withHandovers(List<Handover> all) {
+    Moves left = moves.before(all.subList(Math.min(handovers.size(), all.size()), all.size()));
     return new NetworkFile(
-        networkId, epoch, funding, tariff, firstRules, founders, remoteRegions, all, moves);
+        networkId, epoch, funding, tariff, firstRules, founders, remoteRegions, all, left);
   }
 
   private NetworkFile withMoves(Moves others) {
@@ -260,16 +252,8 @@ public record NetworkFile(
 
   /** Throws {@link MalformedException} if the handover to a lineup would not fit in the files. */
   public void checkRoomFor(Lineup next) {
-    long bytes =
-        Stream.concat(handovers.stream().map(Handover::next), Stream.of(next))
-            .mapToLong(lineup -> HANDOVER_BYTES + lineup.encode(new Encoder()).size() * 4L / 3)
-            .sum();
-    int bytesMax = next.isRecovery() ? RECOVERIES_BYTES_MAX : CHANGES_BYTES_MAX;
-    if (bytes > bytesMax) {
-      throw new MalformedException(
-          "with this change, the handovers would pass their limit of %d MiB"
-              .formatted(bytesMax >> 20));
-    }
+    HandoverList.checkRoomFor(
+        Stream.concat(handovers.stream().map(Handover::next), Stream.of(next)).toList());
   }
 
   public long currentEpoch() {
@@ -279,6 +263,11 @@ public record NetworkFile(
   /** The last committee that this file knows, in order. */
   public List<Seat> validators() {
     return handovers.isEmpty() ? founders : moves.applyTo(seatsOf(handovers.getLast().next()));
+  }
+
+  /** Where this file would have the validators of a lineup, if it came next. */
+  public List<Seat> validatorsAfter(Lineup next) {
+    return moves.applyTo(seatsOf(next));
   }
 
   public OptionalInt indexOf(PublicKey identity) {
@@ -297,27 +286,6 @@ public record NetworkFile(
     } catch (IllegalArgumentException e) {
       throw new MalformedException("a validator's API is not a URL: " + e.getMessage());
     }
-  }
-
-  public static List<Handover> handoversIn(JsonValue list) {
-    return list.list(each -> Decoder.whole(each.get("proof").base64(), Handover::decode));
-  }
-
-  /** Only the proofs are ever read back. */
-  public static Object toJson(List<Handover> handovers) {
-    return handovers.stream()
-        .map(
-            it ->
-                Json.object(
-                    "epoch",
-                    it.next().epoch(),
-                    "afterHeight",
-                    it.last().height(),
-                    "isRecovery",
-                    it.next().isRecovery(),
-                    "proof",
-                    Base64.getEncoder().encodeToString(it.encode(new Encoder()).toArray())))
-        .toList();
   }
 
   /** What users sign, in every epoch. */

@@ -6,19 +6,21 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
-import tollgate.codec.MalformedException;
 import tollgate.crypto.Member;
+import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.crypto.Votes;
@@ -70,29 +72,42 @@ class NetworkFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/handovers-have-a-ceiling.md",
-      withExceptions = MalformedException.class)
-  void aCommitteeOf300CanChangeDailyForThreeYears() throws IOException {
-    Lineup change = new Lineup(1, seats(300, "10.0.0.1:7400", "http://10.0.0.1:7401"), List.of());
-    List<Handover> earlier = Collections.nCopies(3 * 365, handoverTo(change));
+  void aCommitteeOf300CanChangeDailyForTenYears() throws IOException {
+    List<Lineup.Seat> pool = seats(310, "10.0.0.1:7400", "http://10.0.0.1:7401");
+    List<Lineup.Seat> present = new ArrayList<>(pool.subList(0, 300));
+    Queue<Lineup.Seat> spare = new ArrayDeque<>(pool.subList(300, 310));
+    List<Handover> all = new ArrayList<>();
+    for (int day = 1; day <= 3_650; day++) {
+      spare.add(present.remove(day * 7 % 300));
+      present.add(spare.remove());
+      all.add(handoverTo(new Lineup(day, present, List.of())));
+    }
+    NetworkFile network = NetworkFile.read(fileOf("0.3.0")).withHandovers(all);
+    network.checkRoomFor(all.getLast().next());
 
-    NetworkFile.read(fileOf("0.3.0")).withHandovers(earlier).checkRoomFor(change);
+    String text = network.toText();
+    assertThat(text.indexOf("abridgedProof")).isGreaterThan(TextFile.BYTES_MAX);
+    Path file = Files.writeString(folder.resolve("long.json"), text);
+    assertThat(NetworkFile.read(file).handovers().equals(all)).isTrue();
+    assertThat(NetworkFile.lacksAddresses(file)).isFalse();
   }
 
+  /** Each change moves every validator, so that nothing can be left out. */
   @Test
   void aFileWithAllTheHandoversThatThereIsRoomForCanBeRead() throws IOException {
     NetworkFile network = NetworkFile.read(fileOf("0.3.0"));
     Member member = network.members().getFirst();
-    List<Lineup.Seat> seats = seats(120, "p".repeat(900), "http://a/" + "a".repeat(891));
-    Lineup change = new Lineup(1, seats, List.of());
-    Lineup recovery = new Lineup(1, seats, List.of(member.identity()));
+    List<List<Lineup.Seat>> places =
+        Stream.of("p", "q")
+            .map(it -> seats(120, it.repeat(900), "http://a/" + "a".repeat(891)))
+            .toList();
 
     List<Handover> all = new ArrayList<>();
-    for (Lineup next : List.of(change, recovery)) {
+    for (List<PublicKey> survivors : List.of(List.<PublicKey>of(), List.of(member.identity()))) {
       int before = all.size();
-      while (catchThrowable(() -> network.withHandovers(all).checkRoomFor(next)) == null) {
-        all.add(handoverTo(next));
+      Supplier<Lineup> next = () -> new Lineup(1, places.get(all.size() % 2), survivors);
+      while (catchThrowable(() -> network.withHandovers(all).checkRoomFor(next.get())) == null) {
+        all.add(handoverTo(next.get()));
       }
       assertThat(all.size()).isGreaterThan(before);
     }

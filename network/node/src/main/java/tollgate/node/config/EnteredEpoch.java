@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import tollgate.node.host.DataFolder;
+import tollgate.schema.HandoverList;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
@@ -25,7 +26,7 @@ public final class EnteredEpoch {
     if (Files.exists(file)) {
       return network.withHandovers(
           JsonValue.read(
-              file, NetworkFile.BYTES_MAX, json -> NetworkFile.handoversIn(json.get(FIELD))));
+              file, NetworkFile.BYTES_MAX, json -> HandoverList.fromJson(json.get(FIELD))));
     }
     return DataFolder.isUnused(data) ? network : network.atFounding();
   }
@@ -34,6 +35,6 @@ public final class EnteredEpoch {
   public static void write(Path data, NetworkFile network) throws IOException {
     TextFile.replace(
         data.resolve(NAME),
-        Json.toIndentedText(Json.object(FIELD, NetworkFile.toJson(network.handovers()))));
+        Json.toIndentedText(Json.object(FIELD, HandoverList.toJson(network.handovers()))));
   }
 }

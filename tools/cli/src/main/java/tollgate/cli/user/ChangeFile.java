@@ -3,6 +3,7 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.CommitteeChange.Approval;
@@ -18,6 +19,7 @@ import tollgate.schema.NetworkFile.Seat;
 final class ChangeFile {
   private static final String FORMAT = "tollgate-committee-change";
   private static final int VERSION = 1;
+  private static final String CARDS = "cards";
 
   private ChangeFile() {}
 
@@ -44,19 +46,31 @@ final class ChangeFile {
         });
   }
 
-  static String toText(CommitteeChange change) {
+  /** Whose cards the proposer gave. No one signs it, and release 0.4.0 leaves it out. */
+  static Optional<List<PublicKey>> cardsIn(Path file) throws IOException {
+    return JsonValue.read(
+        file, json -> json.find(CARDS).map(all -> all.list(JsonValue::publicKey)));
+  }
+
+  static String toText(CommitteeChange change, Optional<List<PublicKey>> cards) {
     return Json.toIndentedText(
         Json.object(
-            "format", FORMAT,
-            "version", VERSION,
-            "epoch", change.next().epoch(),
-            "validators", NetworkFile.seatsOf(change.next()).stream().map(Seat::toJson).toList(),
-            "survivors", change.next().survivors(),
+            "format",
+            FORMAT,
+            "version",
+            VERSION,
+            "epoch",
+            change.next().epoch(),
+            "validators",
+            NetworkFile.seatsOf(change.next()).stream().map(Seat::toJson).toList(),
+            CARDS,
+            cards.orElse(null),
+            "survivors",
+            change.next().survivors(),
             "approvals",
-                change.approvals().stream()
-                    .map(
-                        it -> Json.object("validator", it.validator(), "signature", it.signature()))
-                    .toList()));
+            change.approvals().stream()
+                .map(it -> Json.object("validator", it.validator(), "signature", it.signature()))
+                .toList()));
   }
 
   private static Approval readApproval(JsonValue json) {

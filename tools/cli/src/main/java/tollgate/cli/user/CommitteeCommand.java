@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -102,8 +104,10 @@ final class CommitteeCommand {
       removed.forEach(index -> Failure.checkRange("--remove", index, 0, present.size() - 1));
       survivors.forEach(index -> Failure.checkRange("--survivors", index, 0, present.size() - 1));
       List<Seat> seats = new ArrayList<>(present);
+      List<PublicKey> given = new ArrayList<>();
       for (Path file : cards) {
         Seat card = Card.read(file);
+        given.add(card.member().identity());
         network
             .indexOf(card.member().identity())
             .ifPresentOrElse(index -> seats.set(index, card), () -> seats.add(card));
@@ -121,7 +125,12 @@ final class CommitteeCommand {
           new CommitteeChange(
               ChangeFile.lineupOf(network.currentEpoch() + 1, next, whole), List.of());
       Committee committee = checked(change, network);
-      TextFile.create(out, ChangeFile.toText(change));
+      if (!network.validatorsAfter(change.next()).equals(next)) {
+        throw Failure.of(
+            "moved-by-edit",
+            "a card names the addresses that an edit of the network file has replaced, and that edit would stay in force. To move back, undo it in everyone's file");
+      }
+      TextFile.create(out, ChangeFile.toText(change, Optional.of(given)));
       describe(change, network, committee, console);
     }
   }
@@ -158,7 +167,7 @@ final class CommitteeCommand {
         }
         change = change.approvedBy(key, committee);
       }
-      TextFile.replace(changeFile, ChangeFile.toText(change));
+      TextFile.replace(changeFile, ChangeFile.toText(change, ChangeFile.cardsIn(changeFile)));
       describe(change, network, committee, console);
     }
   }
@@ -177,6 +186,7 @@ final class CommitteeCommand {
       NetworkFile network = follow();
       if (network.currentEpoch() < next.epoch()) {
         change.check(network.newCommittee());
+        checkUndoesNoMove(file, next, network);
         network = propose(change, network);
       }
       while (network.currentEpoch() < next.epoch()) {
@@ -221,7 +231,9 @@ final class CommitteeCommand {
     @Override
     public int run(Console console) throws IOException {
       CommitteeChange change = ChangeFile.read(file);
-      RecoveryOrder.give(NodeFiles.read(NodeConfig.read(config)), change);
+      NodeFiles files = NodeFiles.read(NodeConfig.read(config));
+      checkUndoesNoMove(file, change.next(), files.network());
+      RecoveryOrder.give(files, change);
       long epoch = change.next().epoch();
       console.result(
           Json.object("epoch", epoch),
@@ -239,10 +251,33 @@ final class CommitteeCommand {
     return committee;
   }
 
+  /** An edit of a founder's entry leaves no trace that the first handover could respect. */
+  private static void checkUndoesNoMove(Path file, Lineup next, NetworkFile network)
+      throws IOException {
+    Optional<List<PublicKey>> cards = ChangeFile.cardsIn(file);
+    if (cards.isEmpty()
+        || !network.handovers().isEmpty()
+        || next.epoch() != network.currentEpoch() + 1) {
+      return;
+    }
+    for (Seat seat : NetworkFile.seatsOf(next)) {
+      PublicKey identity = seat.member().identity();
+      OptionalInt index = network.indexOf(identity);
+      if (index.isPresent()
+          && !cards.get().contains(identity)
+          && !network.validators().contains(seat)) {
+        throw Failure.of(
+            "moved-since",
+            "validator %d has other addresses in the network file than when this change was proposed, which would put it back at %s. Propose it again"
+                .formatted(index.getAsInt(), seat.peer()));
+      }
+    }
+  }
+
   private static void describe(
       CommitteeChange change, NetworkFile network, Committee committee, Console console) {
     List<Seat> present = network.validators();
-    List<Seat> next = NetworkFile.seatsOf(change.next());
+    List<Seat> next = network.validatorsAfter(change.next());
     List<String> lines = new ArrayList<>();
     lines.add("Epoch %d would have %d validators.".formatted(change.next().epoch(), next.size()));
     present.stream().filter(it -> !next.contains(it)).forEach(it -> lines.add("- " + textOf(it)));

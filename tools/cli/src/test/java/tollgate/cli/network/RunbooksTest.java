@@ -54,6 +54,34 @@ class RunbooksTest {
     Devnet after = Devnet.open(dir);
     assertThat(after.validator(1).api().getPort()).isEqualTo(moved + 1);
     after.up(_ -> {});
+
+    Path back = dir.resolve("back.json");
+    Call refused =
+        Call.of(
+            "committee",
+            "propose",
+            "--network",
+            dir,
+            "--add",
+            joiner.resolve("card.json"),
+            "--out",
+            back,
+            "--json");
+    assertThat(refused.errorCode()).isEqualTo("moved-by-edit");
+  }
+
+  @Test
+  void aFirstChangeThatWouldUndoALaterMoveIsRefused() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(2, 8, false));
+    devnet.up(_ -> {});
+    Path change = approved(2, "--survivors", "0,1");
+    Path file = dir.resolve(NetworkFile.NAME);
+    String peer = '"' + NetworkFile.read(file).validators().getLast().peer() + '"';
+    Files.writeString(file, Files.readString(file).replace(peer, "\"127.0.0.1:1\""));
+
+    assertThat(Call.of("committee", "submit", change, "--network", dir, "--json").errorCode())
+        .isEqualTo("moved-since");
+    assertThat(recover(change, devnet, 0).errorCode()).isEqualTo("moved-since");
   }
 
   @Test
