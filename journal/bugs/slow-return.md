@@ -12,4 +12,10 @@
 | 97 of 300 return at the peak with other shapes, on about a core each (N23) | 18 of 224 took over a minute. With 20 million purses a wiped one was ready after 195 s | Too little spare CPU for the replay, and a fetch of changes takes as many round trips as the whole |
 | A power cut everywhere, with a large ledger (N28) | No receipt for 38 to 57 s | A replay from cold disks |
 
-Neither was measured again for this release. The test models the first, with a cost for each chunk. [Slow liars](slow-liars-hold-a-fetch.md) and [slow links](slow-links-never-fetch.md) are mended.
+Neither was measured again at that size. The test models the first, with a cost for each chunk.
+
+**Tried.** On four real validators with 6 million purses, at a load average of 74 on 32 cores, one that had missed 2,048 heights served after 4.4 s, and a wiped one after 8.3 s. The fetch of changes took 153 ms for 1,025 chunks.
+So a round trip for each chunk matters only with hundreds of thousands of them, and the slow cases that were seen lacked CPU for the replay. No change can give them that: every validator must run every cut after its snapshot.
+Skipping unchanged chunks would not help either, since a minute of the peak changes nearly all. Checking several chunks in one job would pass the test, and gain nothing real.
+
+[Slow liars](slow-liars-hold-a-fetch.md) and [slow links](slow-links-never-fetch.md) are mended.
