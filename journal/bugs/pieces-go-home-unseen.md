@@ -1,6 +1,6 @@
 # A piece of a pool went home in ways that the prover did not list
 
-- Ids: `break-prover/piece-dropped-in-else`, `break-prover/piece-goes-home-unseen`, `money/piece-sent-away-refunds-others`, `money/last-stage-drops-the-rest`
+- Ids: `break-prover/piece-dropped-in-else`, `break-prover/piece-goes-home-unseen`, `money/piece-sent-away-refunds-others`, `money/last-stage-drops-the-rest`, `break-prover3/pool-and-reserve-cannot-upgrade`
 - Status: fixed
 - Found by: two model testers, and then the generated test
 - Test: [`SaversTest.aPoolWithNoBooksIsPaidOutWholeOrStaysHeld`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [`MeaningTest.theFirstVersionSettlesWhetherKeptStateIsAPool`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java)
@@ -16,6 +16,7 @@ Given those two shapes, closes that fire once, two pieces on one name and a stra
 
 Reading for the same mistake found four more, which were not run. An upgrade could split what another version later dropped, or pool what another split. A whole pool could pay for a funding slot, or go to a name from an answer.
 And an upgrade's payments all come from its first version, so the machine could not follow its books.
+The first version now settles which kept names hold pools. A first try gave one answer for all of them, and refused the manual's upgrade to a bank that also kept a reserve.
 
 **Cost.** A piece may not go to another deployment, on a return channel or a kept name, into a collection, or into a `for` with no deadline, unless it is rehomed first. Nor may it be dropped in an `else` that the author knows is never taken.
 

@@ -1,9 +1,9 @@
 # An amount times the time that had passed overflowed, and locked the pot
 
-- Ids: `money/time-overflows-vesting`
+- Ids: `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`
 - Status: fixed
 - Found by: a model tester, who wrote contracts of its own
-- Test: [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java)
+- Test: [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java)
 
 **How it showed.** Linear vesting of 500,000,000 tokens over a year, as `total * (now() - start) / duration`, paid until day 213. Every later claim faulted.
 
@@ -11,6 +11,11 @@
 
 **Fix.** Each number has a range, which tests on the way narrow. A count goes up to the supply, the time goes on for 100 years from the signer's clock, and a running total is added to 2³² times.
 
+A second tester moved the product a line above the `for`, read a factor by `caller()`, and used a timer with no published name. A product is now checked anywhere on the way to tokens, unless it counts the call's own payment.
+That tester was also refused the very test that the advice gave, where the start was the deployment's own `now()`. That now lies within the longest window, and any bound that is made of arguments and times counts.
+
+Checking every doubt on the way to tokens, and not only products, refused the order book for an index that is always in range. That was undone.
+
 **Cost.** With no test of the time, a factor of over about 2.9 million on elapsed milliseconds is refused, even in a program that retires sooner.
 
-**What remains.** The libraries do not run `deploy`'s checks of arguments.
+**What remains.** Other faults on the state alone are looked for only while tokens are in hand. The libraries do not run `deploy`'s checks of arguments.

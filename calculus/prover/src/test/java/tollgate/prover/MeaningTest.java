@@ -284,6 +284,9 @@ class MeaningTest {
         "if (now() < start + 31536000000) emit(total * (now() - start)); 500000000; true",
         "if (now() - start < 31536000000) emit(total * (now() - start)); 100000000; false",
         "let @past <- now() - start in if (past <= 1000) emit(total * past); 500000000; false",
+        "if (now() < deployed + 31536000000) emit(total * (now() - deployed)); 100000000; false",
+        "if (now() - deployed < 31536000000) emit(total * (now() - deployed)); 100000000; false",
+        "if (now() < count(pot)) emit(total * (now() - start)); 100000000; true",
         "emit(total * height()); 500000000; true",
         "emit(total * claims); 500000000; false",
         "emit(total * claims); 5000000000; true"
@@ -292,9 +295,29 @@ class MeaningTest {
     String source =
         """
         param total: Nat, start: Nat
-        new claim, state in { publish claim | state!(0, draw(payer, total)) |
+        new claim, state in { publish claim | state!(0, draw(payer, total)) | let @deployed <- now() in
           contract claim() = { for (@claims, @pot <- state) { %s | state!(claims + 1, pot) } } }"""
             .formatted(work);
+    assertThat(isRefusedWith(total, source)).isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "publish go | contract go() = { let @due <- total * (now() - start) in for (@pot <- state) { PAY } }",
+        "publish go | contract go() = { pay!(total * (now() - start)) } | contract pay(@due) = { for (@pot <- state) { PAY } }",
+        "publish go | contract go() = { for (@pot <- state) { let @due <- {payer: total}.getOrElse(caller(), 0) * (now() - start) in PAY } }",
+        "go!() at start + 99 | for (<- go & @pot <- state) { let @due <- total * (now() - start) in PAY }"
+      })
+  void alsoOnTheWayToTheTokensAndWithNoCaller(String code) {
+    String source =
+        "param total: Nat, start: Nat\nnew go, pay, state in { state!(draw(payer, total)) | %s }"
+            .formatted(code.replace("PAY", "{ emit(due) | deposit(pot, payer) }"));
+    assertThat(isRefusedWith(1000, source)).isFalse();
+    assertThat(isRefusedWith(500_000_000, source)).isTrue();
+  }
+
+  private static boolean isRefusedWith(long total, String source) {
     long nowMs = 1_800_000_000_000L;
     Instance call =
         prove(source)
@@ -302,8 +325,18 @@ class MeaningTest {
             .program()
             .instantiate(List.of(new Data.Int(total), new Data.Int(nowMs)), List.of(Hash.ZERO))
             .instanceOrThrow();
-    assertThat(Inspection.objectionToArguments(call, () -> 1_000_000_000_000L, nowMs).isPresent())
-        .isEqualTo(isRefused);
+    return Inspection.objectionToArguments(call, () -> 1_000_000_000_000_000L, nowMs).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pot, proves", "reserve, pool-refund"})
+  void eachKeptNameIsAPoolOrNotByItself(String state, String verdict) {
+    String body =
+        "contract save(@money: Stack) keeps reserve, pot = { for (@all: Stack <- %s) { %<s!(join(all, money)) } }";
+    String first =
+        "new save, pot, reserve in { publish save | pot!(()) | reserve!(draw(payer, 9)) | upgradable<80> %s }";
+    String upgrade = "import save from \"first\"\nupgrade " + body.formatted(state);
+    assertThat(verdictGiven(first.formatted(body.formatted("pot")), upgrade)).isEqualTo(verdict);
   }
 
   @ParameterizedTest

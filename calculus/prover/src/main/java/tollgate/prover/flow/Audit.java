@@ -71,12 +71,10 @@ public final class Audit {
       Audit audit = new Audit(program, arguments);
       Entries entries = new Entries(audit.flow, audit.routes, Route::builtShape, audit.parts::type);
       audit.checkArguments(arguments, entries);
-      CallerFaults.checkProducts(
-          audit.flow,
-          audit.routes,
-          Route::builtShape,
-          entries,
-          new Products(audit.flow, audit.routes, supply, nowMs));
+      // The author answers for a count of its own tokens.
+      Products products =
+          new Products(audit.flow, audit.routes, entries.exist() ? supply : () -> 0, nowMs);
+      CallerFaults.checkProducts(audit.flow, audit.routes, Route::builtShape, entries, products);
     }
   }
 

@@ -205,7 +205,7 @@ public final class Boxes {
     }
 
     private Expr takenOut(int at, Expr item) {
-      int taken = variables.addTakenItem(at);
+      int taken = variables.add("the stack", at);
       before.add(proc -> openings.taken(original, at, item, taken, proc));
       return new Expr.Var(taken);
     }

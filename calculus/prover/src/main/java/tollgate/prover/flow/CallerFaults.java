@@ -6,6 +6,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
@@ -74,17 +75,28 @@ public final class CallerFaults {
   /** Checks the products in a program whose flow knows its arguments. */
   static void checkProducts(
       Flow flow, Routes routes, Function<Route, Shape> shapes, Entries entries, Products products) {
-    if (entries.exist() && routes.handleTokens() && flow.uses(Op.MULTIPLY)) {
+    if (routes.handleTokens() && flow.uses(Op.MULTIPLY)) {
       CallerFaults faults = new CallerFaults(flow, routes, shapes, entries, Publishers.JUDGED);
-      for (Proc proc : flow.procs) {
-        if (!flow.isTried(proc)) {
-          faults
-              .stakes
-              .stakeAt(proc)
-              .ifPresent(what -> object(products.of(proc), what, Products.ADVICE));
-          faults.checkForLocks(proc, () -> products.of(proc), Products.ADVICE);
-        }
-      }
+      flow.procs.stream()
+          .filter(it -> !flow.isTried(it))
+          .forEach(it -> faults.checkProducts(it, products));
+    }
+  }
+
+  private void checkProducts(Proc proc, Products products) {
+    if (Terms.parts(proc).stream()
+        .anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == Op.MULTIPLY)) {
+      stakes.stakeAt(proc).ifPresent(what -> object(products.of(proc), what, Products.ADVICE));
+      stakes
+          .barredAt(proc)
+          .ifPresent(
+              what ->
+                  object(
+                      products
+                          .of(proc)
+                          .filter(it -> !chances.countsTheCallsPayment(it.cause(), proc)),
+                      what,
+                      Products.ADVICE));
     }
   }
 

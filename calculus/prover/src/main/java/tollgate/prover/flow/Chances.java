@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
@@ -182,6 +183,26 @@ final class Chances {
 
   /** Whether a value comes from the state, and the present call has no bearing on it. */
   private boolean isOfTheStateAlone(Expr value, Proc proc) {
+    Set<Integer> ofTheCall = variablesOfTheCall(proc);
+    return !mentions(value, it -> flow.trust.isCaller(it) || isAmong(it, ofTheCall));
+  }
+
+  /** Whether the caller could make a number smaller by paying less. A key gives no such choice. */
+  boolean countsTheCallsPayment(Expr number, Proc proc) {
+    Set<Integer> ofTheCall = variablesOfTheCall(proc);
+    return mentions(
+        number,
+        it ->
+            it instanceof Expr.Apply count
+                && count.op() == Op.STACK_COUNT
+                && isAmong(flow.nesting().resolve(count.operands().getFirst()), ofTheCall));
+  }
+
+  private static boolean isAmong(Expr expr, Set<Integer> variables) {
+    return expr instanceof Expr.Var(int variable) && variables.contains(variable);
+  }
+
+  private Set<Integer> variablesOfTheCall(Proc proc) {
     Set<Integer> ofTheCall = new HashSet<>();
     for (Proc.Receive taker : flow.nesting().takers(proc)) {
       for (List<Proc.Bind> calls :
@@ -196,19 +217,22 @@ final class Chances {
       // A name made here, such as the box of a payment, is as new as the call.
       ofTheCall.addAll(step.around() instanceof Proc.New fresh ? List.of(fresh.slot()) : List.of());
     }
+    return ofTheCall;
+  }
+
+  private boolean mentions(Expr value, Predicate<Expr> test) {
     Set<Expr> seen = new HashSet<>();
     Deque<Expr> due = new ArrayDeque<>();
     Terms.forEachPart(value, due::add);
     while (!due.isEmpty()) {
       Expr part = due.remove();
-      if (flow.trust.isCaller(part)
-          || (part instanceof Expr.Var(int variable) && ofTheCall.contains(variable))) {
-        return false;
+      if (test.test(part)) {
+        return true;
       }
       if (part instanceof Expr.Var && seen.add(part)) {
         Terms.forEachPart(flow.nesting().resolve(part), due::add);
       }
     }
-    return true;
+    return false;
   }
 }

@@ -10,11 +10,11 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
-import tollgate.kernel.Sort;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Disassembly;
 import tollgate.prover.draft.Draft;
@@ -54,8 +54,11 @@ public final class Handouts {
   /** Whether it may answer with another deployment's value, or let another answer for it. */
   boolean passesOn;
 
-  /** For each field with a stack on a name that it shares with upgrades, whether that is a pool. */
-  private final Supplier<Set<Boolean>> sharedPools;
+  /** A field of the messages on one of the names after {@code keeps}, by its place there. */
+  record KeptField(int name, int arity, int field) {}
+
+  /** Those that hold one party's tokens. All versions must agree, so the first settles it. */
+  private final Supplier<Set<KeptField>> singleStacks;
 
   public Handouts(VerifiedProgram program) {
     Disassembly parts = new Disassembly(program);
@@ -63,7 +66,7 @@ public final class Handouts {
     Routes routes = Routes.ofBuilt(flow);
     hasPools =
         flow.uses(Op.STACK_JOIN) && flow.procs.stream().anyMatch(Proc.Split.class::isInstance);
-    sharedPools = () -> sharedPools(flow, routes);
+    singleStacks = () -> singleStacks(flow, routes);
     divides =
         flow.procs.stream()
             .anyMatch(
@@ -113,26 +116,30 @@ public final class Handouts {
                         && flow.values(eval.code()).stream().anyMatch(Store::mayBeAnyName));
   }
 
-  private static Set<Boolean> sharedPools(Flow flow, Routes routes) {
+  private static Set<KeptField> singleStacks(Flow flow, Routes routes) {
     Homes homes = new Homes(flow, routes, Publishers.JUDGED);
-    Set<Boolean> found = new HashSet<>();
-    for (Route route : routes.all()) {
-      if (!routes.isClosed(route) && !route.sends.isEmpty() && !route.listeners.isEmpty()) {
-        IntStream.range(0, route.arity())
-            .filter(i -> route.sort(i) == Sort.Basic.STACK)
-            .forEach(i -> found.add(homes.isPooled(route, i)));
+    Set<KeptField> found = new HashSet<>();
+    for (Proc.Send send : flow.sends) {
+      boolean handsOver =
+          flow.values(send.channel()).stream()
+              .map(flow::listenerOf)
+              .anyMatch(it -> it != null && it.bind().patterns().size() == Limits.ARITY_MAX);
+      for (int i = 0; handsOver && i < send.arguments().size(); i++) {
+        int name = i;
+        for (Value kept : flow.values(send.arguments().get(i))) {
+          for (Route route : routes.on(kept)) {
+            IntStream.range(0, route.arity())
+                .filter(field -> !homes.isPooled(route, field))
+                .forEach(field -> found.add(new KeptField(name, route.arity(), field)));
+          }
+        }
       }
     }
     return found;
   }
 
-  /** The first version settles this for all later ones, which cannot see one another. */
-  boolean sharesPools() {
-    return sharedPools.get().contains(true);
-  }
-
-  boolean sharesSingleStacks() {
-    return !sharedPools.get().equals(Set.of(true));
+  boolean keepsSingleStacks(KeptField field) {
+    return singleStacks.get().contains(field);
   }
 
   public boolean relays() {

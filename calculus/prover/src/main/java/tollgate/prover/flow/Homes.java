@@ -2,10 +2,8 @@ package tollgate.prover.flow;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
@@ -43,6 +41,9 @@ final class Homes {
   /** A send of a {@link Piece}. */
   record Carrier(Proc.Send send, Piece piece) {}
 
+  /** A send of a whole pool. */
+  record Passing(Proc.Send send, int field) {}
+
   private record Field(Route route, int index) {}
 
   private static final Home EMPTY = new Empty();
@@ -53,8 +54,7 @@ final class Homes {
 
   final List<Carrier> carriers = new ArrayList<>();
 
-  /** The sends of whole pools. */
-  final Set<Proc.Send> passings = new LinkedHashSet<>();
+  final List<Passing> passings = new ArrayList<>();
 
   /** A piece that goes home where it stands: under a wildcard, or as a funding slot's change. */
   @Nullable Piece dropped;
@@ -78,6 +78,7 @@ final class Homes {
       hasChanged = false;
       holders.clear();
       carriers.clear();
+      passings.clear();
       walk(flow.draft.body());
     }
   }
@@ -159,7 +160,7 @@ final class Homes {
       if (home instanceof Piece piece) {
         carriers.add(new Carrier(send, piece));
       } else if (home instanceof Pool) {
-        passings.add(send);
+        passings.add(new Passing(send, i));
       }
       Home before = fields.getOrDefault(new Field(route, i), EMPTY);
       Home after = either(before, home, new Each());
@@ -176,8 +177,7 @@ final class Homes {
       }
       Pattern pattern = bind.patterns().get(i);
       Home home = fields.getOrDefault(new Field(route, i), EMPTY);
-      Integer keeper = flow.successions().keeperOf(route);
-      if (keeper != null && publishers.mayBe(keeper, Handouts::sharesPools)) {
+      if (flow.successions().mayKeep(true, route, i, publishers)) {
         home = new Pool();
       } else if (!routes.isClosed(route) && !(home instanceof Pool || home instanceof Piece)) {
         Expr caller = balances.callerOf(receive);

@@ -149,7 +149,7 @@ final class Openings {
           "Keep one message for each entry, with its key first: `escrows!(id, s)`. Take one out with `for (@=id, @s <- escrows) { ... } until now() else { ... }`.");
     }
     int box = variables.addBox(at);
-    int stack = variables.add("the stack", at);
+    int stack = variables.addTakenItem(at);
     variables.declare(stack, Sort.Basic.STACK);
     Proc.Bind bind =
         new Proc.Bind(new Expr.Var(box), Shape.plain(1), List.of(new Pattern.Bind(stack)), false);

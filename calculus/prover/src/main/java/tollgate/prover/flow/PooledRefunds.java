@@ -139,9 +139,11 @@ public final class PooledRefunds {
   }
 
   /** To another program a pool is one party's payment, and it cannot tell the shares apart. */
-  private void checkPassing(Proc.Send passing) {
+  private void checkPassing(Homes.Passing pool) {
+    Proc.Send passing = pool.send();
     Route route = routes.of(passing);
-    if (flow.values(passing.channel()).stream().anyMatch(it -> mayDivide(it, route))) {
+    if (flow.successions().mayKeep(false, route, pool.field(), publishers)
+        || flow.values(passing.channel()).stream().anyMatch(this::mayDivide)) {
       throw new Objection(
           "pool-refund",
           passing.at(),
@@ -152,16 +154,13 @@ public final class PooledRefunds {
   }
 
   /** A caller who asks for a pool on its return channel gets it as it is. */
-  private boolean mayDivide(Value channel, Route route) {
-    Integer keeper = flow.successions().keeperOf(route);
-    if (keeper != null) {
-      return publishers.mayBe(keeper, it -> it.sharesSingleStacks());
-    }
+  private boolean mayDivide(Value channel) {
     if (channel instanceof Value.Name(int variable)) {
       return flow.isImport(variable) && publishers.mayBe(variable, it -> it.divides);
     }
     Flow.Listener source = flow.listenerOf(channel);
     return Store.mayBeAnyName(channel)
+        && flow.successions().keeperOf(channel) == null
         && !Flow.isFromCaller(channel)
         && (source == null || flow.successions().callerOf(source.receive()) == null);
   }

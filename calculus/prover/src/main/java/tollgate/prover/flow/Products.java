@@ -30,6 +30,10 @@ final class Products {
       "Divide first, or keep the other factor small with a test such as `if (now() < end)`.";
 
   private static final double CENTURY_MS = 100 * 365.25 * 24 * 3600 * 1000;
+
+  /** How long after it is signed a deployment may start. */
+  private static final double WINDOW_MS = 30.0 * 24 * 3600 * 1000;
+
   private static final double CALLS_MAX = 0x1p32;
 
   private record Range(double low, double high) {
@@ -85,20 +89,37 @@ final class Products {
     return found.stream();
   }
 
+  private Range untested(Site site) {
+    return origins.behind(site).stream().map(this::madeBy).reduce(Range::or).orElse(Range.ZERO);
+  }
+
+  private boolean isOfArgumentsAndTimes(Site site) {
+    List<Site> terms = origins.beneath(List.of(site), _ -> true);
+    return !terms.isEmpty()
+        && terms.stream()
+            .map(Site::expr)
+            .allMatch(
+                it ->
+                    isKnown(it)
+                        || (it instanceof Expr.Apply apply
+                            && (apply.op() == Op.NOW || Doubts.ARITHMETIC.contains(apply.op()))));
+  }
+
   private Range rangeOf(Site site) {
-    Range range =
-        origins.behind(site).stream().map(this::madeBy).reduce(Range::or).orElse(Range.ZERO);
+    Range range = untested(site);
     boolean isPresent = true;
     for (Nesting.Step step : flow.nesting().around(site.proc())) {
       // The time moves on while a receive waits.
       isPresent &= !(step.around() instanceof Proc.Receive) && step.quote() == null;
       for (Nesting.Fact fact : flow.nesting().facts(step)) {
         if (Numbers.ORDERS.contains(fact.op())) {
-          if (isSame(fact.left(), site.expr(), isPresent) && isKnown(fact.right())) {
-            double most = known(fact.right()).high();
+          Site left = new Site(fact.left(), step.around());
+          Site right = new Site(fact.right(), step.around());
+          if (isSame(fact.left(), site.expr(), isPresent) && isOfArgumentsAndTimes(right)) {
+            double most = untested(right).high();
             range = new Range(Math.min(range.low(), most), Math.min(range.high(), most));
-          } else if (isSame(fact.right(), site.expr(), isPresent) && isKnown(fact.left())) {
-            double least = known(fact.left()).low();
+          } else if (isSame(fact.right(), site.expr(), isPresent) && isOfArgumentsAndTimes(left)) {
+            double least = untested(left).low();
             range = new Range(Math.max(range.low(), least), Math.max(range.high(), least));
           }
         }
@@ -163,7 +184,7 @@ final class Products {
   private Range workOut(Expr.Apply apply, Site site) {
     return switch (apply.op()) {
       case STACK_COUNT -> new Range(0, (double) supply.getAsLong());
-      case NOW -> new Range((double) nowMs, nowMs + CENTURY_MS);
+      case NOW -> new Range((double) nowMs, nowMs + (isAtTheStart(site) ? WINDOW_MS : CENTURY_MS));
       case HEIGHT -> new Range(0, CENTURY_MS / 10);
       case LENGTH -> new Range(0, Limits.VALUE_BYTES_MAX);
       case ADD -> both(site, Double::sum);
@@ -178,6 +199,11 @@ final class Products {
       }
       default -> Range.ZERO;
     };
+  }
+
+  private boolean isAtTheStart(Site site) {
+    return flow.nesting().around(site.proc()).stream()
+        .noneMatch(it -> it.around() instanceof Proc.Receive || it.quote() != null);
   }
 
   private Range both(Site site, DoubleBinaryOperator op) {

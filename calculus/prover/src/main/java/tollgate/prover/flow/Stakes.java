@@ -1,8 +1,12 @@
 package tollgate.prover.flow;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -33,17 +37,54 @@ final class Stakes {
     return custody.at(proc).held().stream().findFirst().map(Stakes::taken);
   }
 
-  /** The tokens that a fault would keep in, if it came on every call. */
+  /** The tokens in hand that a fault would keep in, if it came on every call. */
   Optional<String> lockedAt(Proc proc) {
+    return lockable(custody.at(proc).held(), proc).map(Stakes::taken);
+  }
+
+  /** The same, or those that the call would never get to. */
+  Optional<String> barredAt(Proc proc) {
+    return lockedAt(proc)
+        .or(() -> lockable(takenNext(proc), proc).map(it -> "the way to `" + it.name() + "`"));
+  }
+
+  private Optional<Route> lockable(Set<Route> state, Proc proc) {
     boolean isReplaceable =
         flow.nesting().takers(proc).stream()
             .anyMatch(it -> flow.successions().callerOf(it) != null);
     // The next upgrade gets the names that the first version keeps, and no others.
     return withTokens(
-            custody.at(proc).held().stream()
-                .filter(it -> !isReplaceable || flow.successions().keeperOf(it) == null)
-                .collect(Collectors.toCollection(LinkedHashSet::new)))
-        .map(Stakes::taken);
+        state.stream()
+            .filter(it -> !isReplaceable || flow.successions().keeperOf(it) == null)
+            .collect(Collectors.toCollection(LinkedHashSet::new)));
+  }
+
+  /** What its call would go on to take, in code under it or beside it, and in private contracts. */
+  private Set<Route> takenNext(Proc proc) {
+    if (flow.nesting().takers(proc).isEmpty()) {
+      return Set.of();
+    }
+    Deque<Proc> due = new ArrayDeque<>(List.of(proc));
+    flow.nesting().around(proc).stream()
+        .takeWhile(it -> !(it.around() instanceof Proc.Receive) && it.quote() == null)
+        .map(Nesting.Step::around)
+        .filter(Proc.Par.class::isInstance)
+        .forEach(due::add);
+    Set<Route> taken = new LinkedHashSet<>();
+    Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    while (!due.isEmpty()) {
+      Proc next = due.remove();
+      if (!seen.add(next)) {
+        continue;
+      }
+      due.addAll(Terms.children(next));
+      if (next instanceof Proc.Receive receive) {
+        receive.binds().forEach(it -> taken.add(routes.of(it)));
+      } else if (next instanceof Proc.Send send && !triggers.isState(routes.of(send))) {
+        due.addAll(routes.of(send).receives());
+      }
+    }
+    return taken;
   }
 
   boolean losesStateWithTokens(Proc proc) {

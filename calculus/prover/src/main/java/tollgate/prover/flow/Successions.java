@@ -68,6 +68,22 @@ final class Successions {
     return route.channels.stream().map(kept::get).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
+  /**
+   * Whether the first version may use a kept route's field for pools, or else for single stacks.
+   */
+  boolean mayKeep(boolean pools, Route route, int field, Publishers publishers) {
+    for (Value name : route.channels) {
+      Integer keeper = kept.get(name);
+      if (keeper != null && name instanceof Value.Foreign handed) {
+        var place = new Handouts.KeptField(handed.origin().field(), route.arity(), field);
+        if (publishers.mayBe(keeper, it -> it.keepsSingleStacks(place) != pools)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   @Nullable Integer keeperOf(Value name) {
     return kept.get(name);
   }

@@ -1,5 +1,6 @@
 package tollgate.prover.flow;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,9 +13,9 @@ import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 
 /**
- * Follows the tokens that have left one of the {@link Boxes}, through joins, failed splits and
- * private calls. A path that passes over them, where another moves them, sends them home. It is
- * refused if the collection is kept meanwhile, since that then lists an item that is gone.
+ * Follows the tokens that have left one of the {@link Boxes}, through joins, splits and private
+ * calls. A path that passes over them, where another moves them, sends them home. It is refused if
+ * the collection is kept meanwhile, since that then lists an item that is gone.
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class TakenItems {
@@ -63,7 +64,7 @@ public final class TakenItems {
       if (Terms.mayMove(path, variable)) {
         walk(variable, path, isListed);
       } else {
-        checkDrop(variable, proc, path, isListed);
+        checkDrop(flow.draft.variables().at(variable), proc, path, isListed);
       }
     }
   }
@@ -72,10 +73,11 @@ public final class TakenItems {
     boolean isStillListed = isListed || isKeptBeside(mover);
     switch (mover) {
       case Proc.Split split when carries(split.stack(), variable) -> {
+        Terms.bound(split).forEach(it -> follow(it, split.enough(), isListed));
         if (Terms.mayMove(split.tooFew(), split.slot())) {
           follow(split.slot(), split.tooFew(), isListed);
         } else if (books.mayRunShort(split)) {
-          checkDrop(variable, split, split.tooFew(), isListed);
+          checkDrop(split.at(), split, split.tooFew(), isListed);
         }
       }
       case Proc.Match let when carries(let.target(), variable) ->
@@ -89,9 +91,17 @@ public final class TakenItems {
   }
 
   private void followField(Route route, int field, boolean isListed) {
+    List<Proc.Receive> dropping = new ArrayList<>();
     for (Flow.Listener taker : route.listeners) {
-      Terms.wholeBinders(taker.bind().patterns().get(field))
-          .forEach(it -> follow(it, taker.receive().body().proc(), isListed));
+      Proc body = taker.receive().body().proc();
+      List<Integer> holders = Terms.wholeBinders(taker.bind().patterns().get(field));
+      holders.forEach(it -> follow(it, body, isListed));
+      if (holders.stream().noneMatch(it -> Terms.mayMove(body, it))) {
+        dropping.add(taker.receive());
+      }
+    }
+    if (dropping.size() < route.listeners.size()) {
+      dropping.forEach(it -> checkDrop(it.at(), it.body().proc(), it.body().proc(), isListed));
     }
   }
 
@@ -102,12 +112,12 @@ public final class TakenItems {
         : stack.equals(new Expr.Var(variable));
   }
 
-  private void checkDrop(int variable, Proc choice, Proc path, boolean isListed) {
+  private void checkDrop(int at, Proc choice, Proc path, boolean isListed) {
     if (!Terms.isUnreachable(path)
         && (isListed || isKeptBeside(choice) || keeps(path, new HashSet<>()))) {
       throw new Objection(
           "stack-misuse",
-          choice instanceof Proc.Split split ? split.at() : flow.draft.variables().at(variable),
+          at,
           "these tokens have been taken out of a collection, so they go home on a path that does not move them, and the collection that is kept lists an empty stack",
           "Put them back there, as in `state!(all.set(id, s))`, or pay them out. Or hand on the collection and the key, and take the item out only where it is moved. To refund it, `delete` its entry.");
     }
