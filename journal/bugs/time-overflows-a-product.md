@@ -1,6 +1,6 @@
 # An amount times the time that had passed overflowed, and locked the pot
 
-- Ids: `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`
+- Ids: `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product`
 - Status: fixed
 - Found by: a model tester, who wrote contracts of its own
 - Test: [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java)
@@ -13,6 +13,7 @@
 
 A second tester moved the product a line above the `for`, read a factor by `caller()`, and used a timer with no published name. A product is now checked anywhere on the way to tokens, unless it counts the call's own payment.
 That tester was also refused the very test that the advice gave, where the start was the deployment's own `now()`. That now lies within the longest window, and any bound that is made of arguments and times counts.
+It hid a factor in `sum(grants)` too, which still counted as 0. The formulas' values are now known, and a number whose making is out of sight counts as large.
 
 Checking every doubt on the way to tokens, and not only products, refused the order book for an index that is always in range. That was undone.
 

@@ -42,7 +42,7 @@ public final class Inspection {
   public static Optional<Unproved> objectionToArguments(
       Instance deployment, LongSupplier supply, long nowMs) {
     return objection(
-        () -> Audit.checkArguments(deployment.program(), deployment.arguments(), supply, nowMs));
+        () -> Audit.checkArguments(deployment.program(), deployment.inputs(), supply, nowMs));
   }
 
   /** Why it should not be deployed with its imports pinned to these deployments, in order. */

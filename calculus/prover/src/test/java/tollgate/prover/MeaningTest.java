@@ -317,6 +317,23 @@ class MeaningTest {
     assertThat(isRefusedWith(500_000_000, source)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, false", "500000000, true"})
+  void aFactorMayBeTheSumOfAList(long grant, boolean isRefused) {
+    String source =
+        """
+        param grants: List
+        new go, state in { publish go | state!(draw(payer, sum(grants))) |
+          contract go() = { for (@pot <- state) { emit(sum(grants) * now()) | state!(pot) } } }""";
+    Instance call =
+        prove(source)
+            .orThrow()
+            .program()
+            .instantiate(List.of(new Data.ListOf(List.of(new Data.Int(grant)))), List.of(Hash.ZERO))
+            .instanceOrThrow();
+    assertThat(Inspection.objectionToArguments(call, () -> 1, 0).isPresent()).isEqualTo(isRefused);
+  }
+
   private static boolean isRefusedWith(long total, String source) {
     long nowMs = 1_800_000_000_000L;
     Instance call =
@@ -334,9 +351,10 @@ class MeaningTest {
     String body =
         "contract save(@money: Stack) keeps reserve, pot = { for (@all: Stack <- %s) { %<s!(join(all, money)) } }";
     String first =
-        "new save, pot, reserve in { publish save | pot!(()) | reserve!(draw(payer, 9)) | upgradable<80> %s }";
+        "new save, pot, reserve in { publish save | pot!(()) | reserve!(draw(payer, 9)) | upgradable<80> %s }"
+            .formatted(body.formatted("pot"));
     String upgrade = "import save from \"first\"\nupgrade " + body.formatted(state);
-    assertThat(verdictGiven(first.formatted(body.formatted("pot")), upgrade)).isEqualTo(verdict);
+    assertThat(verdictGiven(first, upgrade)).isEqualTo(verdict);
   }
 
   @ParameterizedTest

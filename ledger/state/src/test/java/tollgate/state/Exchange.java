@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -230,7 +231,10 @@ final class Exchange {
   CheckedCut.Entry callOf(
       int user, String source, CheckedCut.Entry callee, String label, Data... arguments) {
     Name name = new Name(callee.authorized().parties().caller(), label);
-    Imports imports = Imports.NONE.orLookup(_ -> ledger.published(name).map(PublishedName::type));
+    Imports imports =
+        Imports.NONE
+            .orLookup(_ -> ledger.published(name).map(PublishedName::type))
+            .withPublishers(_ -> Optional.ofNullable(callee.attached()));
     Options options = Options.DEFAULT.withImports(imports).acceptingTolls();
     pinned.computeIfAbsent(source, _ -> Prover.prove(source, options).orThrow().program());
     return call(user, source, callee, label, arguments);

@@ -84,7 +84,7 @@ public final class Flow {
     return of(draft, List.of());
   }
 
-  /** The same for one deployment's arguments, if there are any. */
+  /** The same for one deployment's arguments and the values of its formulas, if there are any. */
   static Flow of(Draft draft, List<Data> arguments) {
     Flow flow = new Flow(draft);
     flow.seed(arguments);
@@ -106,7 +106,7 @@ public final class Flow {
     knowsArguments = !arguments.isEmpty();
     for (List<Integer> inputs : List.of(draft.inputs(), draft.purses())) {
       for (int input : inputs) {
-        int parameter = arguments.isEmpty() ? -1 : draft.parameters().indexOf(input);
+        int parameter = arguments.isEmpty() ? -1 : draft.inputs().indexOf(input);
         store
             .variable(input)
             .add(

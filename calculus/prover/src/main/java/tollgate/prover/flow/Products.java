@@ -143,20 +143,29 @@ final class Products {
     return !flow.literals(List.of(number)).isEmpty();
   }
 
-  private Range known(Expr number) {
-    return flow.literals(List.of(number)).stream()
+  /** A number whose making is out of sight may be any of its literals, or any total. */
+  private Range anyOf(Expr number) {
+    return flow.valuesOrLiteral(number).stream()
         .map(
             it ->
-                it instanceof Data.Int(long value)
-                    ? new Range((double) value, (double) value)
-                    : Range.ZERO)
+                switch (it) {
+                  case Value.Constant(Data.Int(long value)) ->
+                      new Range((double) value, (double) value);
+                  case Value.Computed(Kind kind) when kind.isWithin(Kind.INT) ->
+                      new Range(0, totalMax());
+                  default -> Range.ZERO;
+                })
         .reduce(Range::or)
         .orElse(Range.ZERO);
   }
 
+  private double totalMax() {
+    return Math.max((double) supply.getAsLong(), nowMs + CENTURY_MS);
+  }
+
   private Range madeBy(Site site) {
     if (isKnown(site.expr()) || !(site.expr() instanceof Expr.Apply apply)) {
-      return known(site.expr());
+      return anyOf(site.expr());
     }
     Range before = ranges.putIfAbsent(apply, Range.ZERO);
     if (before != null) {
@@ -176,8 +185,7 @@ final class Products {
   private Range driftOf(Expr.Apply total, Site site) {
     boolean isLast = origins.behind(site.operand(1)).stream().anyMatch(it -> it.expr() == total);
     double step = rangeOf(site.operand(isLast ? 0 : 1)).size();
-    double most =
-        Math.min(CALLS_MAX * step, Math.max((double) supply.getAsLong(), nowMs + CENTURY_MS));
+    double most = Math.min(CALLS_MAX * step, totalMax());
     return total.op() == Op.ADD ? new Range(0, most) : new Range(-most, 0);
   }
 
@@ -197,7 +205,10 @@ final class Products {
         double most = apply.op() == Op.REMAINDER ? by.size() : whole.size() / Math.max(1, by.low());
         yield new Range(whole.low() < 0 || by.low() < 0 ? -most : 0, most);
       }
-      default -> Range.ZERO;
+      default ->
+          apply.op() == Op.NTH && flow.mayBe(apply.operands().getFirst(), Kind.BYTES)
+              ? new Range(0, 255)
+              : anyOf(apply);
     };
   }
 
