@@ -9,6 +9,6 @@
 
 **Cause.** A member is `filling` while it retries a file, and so denies nothing, but a leaver has no such phase. And `behind`, for a height above a leaver's last, counted as no answer.
 
-**Fix.** A leaver withholds what it lacks for the ten minutes in which it retries a file. `behind` is a denial of that height, and the successor finds the leaver's last by halving.
+**Fix.** A leaver withholds what it lacks for the ten minutes in which it retries a file. `behind` is a denial of that height, and the successor finds the leaver's last by halving. No denial counts until the leaver has shown its status, which a proxy in front of it cannot.
 
 **Cost.** Up to 30 more requests, once.

@@ -9,6 +9,6 @@
 
 **Cause.** `host start` started only members.
 
-**Fix.** It also starts an archive that has left, while its key is in the folder, its data is there, and no member has its ports. Its config is brought up to date like a member's, which the first fix missed, so that it failed after a folder had moved. Other leavers hold nothing that is promised and that members lack.
+**Fix.** It also starts an archive that has left, while its key is in the folder, its data is there, and no member has its ports. Its config is brought up to date like a member's, which the first fix missed, so that it failed after a folder had moved. If it cannot start, the command fails. Other leavers hold nothing that is promised and that members lack.
 
 **Cost.** Such an archive comes back at each `host start` until its key is destroyed.

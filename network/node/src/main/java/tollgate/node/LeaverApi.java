@@ -111,7 +111,8 @@ final class LeaverApi implements Leaver {
       return List.of();
     }
     List<CutRecord> records = window(api, highest, windowHeights);
-    return records.isEmpty() && highest > lowest ? under(api, lowest, highest - 1) : records;
+    // A proxy may refuse anything, so it has denied nothing until it has shown a status.
+    return records.isEmpty() ? under(api, lowest, highest - 1) : records;
   }
 
   /** The highest few that it has in a range. Its status says where its spans begin. */

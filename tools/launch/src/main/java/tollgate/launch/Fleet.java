@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tollgate.node.NodeMain;
 import tollgate.node.host.SetupException;
 
@@ -42,7 +43,7 @@ public final class Fleet {
 
   /** The members in their order, and then any that have left the committee and still run. */
   public List<ValidatorProcess> validators() {
-    return validators;
+    return Stream.concat(validators.stream(), children.keySet().stream()).distinct().toList();
   }
 
   List<ValidatorProcess> members() {
@@ -55,7 +56,7 @@ public final class Fleet {
       children.remove(validator);
       unheardLogs.remove(validator);
     } else {
-      int evenShare = Runtime.getRuntime().availableProcessors() / validators.size();
+      int evenShare = Runtime.getRuntime().availableProcessors() / Math.max(1, validators.size());
       unheardLogs.put(validator, validator.logFile().toFile().length());
       children.put(
           validator, validator.start(main, cores, cores.isEmpty() ? evenShare : cores.size()));
@@ -95,9 +96,10 @@ public final class Fleet {
     long start = System.nanoTime();
     Duration nextNews = PROGRESS_PERIOD;
     List<ValidatorProcess> awaited = new ArrayList<>(members());
+    children.keySet().stream().filter(it -> it.tenure().hasLeft()).forEach(awaited::add);
     while (!awaited.isEmpty()) {
       ValidatorProcess next = awaited.getFirst();
-      if (ownsItsPorts(next) && isDone.test(next)) {
+      if (ownsItsPorts(next) && (next.tenure().hasLeft() || isDone.test(next))) {
         awaited.removeFirst();
         continue;
       }

@@ -112,13 +112,13 @@ public final class HostFolder {
         TextFile.replace(validator.configFile(), updated(name, kept, options).toText());
       }
     }
-    startLeftArchives(real, options, main);
     Fleet fleet = fleet(logs);
     int firstCore = 0;
     for (ValidatorProcess validator : fleet.members()) {
       fleet.start(validator, main, cores.subList(firstCore, firstCore + options.coresEach()));
       firstCore += options.coresEach();
     }
+    startLeftArchives(fleet, real, options, main);
     return fleet;
   }
 
@@ -126,7 +126,7 @@ public final class HostFolder {
    * Those whose keys, data and ports are still theirs. A successor may have yet to fetch what no
    * one else has.
    */
-  private void startLeftArchives(Path logs, Options options, Class<?> main) throws IOException {
+  private void startLeftArchives(Fleet fleet, Path logs, Options options, Class<?> main) throws IOException {
     List<Integer> taken = members().stream().flatMap(it -> portsOf(tenureOf(it).seat())).toList();
     for (String name : tenures.keySet()) {
       NodeConfig config = keptConfig(logs, name).orElse(null);
@@ -141,7 +141,7 @@ public final class HostFolder {
         ValidatorProcess archive = validator(logs, name, now);
         if (!archive.isRunning()) {
           TextFile.replace(archive.configFile(), now.toText());
-          archive.start(main, List.of(), 1);
+          fleet.start(archive, main, List.of());
         }
       }
     }

@@ -147,6 +147,13 @@ class FoundingCommandsTest {
       host("start", "--data", Files.move(data, dir.resolve("moved")), "--logs", logs, "--ready");
       assertThat(DevnetCommandTest.states(host("status", "--logs", logs)))
           .containsExactly("ready", "left");
+
+      host("stop", "--logs", logs);
+      int port = NetworkFile.read(dir.resolve("net")).founders().getFirst().api().getPort();
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        assertThat(host("start", "--data", dir.resolve("moved"), "--logs", logs).errorCode())
+            .isEqualTo("validator-exited");
+      }
     } finally {
       host("stop", "--logs", logs);
     }
