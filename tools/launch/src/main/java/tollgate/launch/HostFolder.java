@@ -126,7 +126,8 @@ public final class HostFolder {
    * Those whose keys, data and ports are still theirs. A successor may have yet to fetch what no
    * one else has.
    */
-  private void startLeftArchives(Fleet fleet, Path logs, Options options, Class<?> main) throws IOException {
+  private void startLeftArchives(Fleet fleet, Path logs, Options options, Class<?> main)
+      throws IOException {
     List<Integer> taken = members().stream().flatMap(it -> portsOf(tenureOf(it).seat())).toList();
     for (String name : tenures.keySet()) {
       NodeConfig config = keptConfig(logs, name).orElse(null);
