@@ -1,9 +1,9 @@
 # What does not match on a contract's own name loses its state, or locks its entries
 
-- Ids: `money/waiting-calls-crowd-out-state`, `money/tuple-key-locks-escrow`
+- Ids: `money/waiting-calls-crowd-out-state`, `money/tuple-key-locks-escrow`, `break-machine3/given-back-entry-loses-place`
 - Status: fixed
 - Found by: a model tester
-- Test: [`LongSearchTest`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java)
+- Test: [`LongSearchTest`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`WholeCallsTest.anEntryThatGoesBackIsStillOlderThanTheEmptyOne`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java)
 
 **How it showed.** 6,000 calls waited for a later phase of a fund, with a Bool first in its state. The next pledge's `state!(...)` bounced as `crowded`, and the pot went home.
 And behind 3,000 escrows with tuples for keys, a release was dropped, its `else` did not run, and the pay stayed held.
@@ -14,6 +14,9 @@ And behind 3,000 escrows with tuples for keys, a release was dropped, its `else`
 So a caller who piles receives on its own reply name holds up no contract: that search is set aside, as a stranger's code is.
 
 A search goes by serials, so nothing may be filed behind the place where it stopped. A message that was held up on its way now gets a new serial as it arrives, as a receive always did.
+State that a waiting call gives back keeps its place, and has the searches on its owner's names start again.
+
+**What failed.** At first that state got a new serial too, and a model tester's entry fell behind an empty one. Long searches also [let calls cut into one another](long-searches-pay-twice.md).
 
 | Rejected | Why |
 |---|---|

@@ -1,8 +1,8 @@
 # A wait for room lets several calls find one entry missing
 
-- Ids: `money/missing-entry-pays-twice`
+- Ids: `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice`
 - Status: fixed
-- Found by: a model tester
+- Found by: two model testers
 - Test: [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java)
 
 **How it showed.** A club paid a bonus in the `else` of `until now()`, where it also wrote the member's entry. Once a stranger had got room rationed, three calls got three bonuses.
@@ -13,7 +13,10 @@
 
 - While room is rationed every call is rehearsed to its end, and not only while it has state out. So it waits before it begins.
 - It comes back into its author's queue, and passes no call that is under way. Runs that wait for room are all over 10 s old, so they used to cut into one another.
-- A deadline has passed before its `else` begins. So one that was held up looks again, if it asks whether an entry is missing: its deadline is `now()`, or it sends on the name that it waited on.
+- A deadline has passed before its `else` begins. So it looks again, if its deadline is `now()`. One with a real deadline, whose `else` at once sends what it waited for, looks only for what such receives have sent.
+
+**What failed.** At first any send in the `else` on any name of a join counted, and any message. A tester's late confirmation then beat a refund.
+And a timer that sent an empty entry was not rehearsed, once timers had been excepted. It now is.
 
 | Rejected | Why |
 |---|---|

@@ -2,6 +2,7 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Task.Cursor;
 import tollgate.machine.state.Term;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
@@ -107,6 +109,7 @@ final class Arrival {
   /** See {@link Task.Search}. */
   private final List<Long> fromSerials;
 
+  private final boolean isGivenBack;
   private boolean hasPassedSome;
   private long from;
   private long parkedAt;
@@ -135,6 +138,10 @@ final class Arrival {
     Port first = term.ports().getFirst();
     this.home = cut.has(SEARCHES_GO_ON) && first.open() == null ? first.owner() : Port.NO_OWNER;
     this.isAtHome = home != Port.NO_OWNER && cut.queues().isServing(home);
+    this.isGivenBack = cursor.search().isGivenBack();
+    if (!fromSerials.isEmpty() && state.agenda().rewoundAt(home) > cursor.search().savedAt()) {
+      fromSerials.clear();
+    }
   }
 
   Cursor cursor() {
@@ -142,10 +149,9 @@ final class Arrival {
   }
 
   private Cursor cursor(List<Long> keptSerials) {
-    Task.Search search =
-        home == Port.NO_OWNER
-            ? Task.Search.NONE
-            : new Task.Search(List.copyOf(keptSerials), wasNotMeant);
+    long savedAt = keptSerials.isEmpty() ? 0 : state.takeSerial();
+    boolean keepsWhy = wasNotMeant && home != Port.NO_OWNER;
+    Task.Search search = new Task.Search(List.copyOf(keptSerials), savedAt, keepsWhy, isGivenBack);
     return new Cursor(from, parkedAt, firings, search);
   }
 
@@ -192,13 +198,24 @@ final class Arrival {
     long owner = term.ports().getFirst().owner();
     if (owner != Port.NO_OWNER
         && !cut.queues().isServing(owner)
-        && cut.precedence().mustQueue(owner, run)) {
+        && cut.precedence().mustQueue(owner, run)
+        && !isOfAVersion()) {
       return queueUnder(owner);
     }
     if (isReshaped()) {
       return turnAway(Fault.Reason.WRONG_TYPE, "the open name took another type in the meantime");
     }
     return term instanceof Message message ? send(message) : park((Continuation) term);
+  }
+
+  /** An upgrade's call has had its turn in the first version's queue, and keeps its names. */
+  private boolean isOfAVersion() {
+    Name name = Objects.requireNonNull(term.ports().getFirst().anchor());
+    Author serving = cut.has(Absence.IS_CHECKED) ? cut.queues().activeAuthor() : null;
+    return serving != null
+        && !name.published()
+        && serving.deployer().equals(name.owner().deployer())
+        && Taken.mayBeAVersion(serving);
   }
 
   private Outcome print(Message message) {
@@ -244,8 +261,16 @@ final class Arrival {
     if (isCall) {
       return turnAway(Fault.Reason.NO_CONTRACT, "no contract on this published name matches");
     }
-    state.add(message);
+    file(message);
     return Outcome.PASSED;
+  }
+
+  private void file(Message message) {
+    state.add(message);
+    if (isGivenBack && home != Port.NO_OWNER) {
+      // One may have stopped past its place while it was out.
+      state.agenda().rewindSearches(home, state.nextSerial());
+    }
   }
 
   /** Whether a message is for a name of another program, whose retirement is over. */
@@ -326,7 +351,7 @@ final class Arrival {
       return queueUnder(join.author().serial());
     }
     if (!isParked()) {
-      state.add(message);
+      file(message);
       parkedAt = state.nextSerial();
     }
     Outcome outcome = fireWhileMatched(join, message);

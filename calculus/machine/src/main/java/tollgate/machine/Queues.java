@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Task;
+import tollgate.machine.value.Author;
 
 /** Queues work under its author: as part of the call that is being served, or as a new call. */
 final class Queues {
@@ -22,6 +23,15 @@ final class Queues {
 
   boolean isServing(long author) {
     return serving != null && serving.author() == author;
+  }
+
+  /** The author of the activation that is being served, if one is. */
+  @Nullable Author activeAuthor() {
+    return switch (serving == null ? null : serving.work()) {
+      case Task.Start start -> start.author();
+      case Task.Firing firing -> firing.continuation().author();
+      case null, default -> null;
+    };
   }
 
   void add(Run run, long author, Task.Work work) {

@@ -31,12 +31,12 @@ final class Rehearsal {
   private final CutContext cut;
   private final Run run;
   private final long author;
-  private final boolean isWhole;
   private final List<Message> stateOut = new ArrayList<>();
   private final ArrayDeque<Task.Work> due = new ArrayDeque<>();
   private final List<Message> sent = new ArrayList<>();
   private final List<Continuation> parked = new ArrayList<>();
   private final Set<Long> taken = new HashSet<>();
+  private boolean isWhole;
   private long nextSerial = -1;
   private long activations;
   private long steps;
@@ -47,7 +47,7 @@ final class Rehearsal {
     this.cut = first.cut();
     this.run = first.run();
     this.author = first.author().serial();
-    this.isWhole = run.account() != null || WholeCalls.actsOnAbsence(work);
+    this.isWhole = run.account() != null || Absence.isActedOn(work);
   }
 
   /**
@@ -58,7 +58,9 @@ final class Rehearsal {
     CutContext cut = first.cut();
     Run run = first.run();
     if (!cut.has(WholeCalls.DESPITE_WAITS)
-        || (first.author().id().equals(run.deployment()) && !WholeCalls.actsOnAbsence(work))
+        || (first.author().id().equals(run.deployment())
+            && !Absence.isActedOn(work)
+            && !Absence.isAskedBy(first))
         || first.author().serial() == run.nextAuthor()) {
       return 0;
     }
@@ -114,6 +116,7 @@ final class Rehearsal {
 
   /** A timer must not be late for what comes after its state is back: it may close a sale. */
   private boolean mustGoOn(Activation activation, Task.Work work) {
+    isWhole = isWhole || Absence.isAskedBy(activation);
     return isWhole || leavesStateOut(activation, work);
   }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
-import tollgate.machine.state.Port;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Task.Cursor;
@@ -33,27 +32,34 @@ final class Rendezvous {
   void resume(Task.Delivery delivery, Run run) {
     Cursor cursor = delivery.cursor();
     for (Term term : delivery.terms()) {
+      if (term instanceof Continuation receive && cut.has(Arrival.SEARCHES_GO_ON)) {
+        // Its program may have retired, and been cleared, while it was on its way.
+        leftovers.noteRan(receive.author(), run);
+      }
       arrive(paused.isEmpty() ? renewed(term, cursor) : term, cursor, run);
-      cursor = Cursor.START;
+      cursor = cursor.search().isGivenBack() ? Cursor.GIVEN_BACK : Cursor.START;
     }
   }
 
-  /** Takes a message back to its place, unless a search may have stopped past that. */
+  /** Takes a message back to its old place. */
   void giveBack(Message message, Run run) {
-    long owner = message.port().owner();
-    boolean keepsPlace =
-        !cut.has(Arrival.SEARCHES_GO_ON)
-            || owner == Port.NO_OWNER
-            || !cut.state().agenda().hasDeliveries(owner);
-    arrive(keepsPlace ? message : renewed(message, Cursor.START), run);
+    arrive(message, cut.has(Arrival.SEARCHES_GO_ON) ? Cursor.GIVEN_BACK : Cursor.START, run);
   }
 
   /** A partner that has stopped half way through the channel must find it further on. */
   private Term renewed(Term term, Cursor cursor) {
     if (term instanceof Continuation continuation) {
-      return continuation.as(cut.state().takeSerial());
+      // Its now() is when it arrives. If that were long past, it would wait for no call under way.
+      boolean isOverdue =
+          cut.has(Absence.IS_CHECKED)
+              && continuation.deadlineMs() < cut.timeMs()
+              && continuation.site().asksForNow();
+      return (isOverdue ? continuation.until(cut.timeMs()) : continuation)
+          .as(cut.state().takeSerial());
     }
-    return cut.has(Arrival.SEARCHES_GO_ON) && cursor.parkedAt() == Cursor.NOT_PARKED
+    return cut.has(Arrival.SEARCHES_GO_ON)
+            && cursor.parkedAt() == Cursor.NOT_PARKED
+            && !cursor.search().isGivenBack()
         ? ((Message) term).arriving(cut.state().takeSerial(), term.run())
         : term;
   }

@@ -62,7 +62,7 @@ record Taken(Continuation continuation, List<Message> state, List<Message> calls
   }
 
   /** An upgrade imports the name that it takes over. */
-  private static boolean mayBeAVersion(Author author) {
+  static boolean mayBeAVersion(Author author) {
     return isUpgradable(author)
         || author.code().program().program().header().imports().stream()
             .anyMatch(imported -> imported.type().isUpgradable());

@@ -190,9 +190,10 @@ final class Worker {
       return;
     }
     switch (task.work()) {
-      case Task.Firing firing when WholeCalls.isOutOfDate(firing, run, cut) -> {
+      case Task.Firing firing when Absence.isInDoubt(firing, run, cut) -> {
         state.remove(task);
-        rendezvous.resume(Task.Delivery.of(firing.continuation()), run);
+        Continuation again = firing.continuation().until(cut.timeMs() + Absence.RETRY_MS);
+        rendezvous.resume(Task.Delivery.of(again), run);
       }
       case Task.Start _, Task.Firing _ -> activate(task, run);
       case Task.Delivery delivery -> {

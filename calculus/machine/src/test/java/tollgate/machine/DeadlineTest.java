@@ -150,6 +150,21 @@ class DeadlineTest {
   }
 
   @Test
+  void aRunThatHasEndedHoldsNoneOfThatPublishersTimers() {
+    world.deploy(
+        "shipper",
+        "new confirm in { publish confirm | upgradable<20> contract confirm(@key: Int) = { Nil } }");
+    world.cut();
+    world.deploy("consignee", SLOW_CALL, new Data.Int(100_000));
+    world.settle();
+    Hash timer = world.deploy("shipper", "new out(`rho:io:stdout`) in { out!(1) at now() + 50 }");
+    world.cut();
+    world.cutAt(world.timeMs + 50);
+
+    assertThat(world.outputOf(timer)).containsExactly("1");
+  }
+
+  @Test
   void butOnlyForAWhileAfterItWasAccepted() {
     open(UNTIL);
     world.deploy("vandal", SLOW_CALL, new Data.Int(1 << 24));

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 
@@ -126,6 +129,29 @@ class LongSearchTest {
         .containsExactly("2", "1");
   }
 
+  @Test
+  void aSearchThatOutlastsItsProgramFindsNothingMissing() {
+    String takes = "for (@=key <<- rows) { out!(n) } until now() else { out!(\"none\") }";
+    world = new World(new Budget(1_000, 1_000, 100_000, 1_000, 9, 200)).recounting(false);
+    run(
+        "owner",
+        BOARD
+            .formatted(takes)
+            .replace("new ", "new quit, ")
+            .replace("turn!() |", "publish quit | contract quit() = { retire() } |"));
+    run("eve", loop(600, "import post", "post!(i)"));
+    IntStream.range(0, 40).forEach(_ -> world.deploy("ann", "import take\ntake!(1)"));
+    world.cut();
+    world.deploy("owner", "import quit\nquit!()");
+    world.cut();
+    world.cutAt(world.timeMs + Precedence.PATIENCE_MS);
+    do {
+      world.cutAt(world.timeMs + 100);
+    } while (world.machine.carried() > 0 || world.machine.nextTimerMs().isPresent());
+
+    assertThat(world.history).flatMap(Progress::output).doesNotContain("\"none\"");
+  }
+
   static LongStream seeds() {
     return LongStream.range(0, Integer.getInteger("tollgate.seeds", 3));
   }
@@ -174,6 +200,60 @@ class LongSearchTest {
     }
     assertThat(world.history).flatMap(Progress::notices).isEmpty();
     assertThat(world.history).flatMap(Progress::events).hasSize(pairs);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "0; false; rows!(key)",
+        "3; false; new a in { a!() | for (<- a) { rows!(key) } }",
+        "1; true; for (<- turn) { turn!() | rows!(key) }"
+      })
+  void aBurstOfLongSearchesAddsAMissingEntryOnce(long seed, boolean isUpgraded, String putsBack) {
+    assertThat(entriesAddedInABurst(seed, isUpgraded, putsBack)).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/old-calls-cut-in.md", withExceptions = AssertionError.class)
+  void soItDoesIfACallWaitsForOtherStateWhileItHasTheEntry() {
+    assertThat(entriesAddedInABurst(3, false, "for (<- turn) { turn!() | rows!(key) }"))
+        .isEqualTo(3);
+  }
+
+  /** For three keys. The backlog grows far older than anyone's patience. */
+  private long entriesAddedInABurst(long seed, boolean isUpgraded, String putsBack) {
+    Random random = new Random(new Random(seed).nextLong());
+    int slice = random.nextInt(400, 900);
+    world =
+        new World(new Budget(slice, slice, 8 * slice, 4 * slice, 1_000, 100_000)).recounting(false);
+    String visit =
+        """
+        contract visit(@n) keeps rows, turn = {
+          let @key <- (n, 0) in for (@=key <- rows) { %s } until now() else { rows!(key) | emit(n) }
+        }"""
+            .formatted(putsBack);
+    run(
+        "owner",
+        "new visit, post, rows, turn in { publish visit | publish post | turn!() | upgradable<80> %s | contract post(@n: Int) = { rows!((n, 1)) } }"
+            .formatted(visit));
+    run("eve", loop(isUpgraded ? 6_000 : 400, "import post", "post!(i)"));
+    if (isUpgraded) {
+      run("owner", "import visit\nupgrade " + visit);
+    }
+    for (int call = 0; call < (isUpgraded ? 24 : 120); call++) {
+      world.deploy("user " + call % 5, "import visit\nvisit!(%d)".formatted(call % 3));
+    }
+    int cuts = 0;
+    do {
+      if (++cuts > 20_000) {
+        throw new IllegalStateException("the calls do not end");
+      }
+      world.cutAt(world.timeMs + 500);
+    } while (world.machine.carried() > 0 || world.machine.nextTimerMs().isPresent());
+
+    assertThat(world.history).flatMap(Progress::notices).isEmpty();
+    return world.history.stream().mapToLong(it -> it.events().size()).sum();
   }
 
   private void pileUp(String signer, String imports, String call) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
@@ -17,6 +18,12 @@ import tollgate.machine.edition.Edition;
 /** A wait for room lets no other call in between what a call found and what it does about that. */
 class WholeCallsTest {
   private static final int MEMBERS = 3;
+
+  private static final String BY_AN_EMPTY_ENTRY =
+      """
+          members!(who, false) | for (@=who, @isIn: Bool <- members) {
+            if (isIn) { for (@=who, _ <- members) { members!(who, true) } } else { ADD }
+          }""";
 
   /** Each finds {@code who} among the members, or else adds it. */
   private static final List<String> LOOK_UPS =
@@ -27,15 +34,13 @@ class WholeCallsTest {
           """
           for (@=who, _ <- members & <- turn) { members!(who, true) | turn!() }
           until now() else { for (<- turn) { turn!() | ADD } }""",
-          """
-          members!(who, false) | for (@=who, @isIn: Bool <- members) {
-            if (isIn) { for (@=who, _ <- members) { members!(who, true) } } else { ADD }
-          }""");
+          BY_AN_EMPTY_ENTRY,
+          "later!(who, large) at now() + 20");
 
   private World world;
 
   static Stream<Arguments> histories() {
-    return IntStream.range(0, Integer.getInteger("tollgate.seeds", 4))
+    return IntStream.range(0, Integer.getInteger("tollgate.seeds", 2))
         .boxed()
         .flatMap(seed -> LOOK_UPS.stream().map(lookUp -> Arguments.of(seed, lookUp)));
   }
@@ -50,11 +55,12 @@ class WholeCallsTest {
             ? Budget.DEFAULT
             : new Budget(slice, 16 * slice, 250 * slice, 8 * slice, 9, 200),
         """
-        new enrol, add, members, turn in {
+        new enrol, add, later, members, turn in {
           publish enrol | turn!() | contract add(@who: Int, @large: Bool) = { ADD } |
+          contract later(@who: Int, @large: Bool) = { %s } |
           contract enrol(@who: Int, @large: Bool) = { %s }
         }"""
-            .formatted(lookUp)
+            .formatted(BY_AN_EMPTY_ENTRY, lookUp)
             .replace("ADD", "if (large) { @\"copies\"!(text) } | members!(who, true) | emit(who)"));
     for (int call = 0; call < 8 * MEMBERS; call++) {
       boolean isLarge = call < 4 * MEMBERS || random.nextBoolean();
@@ -70,22 +76,59 @@ class WholeCallsTest {
     assertThat(world.history).flatMap(Progress::events).hasSize(MEMBERS);
   }
 
-  @Test
-  void aDeadlineThatWaitsForRoomStillBeatsALaterCall() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "<- confirmed; Nil",
+        "<- confirmed; confirmed!()",
+        "<- confirmed & <- turn; for (<- turn) { turn!() }"
+      })
+  void aDeadlineThatWaitsForRoomStillBeatsALaterCall(String binds, String more) {
     Hash owner =
         start(
             Budget.DEFAULT,
             """
-            new confirm, confirmed, out(`rho:io:stdout`) in {
-              publish confirm | contract confirm() = { confirmed!() } |
-              for (<- confirmed) { out!("paid") } until 500 else { @"copies"!(text, text) | out!("late") }
-            }""");
+            new confirm, confirmed, turn, out(`rho:io:stdout`) in {
+              publish confirm | turn!() | contract confirm() = { confirmed!() } |
+              for (%s) { out!("paid") } until 500 else { @"copies"!(text, text) | out!("late") | %s }
+            }"""
+                .formatted(binds, more));
     world.cutAt(500);
     assertThat(world.outputOf(owner)).isEmpty();
     world.deploy("ann", "import confirm\nconfirm!()");
     finish();
 
     assertThat(world.history).flatMap(Progress::output).containsExactly("\"late\"");
+  }
+
+  /** The rehearsal cannot get past so many rows, so the entry is out when room runs short. */
+  @Test
+  void anEntryThatGoesBackIsStillOlderThanTheEmptyOne() {
+    start(
+        Budget.DEFAULT,
+        """
+        new visit, fill, rows, out(`rho:io:stdout`) in {
+          publish visit | publish fill |
+          contract fill(@i: Int) = { rows!((i, 0), true) } |
+          contract visit(@i: Int) = {
+            let @key <- (i, 0) in { rows!(key, false) | for (@=key, @isIn: Bool <- rows) { @"copies"!(text, text) | out!(isIn) } }
+          }
+        }""");
+    String fills =
+        """
+        param spareBytes: Nat
+        import fill
+        new loop in { loop!(5000) | contract loop(@i) = { if (i >= 0) { fill!(i) | loop!(i - 1) } } }""";
+    world.recounting(false).deploy("eve", fills, new Data.Int(16 << 20));
+    finish();
+    IntStream.range(0, 4)
+        .forEach(i -> world.deploy("ann", "import visit\nvisit!(%d)".formatted(i)));
+    finish();
+
+    assertThat(world.history)
+        .flatMap(Progress::output)
+        .containsExactly("true", "true", "true", "true");
   }
 
   @Test

@@ -2,10 +2,12 @@ package tollgate.machine.flow;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 
@@ -15,12 +17,22 @@ public final class Site {
   final List<Variable> channels = new ArrayList<>(1);
   final List<Expr> expectedCallers = new ArrayList<>(0);
   final BitSet refilled = new BitSet(0);
+
+  /** Where it sends on the names of its own binds. */
+  final List<Integer> refilledAt = new ArrayList<>(0);
+
+  /**
+   * The names that a body around it took a message from, and that it sends on, at once or later.
+   */
+  Set<Variable> owed = Set.of();
+
   boolean asksCaller;
   boolean passesCaller;
   boolean mayRetire;
   boolean isContract;
   boolean hasFields;
-  boolean testsAbsence;
+  boolean asksForNow;
+  boolean fillsInElse;
   int at;
 
   /**
@@ -31,6 +43,9 @@ public final class Site {
 
   /** Whether 0.3.0 would have passed it over for {@code caller()}, and it reads none itself. */
   boolean isLateJoin;
+
+  /** If it is the {@code else} of a receive with one bind, that receive. */
+  @Nullable Site elseOf;
 
   private final @Nullable Site outer;
 
@@ -88,9 +103,31 @@ public final class Site {
         || captures.stream().anyMatch(captured -> captured.callerOf != null);
   }
 
-  /** Whether its deadline is {@code now()}, or its {@code else} sends what it waited for. */
+  /** Whether its deadline is {@code now()}. */
+  public boolean asksForNow() {
+    return asksForNow;
+  }
+
+  /** Whether that is so, or it has one bind and its {@code else} at once sends on that name. */
   public boolean testsAbsence() {
-    return testsAbsence;
+    return asksForNow || fillsInElse;
+  }
+
+  /** The slots of the captured names whose messages it has in hand, and may put back. */
+  public IntStream owedSlots() {
+    return IntStream.range(0, owed.isEmpty() ? 0 : captures.size())
+        .filter(slot -> owed.contains(captures.get(slot)));
+  }
+
+  /** Returns whether that is new. */
+  boolean owe(Variable name) {
+    owed = owed.isEmpty() ? new HashSet<>() : owed;
+    return owed.add(name);
+  }
+
+  /** Whether such a receive adds or puts back a bind's message at a place in the source. */
+  public boolean isFilledByElseAt(int bind, int position) {
+    return channels.get(bind).filledByElseAt.contains(position);
   }
 
   /** Whether one of its binds takes the program's state. */

@@ -150,11 +150,19 @@ final class Tracer {
   private void send(Proc.Send send) {
     Variable channel = evaluate(send.channel());
     flow.channels.put(send, channel);
-    channel.sends++;
+    if (site.elseOf != null && site.elseOf.channels.getFirst().equals(channel)) {
+      site.elseOf.fillsInElse = true;
+      channel.noteFilledByElse(send.at());
+    }
     for (int bind = 0; bind < site.channels.size(); bind++) {
       if (site.channels.get(bind).equals(channel)) {
         site.refilled.set(bind);
+        site.refilledAt.add(send.at());
       }
+    }
+    for (Site holder = site;
+        channel.takers > 0 && !holder.channels.contains(channel) && holder.owe(channel); ) {
+      holder = holder.outer();
     }
     if (channel.isPublished && site.called != null && site.called.channels.contains(channel)) {
       flow.recursions.put(send, site.called);
@@ -186,19 +194,20 @@ final class Tracer {
       }
     }
     noteCalls(receive, inner.site);
+    inner.site.channels.forEach(channel -> channel.takers++);
     finish(inner, receive.body().proc());
+    inner.site.channels.forEach(channel -> channel.takers--);
     Proc.Deadline deadline = receive.deadline();
     if (deadline != null) {
-      boolean isNow =
+      inner.site.asksForNow =
           value(deadline.timeMs()).definition instanceof Expr.Apply time && time.op() == Op.NOW;
-      int sendsBefore = sendsTo(inner.site);
-      inner.site.mayRetire |= finish(enter(receive.body()), deadline.otherwise());
-      inner.site.testsAbsence = isNow || sendsTo(inner.site) > sendsBefore;
+      Tracer otherwise = enter(receive.body());
+      otherwise.site.elseOf = receive.binds().size() == 1 ? inner.site : null;
+      inner.site.mayRetire |= finish(otherwise, deadline.otherwise());
+      if (inner.site.fillsInElse) {
+        inner.site.refilledAt.forEach(inner.site.channels.getFirst()::noteFilledByElse);
+      }
     }
-  }
-
-  private static int sendsTo(Site receive) {
-    return receive.channels.stream().mapToInt(channel -> channel.sends).sum();
   }
 
   /** Notes whether a receive is one whose sender {@code caller()} names. */

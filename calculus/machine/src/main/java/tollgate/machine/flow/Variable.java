@@ -3,8 +3,10 @@ package tollgate.machine.flow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 
@@ -21,8 +23,11 @@ final class Variable {
   /** Present if it is a new name. */
   @Nullable Lock lock;
 
-  /** How many of the sends that were walked so far go to it. */
-  int sends;
+  /** How many of the receives around the term that is being walked are on it. */
+  int takers;
+
+  /** Where a receive that waits on it alone, and whose {@code else} sends on it, does so. */
+  Set<Integer> filledByElseAt = Set.of();
 
   boolean isDeposited;
   boolean isPublished;
@@ -42,6 +47,11 @@ final class Variable {
     Variable name = new Variable(null);
     name.fields = new HashMap<>();
     return name;
+  }
+
+  void noteFilledByElse(int position) {
+    filledByElseAt = filledByElseAt.isEmpty() ? new HashSet<>() : filledByElseAt;
+    filledByElseAt.add(position);
   }
 
   Origin origin() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -190,6 +191,25 @@ public final class Agenda {
   /** The authors that may have run out of work since this was last asked. */
   public SortedSet<Long> takeRelieved() {
     return queues.takeRelieved();
+  }
+
+  public void fileTasks() {
+    queues.fileAll();
+  }
+
+  /** Whether a {@linkplain #fileTasks filed} task holds such a message on a private name. */
+  public boolean carries(Port port, Predicate<Message> test) {
+    return queues.carries(port, test);
+  }
+
+  /** Has the searches that stopped on an owner's names before a serial start again. */
+  public void rewindSearches(long owner, long serial) {
+    queues.rewindSearches(owner, serial);
+  }
+
+  /** That serial, or 0. */
+  public long rewoundAt(long owner) {
+    return queues.rewoundAt(owner);
   }
 
   public boolean hasDeliveries(long author) {

@@ -38,6 +38,12 @@ public record Continuation(
         newSerial, run, cause, author, siteIndex, ports, values, fuel, deadlineMs, servesAnother);
   }
 
+  /** The same with another deadline. */
+  public Continuation until(long timeMs) {
+    return new Continuation(
+        serial, run, cause, author, siteIndex, ports, values, fuel, timeMs, servesAnother);
+  }
+
   public Proc.Receive receive() {
     return (Proc.Receive) author.code().site(siteIndex);
   }

@@ -19,7 +19,8 @@ public final class Importers {
   }
 
   public void remove(Run run) {
-    for (Iterator<Table.Entry> all = table().from(Part.SOLE.at(run.serial()), 1); all.hasNext(); ) {
+    TableKey first = Part.SOLE.at(run.serial(), Long.MIN_VALUE);
+    for (Iterator<Table.Entry> all = table().from(first, 1); all.hasNext(); ) {
       file(run, all.next().key().b(), false);
     }
   }

@@ -293,7 +293,7 @@ final class RecordReader {
   }
 
   private Task.Search search() {
-    return new Task.Search(in.list(Limits.JOIN_MAX, Decoder::nat), in.bool());
+    return new Task.Search(in.list(Limits.JOIN_MAX, Decoder::nat), in.nat(), in.bool(), in.bool());
   }
 
   private Message message() {

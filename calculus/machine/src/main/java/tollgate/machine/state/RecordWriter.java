@@ -256,7 +256,10 @@ final class RecordWriter {
         out.nat(cursor.from()).nat(cursor.parkedAt()).nat(cursor.firings());
         yield isPlain
             ? out
-            : out.list(search.fromSerials(), (from, _) -> out.nat(from)).bool(search.wasNotMeant());
+            : out.list(search.fromSerials(), (from, _) -> out.nat(from))
+                .nat(search.savedAt())
+                .bool(search.wasNotMeant())
+                .bool(search.isGivenBack());
       }
       case Task.Payment payment -> {
         out.tag(WorkForm.PAYMENT);

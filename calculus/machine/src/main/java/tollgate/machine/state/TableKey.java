@@ -53,7 +53,13 @@ record TableKey(Part part, long a, long b, long c, long d) {
     /** A {@link DepositMark}'s channel and number, and the serial of the task that holds it. */
     FREED,
     /** A name's run and index, and those of another that is a suspect once the first changes. */
-    WATCHED;
+    WATCHED,
+    /** A name's run and index; the serial of a task with it in its {@link Cargo}, and its run. */
+    CARRIED,
+    /**
+     * None: the next serial when a message last went back to its place on one of the owner's names.
+     */
+    REWOUND;
 
     private static final Part[] ALL = values();
     private static final TableKey[] FIRSTS =

@@ -151,16 +151,23 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
   public record Cursor(long from, long parkedAt, long firings, Search search) {
     public static final long NOT_PARKED = 0;
     public static final Cursor START = new Cursor(0, NOT_PARKED, 0, Search.NONE);
+
+    /** That of a message which goes back to its old place. */
+    public static final Cursor GIVEN_BACK =
+        new Cursor(0, NOT_PARKED, 0, new Search(List.of(), 0, false, true));
   }
 
   /**
    * What a search has found so far.
    *
    * @param fromSerials for each bind of the receive in hand, the serial below which nothing matches
+   * @param savedAt a serial from when those were last true
    * @param wasNotMeant whether it passed a receive that matches, and wants a sender who meant it
+   * @param isGivenBack whether the delivery's messages keep their old places
    */
-  public record Search(List<Long> fromSerials, boolean wasNotMeant) {
-    public static final Search NONE = new Search(List.of(), false);
+  public record Search(
+      List<Long> fromSerials, long savedAt, boolean wasNotMeant, boolean isGivenBack) {
+    public static final Search NONE = new Search(List.of(), 0, false, false);
   }
 
   /**

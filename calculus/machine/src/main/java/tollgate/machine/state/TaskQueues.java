@@ -7,11 +7,13 @@ import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Agenda.Tier;
 import tollgate.machine.state.TableKey.Part;
+import tollgate.machine.value.Name;
 
 /**
  * The tasks that wait. Each is filed in its run's table and in its author's queue. But nearly all
@@ -87,12 +89,44 @@ final class TaskQueues {
   SortedSet<Long> takeRelieved() {
     SortedSet<Long> taken = relieved;
     relieved = new TreeSet<>();
+    for (long owner : taken) {
+      if (!hasDeliveries(owner)) {
+        pager.table(owner).remove(Part.REWOUND.first());
+      }
+    }
     return taken;
   }
 
   /** Traces the tasks that rules 4 filed for a run. */
   void traceAll(Run run) {
     filedTasksOf(run).forEach(task -> trace(task, true));
+  }
+
+  /** Whether a filed task may bring a private name's port a message that passes a test. */
+  boolean carries(Port port, Predicate<Message> test) {
+    Name name = Cargo.privateNameOf(port);
+    if (name == null || tally.tasks == 0) {
+      return false;
+    }
+    TableKey first = Part.CARRIED.at(name.run(), name.index());
+    for (Iterator<Table.Entry> all = pager.table(port.owner()).from(first, 2); all.hasNext(); ) {
+      TableKey key = all.next().key();
+      if (Cargo.of(terms.task(key.d(), key.c())).mayBring(port, test)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void rewindSearches(long owner, long serial) {
+    fileAll();
+    if (hasDeliveries(owner)) {
+      pager.table(owner).put(Part.REWOUND.first(), serial);
+    }
+  }
+
+  long rewoundAt(long owner) {
+    return pager.table(owner).get(Part.REWOUND.first()) instanceof Long serial ? serial : 0;
   }
 
   boolean hasDeliveries(long author) {
@@ -215,6 +249,10 @@ final class TaskQueues {
   }
 
   private void trace(Task task, boolean isAdded) {
+    for (Name name : Cargo.of(task).names()) {
+      TableKey key = Part.CARRIED.at(name.run(), name.index(), task.serial(), task.run());
+      pager.table(name.owner().serial()).file(key, 0, isAdded);
+    }
     for (long author : otherAuthorsOf(task)) {
       pager.table(author).file(Part.ELSEWHERE.at(task.serial()), 0, isAdded);
       if (!isAdded) {
