@@ -12,6 +12,7 @@ So did an entry of the registry whose URI a caller had chosen. And no check knew
 
 **Fix.** `Dealings` trusts an answer only if no program that was asked sends on anything that it did not make. A chosen entry is a caller's value. A stack that may have others' homes is rehomed before it goes to a program that may have pools.
 `deploy` now gives these checks the imports' programs when it is handed a built one.
+A first version also refused change on the caller's own return channel, though only that call could fault.
 
 **Cost.** Where something is at stake, a send on a name from a directory needs `try`. That is so even if the import only echoes a number beside its own name.
 

@@ -334,6 +334,42 @@ class MeaningTest {
     assertThat(Inspection.objectionToArguments(call, () -> 1, 0).isPresent()).isEqualTo(isRefused);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, false", "1000, true"})
+  void anArgumentInEachItemIsWeighed(int length, boolean isRefused) {
+    String source =
+        """
+        param terms: String
+        new book, close, state in { publish book | close!() at 1000 | state!([], ()) |
+          contract book(@m: Stack) = { for (@seats, @pot <- state) {
+            if (seats.length() < 100) { state!(seats ++ [(caller(), terms)], join(pot, m)) } else { state!(seats, pot) } } } |
+          for (<- close & @seats, @pot <- state) { emit((terms, seats)) | deposit(pot, payer) } }""";
+    Instance call =
+        prove(source)
+            .orThrow()
+            .program()
+            .instantiate(List.of(new Data.Text("x".repeat(length))), List.of(Hash.ZERO))
+            .instanceOrThrow();
+    assertThat(Inspection.objectionToArguments(call, () -> 1, 0).isPresent()).isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "split pay at 5 into price, change { ret!(change) | state!(join(pot, rehome(price, payer)), *ret) } else { state!(pot, last) }; proves",
+        "ret!(pot) | state!(pay, *ret); proves",
+        "@last!(pot) | state!(pay, *ret); caller-can-fault"
+      })
+  void aStackGoesBackAsItIsOnlyOnTheCallersOwnChannel(String body, String verdict) {
+    String source =
+        """
+        new buy, state, none in { publish buy | state!((), *none) |
+          contract buy(@pay: Stack, ret) = { for (@pot, @last <- state) { %s } } }"""
+            .formatted(body);
+    assertThat(verdict(source)).isEqualTo(verdict);
+  }
+
   private static boolean isRefusedWith(long total, String source) {
     long nowMs = 1_800_000_000_000L;
     Instance call =

@@ -74,7 +74,7 @@ public final class Audit {
       // The author answers for a count of its own tokens.
       Products products =
           new Products(audit.flow, audit.routes, entries.exist() ? supply : () -> 0, nowMs);
-      CallerFaults.checkProducts(audit.flow, audit.routes, Route::builtShape, entries, products);
+      CallerFaults.checkArguments(audit.flow, audit.routes, Route::builtShape, entries, products);
     }
   }
 

@@ -72,14 +72,22 @@ public final class CallerFaults {
     }
   }
 
-  /** Checks the products in a program whose flow knows its arguments. */
-  static void checkProducts(
+  /** Checks the products and the weights in a program whose flow knows its arguments. */
+  static void checkArguments(
       Flow flow, Routes routes, Function<Route, Shape> shapes, Entries entries, Products products) {
-    if (routes.handleTokens() && flow.uses(Op.MULTIPLY)) {
+    if (routes.handleTokens() && (entries.exist() || flow.uses(Op.MULTIPLY))) {
       CallerFaults faults = new CallerFaults(flow, routes, shapes, entries, Publishers.JUDGED);
-      flow.procs.stream()
-          .filter(it -> !flow.isTried(it))
-          .forEach(it -> faults.checkProducts(it, products));
+      for (Proc proc : flow.procs) {
+        if (!flow.isTried(proc)) {
+          faults.checkProducts(proc, products);
+          if (entries.exist()) {
+            faults
+                .stakes
+                .stakeAt(proc)
+                .ifPresent(it -> object(faults.sizes.tooHeavy(proc), it, Sizes.ADVICE));
+          }
+        }
+      }
     }
   }
 
@@ -121,7 +129,10 @@ public final class CallerFaults {
                   sizes.of(proc, stakes.losesStateWithTokens(proc)).stream(), what, Sizes.ADVICE);
               object(doubts.of(proc), what, ADVICE);
             });
-    checkForLocks(proc, () -> dealings.of(proc), Dealings.ADVICE);
+    // A caller whose own return channel fails it can call again with another.
+    if (!(proc instanceof Proc.Send send) || chances.comesAgain(send.channel(), proc)) {
+      checkForLocks(proc, () -> dealings.of(proc), Dealings.ADVICE);
+    }
     checkForLocks(proc, () -> sizes.of(proc, false).stream(), Sizes.ADVICE);
     checkForLocks(proc, () -> doubts.of(proc), ADVICE);
   }

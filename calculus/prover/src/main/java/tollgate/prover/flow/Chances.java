@@ -217,6 +217,12 @@ final class Chances {
       // A name made here, such as the box of a payment, is as new as the call.
       ofTheCall.addAll(step.around() instanceof Proc.New fresh ? List.of(fresh.slot()) : List.of());
     }
+    for (Nesting.Step step : flow.nesting().around(proc).reversed()) {
+      if (step.around() instanceof Proc.Split split
+          && isAmong(flow.nesting().resolve(split.stack()), ofTheCall)) {
+        ofTheCall.addAll(Terms.bound(split));
+      }
+    }
     return ofTheCall;
   }
 

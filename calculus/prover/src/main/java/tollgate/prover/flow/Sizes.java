@@ -99,16 +99,28 @@ final class Sizes {
           String how =
               "a value depends on the calls, and may grow until it is too large or too deep";
           found.add(new Hazard(apply.at(), apply, how));
-        } else if (weights.mayBeTooHeavy(new Site(apply, proc))) {
-          found.add(
-              new Hazard(
-                  apply.at(), apply, "the parts that calls bring may together be too large"));
         }
       } else if (part instanceof Expr.Quote quote) {
         addFor(quote.at(), new Site(quote, proc), capturesOf(quote), false, found);
       }
     }
+    tooHeavy(proc).forEach(found::add);
     return found;
+  }
+
+  Stream<Hazard> tooHeavy(Proc proc) {
+    return Terms.parts(proc).stream()
+        .flatMap(
+            it ->
+                it instanceof Expr.Apply apply
+                        && mayGrow(flow, apply)
+                        && weights.mayBeTooHeavy(new Site(apply, proc))
+                    ? Stream.of(
+                        new Hazard(
+                            apply.at(),
+                            apply,
+                            "the parts that calls bring may together be too large"))
+                    : Stream.empty());
   }
 
   private void addFor(

@@ -11,7 +11,8 @@ import tollgate.prover.flow.Origins.Site;
 
 /**
  * Adds up what callers can put in a value, where tests keep each part of it small: a short text, or
- * a collection with few items. A part that nothing keeps small is left to the {@link Sizes}.
+ * a collection with few items. A part that nothing keeps small is left to the {@link Sizes}. An
+ * argument has its weight once it is known.
  */
 final class Weights {
   /** A text or byte array that a test keeps this short leaves room for the rest of a value. */
@@ -77,6 +78,14 @@ final class Weights {
   }
 
   private double madeBy(Site origin) {
+    if (!(origin.expr() instanceof Expr.Apply apply && Sizes.mayGrow(flow, apply))
+        && flow.valuesOrLiteral(origin.expr()).stream()
+            .allMatch(Value.Constant.class::isInstance)) {
+      return flow.valuesOrLiteral(origin.expr()).stream()
+          .mapToLong(it -> ((Value.Constant) it).data().weightBytes())
+          .max()
+          .orElse(Limits.NODE_BYTES);
+    }
     Double before = known.putIfAbsent(origin.expr(), 0.0);
     if (before != null) {
       return before;
