@@ -14,6 +14,6 @@ The baton also answers what the guesses had left out: two pieces on one name, of
 
 **Not chosen.** The prover could rehome each piece to the deployer by itself. That is safe, but silently turns a refund into the deployer's income. The refusal names `rehome`, so the author says it.
 
-**Upgrades.** Versions cannot see one another, so no piece goes on a kept name, and the first version settles whether pools do.
+**Upgrades.** Versions cannot see one another, so no piece goes on a kept name, and the first version settles for each name whether pools do.
 
 Of the 397 programs that proved among the examples, the manual, the tests' stories and the testers' sources, this rule refuses two. Both lose money.

@@ -15,6 +15,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.aHandoverOnBusyMachinesMakesNoSilenceOfTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | none | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
 | [Lying or silent leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [In a backlog of long calls, an entry can seem missing while a call that has it waits for other state](old-calls-cut-in.md) | none | [`LongSearchTest.soItDoesIfACallWaitsForOtherStateWhileItHasTheEntry`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [No whole run of the tests was made on 2 cores](two-cores-untested.md) | N69 | none yet |
@@ -64,7 +65,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`count` of a stack in a collection is taken too early](count-of-item-too-early.md) | `programs/count-of-collected-stack` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [One crash as a recovery ends leaves the network halted](crash-at-end-of-recovery.md) | `upkeep/crash-at-end-of-recovery-halts` | [`HandoverCrashTest.aLostDiskThatCrashesAsARecoveryEndsVotesInTheNextEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [Copies of a deployment that was crowded out add to its payer's load](crowded-copies-burden-payer.md) | the second lead under "Door" | [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
-| [What does not match on a contract's own name loses its state, or locks its entries](crowded-loses-state.md) | `money/waiting-calls-crowd-out-state`, `money/tuple-key-locks-escrow` | [`LongSearchTest`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
+| [What does not match on a contract's own name loses its state, or locks its entries](crowded-loses-state.md) | `money/waiting-calls-crowd-out-state`, `money/tuple-key-locks-escrow`, `break-machine3/given-back-entry-loses-place` | [`LongSearchTest`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`WholeCallsTest.anEntryThatGoesBackIsStillOlderThanTheEmptyOne`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [One false cursor made a follower deaf for good](cursor-index-out-of-range.md) | `users/cursor-index-out-of-range` | [`HistoryTest.aCursorThatNoValidatorTakesIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a cursor that no validator takes" |
 | [Damage that a peer's request meets is ignored](damage-met-in-serving.md) | `ops/served-damage-stays-ready` | [`StateOnDiskTest.damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java), [`LogTest.damageThatAReadHasMetGoesWithTheRecordsAroundIt`](../../foundation/host/src/test/java/tollgate/host/LogTest.java) |
 | [A validator that finds its history damaged says that a payment never ran](damaged-history-denies-receipts.md) | `operator/damaged-newest-history-is-hidden`, `core/damage-answers-pruned` | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
@@ -81,6 +82,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A dry run carried the signatures, so whoever saw it could make the payment](dry-run-pays.md) | `clients/dry-run-pays` | [`OneValidatorsWordTest.aDryRunCarriesNoSignature`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A dry run shows tokens as held that the real run returns](dry-run-shows-false-hold.md) | `ledger/dry-run-shows-false-hold`, `ledger/N17-dry-run-opened-and-closed-purse`, N17 | [`DryRunTest`](../../ledger/state/src/test/java/tollgate/state/DryRunTest.java) |
 | [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [A call to an upgradable contract holds its publisher's timers after it has ended](ended-call-holds-deadlines.md) | `break-machine3/ended-call-holds-deadlines` | [`DeadlineTest.aRunThatHasEndedHoldsNoneOfThatPublishersTimers`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
 | [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
 | [The explorer named false counterparties, and stated what it did not know](explorer-false-statements.md) | the explorer's faults 1 to 6 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
@@ -102,7 +104,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A full ledger refuses a payment to a purse whose tokens are all held](full-ledger-refuses-open-purse.md) | `ledger/full-ledger-refuses-existing-purse` | [`DepositTest.aFullLedgerPaysAPurseWhoseTokensAreAllHeld`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
 | [Validators give up a gap while its only holder is away, and certified receipts are then lost](gap-given-up.md) | `operator/gap-given-up-receipts-lost`, `record/gap-given-up-while-holder-is-down` | [`BackfillTest.peersThatAreFillingOrReplayingDoNotSpeakForOneThatIsAway`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.whatAQuorumHasPrunedIsGivenUpAndAskedForAgainWhenAPeerReturns`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Generated contracts showed faults that the prover's checks did not know](generated-hostile-callers.md) | `generated/hostile-callers` | [`HostileCallersTest`](../../calculus/machine/src/test/java/tollgate/machine/HostileCallersTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
-| [Callers could still grow a value until the close faulted](growth-behind-a-delete.md) | `prover/growth-behind-a-delete`, `break-prover/small-set-twice`, `contracts/name-opened-as-a-box` | [`ThirdPartiesTest.noCallerGrowsAValueUntilTheCloseCannotReportIt`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [Callers could still grow a value until the close faulted](growth-behind-a-delete.md) | `prover/growth-behind-a-delete`, `break-prover/small-set-twice`, `contracts/name-opened-as-a-box`, `break-prover3/argument-in-items-voids-close` | [`ThirdPartiesTest.noCallerGrowsAValueUntilTheCloseCannotReportIt`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anArgumentInEachItemIsWeighed`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A crash as an epoch ends leaves the next committee with no state, for good](handover-crash-loses-state.md) | `record/handover-crash-loses-state`, `operator/damage-at-handover-strands-validator` | [`HandoverCrashTest.thoseWhoStayHaveTheLastStateThoughAllCrashAndTheLeaverNeverReturns`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A validator that leaves never answers those who wait for what it had admitted](handover-drops-waiters.md) | none | [`ChangingCommitteeTest.aLeaverTellsAllWhoWaitForWhatNoCutHasTaken`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [Each handover leaves the state's files open](handover-leaks-files.md) | `operator/handover-leaks-state-files` | [`DataFolderTest.closingItClosesTheStoresFiles`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
@@ -146,6 +148,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`load` fails if no validator answers in its first three seconds](load-gives-up-at-start.md) | none; seen once in CI | [`OpeningsTest`](../../tools/load/src/test/java/tollgate/load/drive/OpeningsTest.java) |
 | [A stranger's long keys block everyone's short ones](long-keys-block-short-ones.md) | `contracts/long-keys-block-confirmations` | [`RightPartyTest.norDoReceivesThatAskForWhatHasNoKey`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [In a long pool, interest is paid from another saver's tokens](long-pool-pays-from-savers.md) | `money/long-pool-pays-interest-from-savers` | [`PoolTest.interestComesOnlyFromWhatALongPoolOwesToNoOne`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
+| [Long searches let several calls find one entry missing](long-searches-pay-twice.md) | `break-machine3/old-searches-cut-in`, `break-machine3/upgrade-search-pays-twice` | [`LongSearchTest.aBurstOfLongSearchesAddsAMissingEntryOnce`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`LongSearchTest.aSearchThatOutlastsItsProgramFindsNothingMissing`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
 | [A call that pins an ended deployment with a long window waits 30 s, and gets the wrong refusal](long-window-pin-never-ends.md) | `ledger/long-window-pin-never-ends` | [`LongWindowTest.aCallThatPinsOneWhichHasEndedIsRefusedAtOnce`](../../ledger/state/src/test/java/tollgate/state/LongWindowTest.java) |
 | [Calls wait for lost state untold, if a contract passed it on from an inner body](lost-state-goes-unnoticed.md) | none | [`CollectorTest.soTheyAreIfItWasPassedOnFromAnInnerBody`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`CollectorTest.butOnlyOnceAnAnswerThatItWaitedForHasLostIt`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
@@ -247,7 +250,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A used-up direct debit handed back a claim that had been paid](used-up-allowance-pays-twice.md) | `contracts/used-up-allowance-pays-twice`, `break-prover/declined-draw-pays-again` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The prover missed values that a stranger can choose, and operations that they can break](values-missed.md) | `contracts/answer-voids-escrow`, `contracts/upgrade-state-unchecked`, `contracts/wrapped-text-voids-close`, `contracts/map-to-list-voids-close`, `contracts/interpolation-voids-close`, `contracts/event-with-a-stack-voids-close`, `contracts/large-bid-overflows-fee`, `break-prover/tuple-hides-growth`, `break-prover/literal-in-a-tuple-voids`, `break-prover/prover-takes-minutes` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.whatAnImportAnswersOrAnotherVersionKeptMayBeAStrangers`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.aFeeThatARichBidderCouldOverflowIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`WorkTest.theChecksOfContractsOnOneStateTakeAtMostCubicWork`](../../calculus/prover/src/test/java/tollgate/prover/flow/WorkTest.java) |
 | [`verify` passed fields that it had not checked, and a part of a run as the whole](verify-vouches-for-more.md) | `commands/verify-exact-forged`, `clients/verify-part-of-run` | [`UserCommandsTest.noFieldThatAReaderPrefersCanBeAddedToASavedReceipt`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
-| [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
+| [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
 | [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
