@@ -19,3 +19,13 @@
 
 **Tried, and not kept.** A validator that was left off the list claimed its place from the leader. That kept the honest listed, and the last row's median fell to 0.9 to 1.6 s, but its longest wait was still 6.3 s and the second row gained nothing.
 Liars can always get listed, by voting, and with seven of ten both relays are liars for half of all ballots. A fix must let a region get cuts and certificates without its own relays.
+
+**Tried next, and not kept.** A validator that learned from an answer that it had missed four finalizations asked that peer, in a new frame, to pass it every cut and certificate for 10 s. In runs of 22 s with three seeds, in which the liars report to each new leader:
+
+| The liars | Median wait, before | With that | Longest, before | With that |
+|---|---|---|---|---|
+| Seven of a region's ten | 1.8 to 2.4 s | 0.5 to 0.7 s | 6.1 to 10.1 s | 2.6 to 3.6 s |
+| Five in each of two regions | 0.7 to 1.0 s | the same | 2.7 to 3.8 s | the same |
+
+The victim notices only after 600 ms of silence, and then needs over a second to fetch what it missed, since it mostly asks those who are listed. Asking the feeding peer first, a lower threshold and sending more blocks left the longest at 2.1 to 3.5 s.
+In the second row it never began. So it kept no bound, and added a frame. The gain in the median is real, and a fix could start from there: the feed must begin before the victim is behind.

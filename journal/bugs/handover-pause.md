@@ -3,7 +3,7 @@
 - Ids: N22
 - Status: open
 - Found by: a model developer, on real validators
-- Test: [`ChangingCommitteeTest.aHandoverOnBusyMachinesMakesNoSilenceOfTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java)
+- Test: [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java)
 - Exposed: large or busy networks, at a change of committee
 - Meanwhile: change the committee at a quiet time; clients retry by themselves
 
@@ -19,6 +19,11 @@
 
 **Cause.** A handover is a restart inside the process. Its steps come one after another, and each grows as cores get scarce. None is most of it.
 
+**What was mended.** Before it saved the last state, a validator synced its vote log and its archive, which it had just done to sign that state. Other jobs got ahead of the save meanwhile. One that has signed now skips both.
+In the simulator, with eight seeds, steps of 250 ms gave a silence of 2.4 to 3.8 s, and now 1.1 to 1.7. Steps of 500 ms gave 7.2 to 9.5 s, and now 3.1 to 4.1. There a sync is as slow as any other step, so real validators will gain less. They were not measured again.
+
 **Wrong guesses.** That the first term is lost, because links come up before consensus takes frames: no first leader was skipped in those nine, though twice one validator voted for it. That keys are checked again: a cache gained nothing.
+
+Syncing history and naming the snapshot remain, and then opening it. Leaving out the first as well would gain 0.2 s of those 1.2, and could lose receipts.
 
 **Not tried.** Carrying the open ledger into the next epoch, and saving behind its first cuts. That would remove the first three steps. But [nothing may be signed before its grounds are on disk](handover-crash-loses-state.md), and a second's gain is not worth that risk.

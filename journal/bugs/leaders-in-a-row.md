@@ -26,7 +26,8 @@ A censor's successor has 300 ms to take the blocks that wait, and voters skip at
 **Why 5 s cannot hold for all.** A deterministic protocol can be made to take one more round than there may be faults (Fischer and Lynch's bound). For 99 of 300 that is 100 rounds, and the widest journey takes 118 ms.
 Leaders drawn by a common coin would only make long runs unlikely, and need a shared key that the committee does not have. A draw from the last cut's hash could be chosen by the last leader.
 
-**Tried, for silent leaders.** A roll call of ten leaders gained nothing. With every validator an aggregator, the 6.0 s became 5.4.
+**Tried, for silent leaders.** A roll call of ten leaders gained nothing. With every validator an aggregator, the 6.0 s became 5.4. A roll call of forty, with skip votes sent straight to everyone, gave 5.45.
+No routing can do much better: with every vote needed, each skip takes the widest journey, so 33 take 3.9 s, beside the first timeout and the first receipt.
 
 **Not built.** One skip could cover all the terms whose leaders have not answered, which would make the silent ones cost a constant. It changes the voting rules, the vote log's meaning and the fence's argument, and needs every peer to know it.
 That risks safety, for faults that must be picked to match the order. Skip votes cast ahead for later terms are unsafe: a validator that loses its disk becomes ready before it reaches them.

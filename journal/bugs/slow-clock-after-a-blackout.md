@@ -12,4 +12,4 @@ All four lose power for an hour, and three come back, one with a clock that is a
 **Why there is no fix.** Take a second case: the stop lasts a moment, and two clocks come back an hour fast. Every disk, clock and message is the same in both, since no monotonic clock ran through the stop.
 In the second, a jump would fire deadlines an hour early and could never be undone, and the promise is that fewer fast clocks than a quorum move nothing. So time must wait in both. The test holds that side.
 
-If only the processes stopped, their machines' uptimes could tell the cases apart. Validators do not store those, so that case waits too.
+[If only the processes stopped](slow-clock-after-all-processes-stop.md), the cases can be told apart.

@@ -19,5 +19,8 @@ On 300 validators at e92d225 a rejoining third gave a silence of 2.8 s and a p99
 
 The search found [two bugs](unfit-keeps-a-dead-leader.md), which are fixed. Neither explains the runs above.
 
-**What is left.** If a term ends while a third is rejoining, the next can fall to those who have only some of their links. Voters who are linked to such a leader wait for it, so each costs about 400 ms.
+**What is left.** If a term ends while a third is rejoining, the next can fall to those who have only some of their links. A trace showed that no one waits for them: each declines within about 100 ms, and costs one round of votes, 150 ms on average.
+So this is the cost of [leaders in a row](leaders-in-a-row.md), and has that bug's fix or none: seven of them and the term's end take 1.4 to 1.6 s, and the first receipts 0.7 s more.
 With the term ended on purpose, 1 seed of 150 had a wait over 2 s among 13. The test puts all who rejoin next in the order. That may be what happened on 300. The rolling upgrade's wait was not reproduced.
+
+Another search, of 670 seeds under random faults on 4, 7 and 13 validators, found no stall. But testers found two ways in which a busy machine makes one: [slow syncs](slow-disk-outlasts-timeouts.md) and [copies behind a backlog](burst-on-thin-links.md). Both are fixed. With no logs, it cannot be shown that either was the cause.

@@ -112,7 +112,7 @@ public final class Validator implements Network.Receiver {
             settings,
             metrics,
             certifier::onCertificate,
-            consensus::syncCuts,
+            done -> succession().syncCuts(done),
             this::isReady);
     forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
     evidence = new ForkEvidence(host, committee.size(), self);

@@ -175,6 +175,15 @@ public final class Succession {
     }
   }
 
+  /** As {@link Consensus#syncCuts}, but no state rests on a cut past the last that we signed. */
+  public void syncCuts(Runnable done) {
+    if (handover != null && handover.last().equals(signed)) {
+      done.run();
+    } else {
+      incumbent.syncCuts(done);
+    }
+  }
+
   private void signLast(Checkpoint durable) {
     signed = durable;
     signedMicros = host.loop().nowMicros();

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.consensus.Message;
 import tollgate.consensus.Standing;
 import tollgate.consensus.Status;
@@ -91,8 +92,18 @@ class SlowClockTest {
     assertTimeGoesOn(rig);
   }
 
+  /** Their machines stay up, so their uptimes show how long the stop was. */
   @Test
-  void soDoAllThoughALiarShowsARightClockAndNeverVotes() {
+  @ExpectedToFail("journal/bugs/slow-clock-after-all-processes-stop.md")
+  void aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped() {
+    Rig rig = stoppedWithASlowClock();
+    rig.payFor(20);
+
+    assertTimeGoesOn(rig);
+  }
+
+  @Test
+  void allGetReadyThoughALiarShowsARightClockAndNeverVotes() {
     Rig rig = stoppedWithASlowClock();
     rig.start(3);
     rig.member(3).corrupt((_, frame) -> isAnswer(frame) ? List.of(frame) : List.of());
