@@ -86,6 +86,7 @@
 - [Measurements on one quiet machine](measurements.md)
 - [Against BFT-SMaRt](peers.md)
 - [Release 0.4.0 on real machines](real-machines.md)
+- [Two changes of 0.4.0 that seemed to gain nothing](two-doubted-changes.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
 
 ## Designs that have been replaced
