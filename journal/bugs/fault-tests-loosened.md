@@ -1,11 +1,9 @@
 # The witness's default run left out the rounds that failed, and some checks became looser after 0.3.0
 
 - Ids: T1, T7, T8, T11
-- Status: open
+- Status: fixed
 - Found by: a model reviewer, by comparing the tests of two releases
 - Test: [`LateDepositsTest`](../../tools/load/src/test/java/tollgate/load/audit/LateDepositsTest.java), [`AuditTest.anAcceptedRunFaultsForRoom`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java)
-- Exposed: no user directly; the tests could miss a bug
-- Meanwhile: read the audit's list of what it could not check
 
 **Mended (T1).** `lie`, `handover` and `handover-missed` ran only if named. They now end the default run. With them it was clean on 8 and on 13 validators, one run each, at 200 deployments a second and with 200,000 purses, where the defaults are 833 and 2 million.
 The witness also follows members who join and leave, in two more rounds, and half of its load takes short receipts again.
@@ -16,14 +14,14 @@ One difference from 0.3.0 stays, since the ledger's rule changed: calls, and pay
 
 **Mended (T11).** `LyingLanesTest` has a third of 300 lanes lie for 70 s again, and passes. No one has seen it fail.
 
-**Left.** The witness's whole default run has not been made at its full rate. No one but their authors has checked these changed tests:
+**Checked.** A model that wrote none of them compared the 16 groups of tests that changed with their earlier forms, and found each as strict. `FuzzTest` asks for more proofs, but for a smaller share of its mutants: 4.2% in place of 6.3%.
+Of the other rows that had not been judged, T6 and T13 to T15 passed, and T9, T10, T12 and T16 were looser. [The index](README.md) has each.
 
-| Area | Tests |
-|---|---|
-| Machine | `SmallHeapTest` in place of an allocation bound in `HeavyTermsTest`; that class's join of the heaviest messages; `LimitsTest` on names of other programs; two cases of `CollectorTest` |
-| Consensus | `LyingLanesTest`; the planted slow fetch of `PlantedBugsTest`, which has a new story |
-| Storage | `ShelfTest` on a full disk; the validator's `DoorTest`; the set-up of the healed split in `ShortReceiptsTest` |
-| Clients | `SubmitTest` and `network.test.ts` on a lone liar; "one that has left"; `EventsFromZeroTest` |
-| Prover, audit | `FuzzTest`, which has twice the mutants and asks for 100 proofs in place of 75; the cases of `AuditTest` on a fault for room |
+**The whole default run,** at its full rate, once each. The machine's 32 cores were shared, with a load average of 50 to 130.
+
+| Validators | Commit | Deployments | Result |
+|---|---|---|---|
+| 13 | `af88ab94` | 737,402 | Clean |
+| 8 | `f76438c1` | 614,344 | **Not clean:** as a validator left, no receipt came for 2,175 ms, of 2,000 allowed. That is [the handover's pause](handover-pause.md). Every other check held |
 
 [The flood bounds](floods-get-more-in.md) are back.
