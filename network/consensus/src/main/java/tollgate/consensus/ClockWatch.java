@@ -80,6 +80,10 @@ final class ClockWatch {
     return differing;
   }
 
+  boolean isCutOff() {
+    return roundTrips.isCutOff();
+  }
+
   /** How far our clock is ahead of the time of new cuts, or 0 if it is near. */
   long leadMs() {
     return leadMs;

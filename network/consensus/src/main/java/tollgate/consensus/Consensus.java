@@ -225,6 +225,11 @@ public final class Consensus {
     return run != null && run.standing() == Standing.READY;
   }
 
+  /** Whether nothing is being finalized, and no quorum answers. */
+  public boolean isCutOff() {
+    return run != null && run.isCutOff();
+  }
+
   public Status status() {
     return started().status();
   }

@@ -20,6 +20,7 @@ final class RoundTrips {
   /** Longer than it takes to replace a leader. */
   private static final long STALL_MICROS = 1_200_000;
 
+  private static final long OVERDUE_MICROS = 500_000;
   private static final long ROUND_MICROS_MIN = 1_000_000;
   private static final long GAP_MICROS_MIN = 10_000;
 
@@ -35,6 +36,7 @@ final class RoundTrips {
   private final long[] askedMicros;
   private final long[] unansweredSinceMicros;
   private int nextPeer;
+  private long turns;
   private long turnMicros;
   private long finalView = -1;
   private long finalMicros;
@@ -55,6 +57,18 @@ final class RoundTrips {
     return quorumMicros;
   }
 
+  /**
+   * Whether nothing is being finalized, and more peers than a quorum can spare have left a probe
+   * unanswered. Where links are known to be slow, that shows nothing.
+   */
+  boolean isCutOff() {
+    if (context.microsSince(finalMicros) < STALL_MICROS + OVERDUE_MICROS
+        || quorumMicros > USUAL_MICROS) {
+      return false;
+    }
+    return inReachWithin(OVERDUE_MICROS).count() < context.committee().quorum();
+  }
+
   void onTick(boolean isVoting, long newestFinalView) {
     if (newestFinalView != finalView || !isVoting) {
       finalView = newestFinalView;
@@ -62,16 +76,20 @@ final class RoundTrips {
     }
     if (context.microsSince(finalMicros) < STALL_MICROS && quorumMicros <= USUAL_MICROS) {
       turnMicros = context.nowMicros();
+      turns = 0;
       Arrays.fill(latestMicros, 0);
       Arrays.fill(unansweredSinceMicros, NOT_ASKED);
       return;
     }
-    long gapMicros = Math.max(GAP_MICROS_MIN, ROUND_MICROS_MIN / latestMicros.length);
+    // A stall's first round is quick, since doors admit until it has shown who is in reach.
+    boolean isFirst = turns < latestMicros.length;
+    long gapMicros = Math.max(GAP_MICROS_MIN, isFirst ? 0 : ROUND_MICROS_MIN / latestMicros.length);
     // After a pause of our own, the turns that we missed are not made up.
     turnMicros = Math.max(turnMicros, context.nowMicros() - gapMicros - ROUND_MICROS_MIN / 10);
     for (; context.microsSince(turnMicros) >= gapMicros; turnMicros += gapMicros) {
       nextPeer = (nextPeer + 1) % latestMicros.length;
       probe(nextPeer);
+      turns++;
     }
     latestMicros[context.self()] = withSyncs(0, context.pace().syncMicros());
     quorumMicros = slowestNeededMicros();
@@ -116,11 +134,15 @@ final class RoundTrips {
     return FIRST_NONCE - (momentMicros - startMicros);
   }
 
-  /** One that has yet to answer counts as quick. With no quorum up, no timeout would help. */
-  private long slowestNeededMicros() {
+  private IntStream inReachWithin(long micros) {
     return IntStream.range(0, latestMicros.length)
         .filter(context.peers()::isLinked)
-        .filter(peer -> unansweredSinceMicros[peer] > context.nowMicros() - MICROS_MAX)
+        .filter(peer -> unansweredSinceMicros[peer] > context.nowMicros() - micros);
+  }
+
+  /** One that has yet to answer counts as quick. With no quorum up, no timeout would help. */
+  private long slowestNeededMicros() {
+    return inReachWithin(MICROS_MAX)
         .mapToLong(peer -> latestMicros[peer])
         .sorted()
         .skip(context.committee().quorum() - 1L)

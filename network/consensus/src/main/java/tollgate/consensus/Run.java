@@ -131,6 +131,10 @@ final class Run implements Recovery.Progress {
     }
   }
 
+  boolean isCutOff() {
+    return clockWatch.isCutOff();
+  }
+
   void onTwin(int peer) {
     safetyWatch.twins().onSeen(peer);
   }

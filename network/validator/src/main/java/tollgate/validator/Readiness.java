@@ -3,9 +3,11 @@ package tollgate.validator;
 import static java.lang.System.Logger.Level.INFO;
 
 import java.util.List;
+import java.util.Optional;
 import tollgate.consensus.Consensus;
 import tollgate.host.Loop;
 import tollgate.protocol.Handover;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.snapshot.Recovery;
@@ -15,6 +17,8 @@ final class Readiness {
   private static final System.Logger LOG = System.getLogger(Validator.class.getName());
   private static final long SYNC_PATIENCE_MICROS = 5_000_000;
   private static final long BULK_PATIENCE_MICROS = 30_000_000;
+  private static final Unavailable CUT_OFF =
+      new Unavailable(Unavailable.Reason.STALE, "no quorum answers this validator; try another");
 
   private final List<DiskWatch> diskWatches;
   private final Consensus consensus;
@@ -70,6 +74,11 @@ final class Readiness {
       return Phase.STALE;
     }
     return phase.whyClosed().isPresent() ? phase : Phase.CATCHING_UP;
+  }
+
+  /** What a door admits while it is cut off can only wait, so it closes before it is stale. */
+  Optional<Unavailable> whyDoorIsClosed() {
+    return phase().whyClosed().or(() -> Optional.of(CUT_OFF).filter(_ -> consensus.isCutOff()));
   }
 
   /** The phase that a status shows, which also heeds the clock. */

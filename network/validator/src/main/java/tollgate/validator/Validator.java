@@ -232,7 +232,8 @@ public final class Validator implements Network.Receiver {
    */
   public void submit(
       long source, byte[] deployment, Consumer<Admission> answer, Consumer<Unavailable> withdrawn) {
-    door.submit(source, deployment, phase().whyClosed(), receipts.unlessFilling(answer), withdrawn);
+    door.submit(
+        source, deployment, readiness.whyDoorIsClosed(), receipts.unlessFilling(answer), withdrawn);
   }
 
   /** Any thread may ask. */

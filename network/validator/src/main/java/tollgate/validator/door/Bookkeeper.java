@@ -1,15 +1,18 @@
 package tollgate.validator.door;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
 import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Entry;
@@ -51,10 +54,13 @@ final class Bookkeeper {
     Shares shares = gate.shares;
     shares.setAverageBalance((double) cut.checkpoint().supply().genesis() / genesisPurses);
     Map<Hash, Receipt> ran = new HashMap<>();
+    Set<Hash> overdrawn = new HashSet<>();
     for (Receipt receipt : cut.applied().receipts()) {
       if (receipt.refusal() == null) {
         ran.putIfAbsent(receipt.id(), receipt);
         Optional.ofNullable(notRun.remove(receipt.id())).ifPresent(shares::onRun);
+      } else if (receipt.refusal() instanceof Refusal.ShortOfFunds) {
+        overdrawn.add(receipt.id());
       }
       receipt.movements().credits().forEach(sum -> shares.onReceived(sum.purse(), sum.tokens()));
     }
@@ -75,6 +81,9 @@ final class Bookkeeper {
             gate.onWoke(claim, Cost.ofWaking(run));
           } else {
             notRun.put(entry.id(), claim.payer());
+          }
+          if (overdrawn.contains(entry.id()) && !shares.hasRunLately(claim.payer())) {
+            gate.overdrafts.onRefused();
           }
         }
       }

@@ -175,8 +175,10 @@ public final class Door {
   }
 
   private void check(List<Submission> batch, LongConsumer done) {
+    boolean checksDraws = lane.gate().overdrafts.areTooMany();
     executor.ask(
-        ledger -> batch.stream().map(each -> Inspection.against(ledger, each)).toList(),
+        ledger ->
+            batch.stream().map(each -> Inspection.against(ledger, each, checksDraws)).toList(),
         first -> {
           if (first.isPresent()) {
             checkProofs(first.get(), done);

@@ -31,6 +31,7 @@ final class Gate {
 
   final Shares shares;
   final Connections connections;
+  final Overdrafts overdrafts;
   private final Host host;
   private final int self;
   private final int lanes;
@@ -52,6 +53,7 @@ final class Gate {
     this.metrics = metrics;
     this.shares = new Shares(host.loop());
     this.connections = new Connections(host.loop(), lanes);
+    this.overdrafts = new Overdrafts(host.loop());
     this.backlog = new Backlog(host.loop(), lanes);
     this.spare = new SpareRoom(host.loop());
     this.pauses = new Pauses(host, lanes);

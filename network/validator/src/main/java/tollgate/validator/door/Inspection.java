@@ -2,13 +2,18 @@ package tollgate.validator.door;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.merge.Merge;
 import tollgate.protocol.Admitted;
+import tollgate.protocol.Amount;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Purse;
 import tollgate.protocol.Verdict;
 import tollgate.state.Ledger;
 import tollgate.state.Rules;
@@ -33,11 +38,13 @@ sealed interface Inspection {
    * The ledger has not judged it, and this is what it knows of its payer and program.
    *
    * @param idDeposit what its payer must have for it to be judged at all
+   * @param drawn the balances of its purses, but only while {@link Overdrafts} are too many
    */
   record Fresh(
       Submission submission,
       long balance,
       long idDeposit,
+      Map<Hash, Long> drawn,
       Optional<VerifiedProgram> known,
       Rules rules)
       implements Inspection {}
@@ -45,7 +52,7 @@ sealed interface Inspection {
   record Passed(Submission submission, long balance, Pending pending) implements Inspection {}
 
   /** The first check, on the worker that owns the ledger. */
-  static Inspection against(Ledger ledger, Submission submission) {
+  static Inspection against(Ledger ledger, Submission submission, boolean checksDraws) {
     Deployment deployment = submission.deployment();
     Hash id = deployment.id();
     if (ledger.isJudged(deployment)) {
@@ -61,8 +68,16 @@ sealed interface Inspection {
         submission,
         ledger.balance(submission.payer()),
         ledger.idDeposit(deployment.window()),
+        checksDraws ? balancesOf(deployment, ledger) : Map.of(),
         ledger.program(deployment.programHash()),
         ledger.rules());
+  }
+
+  private static Map<Hash, Long> balancesOf(Deployment deployment, Ledger ledger) {
+    return deployment.intent().purses().stream()
+        .map(Purse::address)
+        .distinct()
+        .collect(Collectors.toMap(Function.identity(), ledger::balance));
   }
 
   /**
@@ -113,10 +128,24 @@ sealed interface Inspection {
       case Verdict.Rejected<Pending>(var reason) ->
           new Answered(submission, new Admission.Rejected(reason));
       case Verdict.Valid<Pending>(Pending pending) ->
-          pending.fuel > fresh.balance() && !hasRunLately.test(submission.payer())
-              ? shortOfFunds(submission, fresh.balance(), "the fuel")
-              : new Passed(submission, fresh.balance(), pending);
+          lackOf(fresh, pending)
+              .filter(_ -> !hasRunLately.test(submission.payer()))
+              .orElseGet(() -> new Passed(submission, fresh.balance(), pending));
     };
+  }
+
+  private static Optional<Inspection> lackOf(Fresh fresh, Pending pending) {
+    Submission submission = fresh.submission();
+    if (pending.fuel > fresh.balance()) {
+      return Optional.of(shortOfFunds(submission, fresh.balance(), "the fuel"));
+    }
+    for (Amount demand : pending.demand) {
+      long balance = fresh.drawn().getOrDefault(demand.purse(), Long.MAX_VALUE);
+      if (demand.tokens() > balance) {
+        return Optional.of(shortOfFunds(submission, demand.purse(), balance, "what is drawn"));
+      }
+    }
+    return Optional.empty();
   }
 
   /** Shipping it would cost every validator, only for the merge to drop it. */
@@ -143,8 +172,12 @@ sealed interface Inspection {
   }
 
   private static Inspection shortOfFunds(Submission submission, long balance, String purpose) {
-    String message =
-        "purse " + submission.payer() + " holds " + balance + " here, too little for " + purpose;
+    return shortOfFunds(submission, submission.payer(), balance, purpose);
+  }
+
+  private static Inspection shortOfFunds(
+      Submission submission, Hash purse, long balance, String purpose) {
+    String message = "purse " + purse + " holds " + balance + " here, too little for " + purpose;
     return new Answered(
         submission,
         new Admission.NotAdmitted(new Unavailable(Unavailable.Reason.SHORT_OF_FUNDS, message)));

@@ -8,6 +8,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
+import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.validator.answer.Unavailable;
@@ -21,6 +22,7 @@ final class Pending {
   final Authorized byHash;
   final VerifiedProgram program;
   final long fuel;
+  final List<Amount> demand;
   final long submittedMicros;
   long admittedMicros;
   long proposedMicros;
@@ -40,6 +42,7 @@ final class Pending {
     this.byHash = admitted.authorized().withoutProgram();
     this.program = program;
     this.fuel = admitted.bound();
+    this.demand = admitted.demand();
     this.submittedMicros = submittedMicros;
     this.bytesByHash = byHash.deployment().toBytes();
   }

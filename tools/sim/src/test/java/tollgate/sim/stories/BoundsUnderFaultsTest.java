@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.consensus.Message;
 import tollgate.consensus.Terms;
@@ -20,6 +22,7 @@ import tollgate.sim.faults.Lie;
 import tollgate.state.GatedRules;
 import tollgate.state.Rulebook;
 import tollgate.validator.Settings;
+import tollgate.validator.metrics.Count;
 
 /** Finality resumes in 5 s, and then no silence or wait is over 2 s. Times here are simulated. */
 class BoundsUnderFaultsTest {
@@ -68,17 +71,46 @@ class BoundsUnderFaultsTest {
     assertThat(termsMs).isBetween(100L, 800L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 1", "8, 4", "13, 3"})
+  void aPaymentSentToAValidatorThatIsCutOffIsServedOrRefusedWithinTwoSeconds(int size, int away) {
+    assertThat(admittedWhileCutOff(size, away, 2)).isZero();
+  }
+
   @Test
   @ExpectedToFail("journal/bugs/cut-off-door-admits.md")
-  void aPaymentSentToAValidatorThatIsCutOffIsServedOrRefusedWithinTwoSeconds() {
-    Rig rig = Rig.worldwide(1, 4);
-    int away = (rig.leader() + 1) % 4;
-    Runnable heal = cutOff(rig, List.of(away));
-    rig.payFor(2);
-    Payers payers = new Payers(rig, IntStream.of(away)).payFor(3);
+  void soIsOneThatIsSentASecondSooner() {
+    assertThat(admittedWhileCutOff(4, 1, 1)).isZero();
+  }
+
+  /** In three seconds, each of which a payment that is admitted must wait out. */
+  private static long admittedWhileCutOff(int size, int away, int afterSeconds) {
+    Rig rig = Rig.worldwide(1, size);
+    List<Integer> side =
+        IntStream.rangeClosed(1, away).mapToObj(i -> (rig.leader() + i) % size).toList();
+    Runnable heal = cutOff(rig, side);
+    rig.world.runFor(afterSeconds * SECOND);
+    Payers payers = new Payers(rig, side.stream().mapToInt(it -> it)).payFor(3);
+    long admitted = side.stream().mapToLong(it -> rig.count(it, Count.ADMITTED)).sum();
     heal.run();
-    rig.payFor(3);
-    assertThat(payers.waitsMs()).allMatch(ms -> ms < 2_000);
+    rig.await("all are served once it has healed", () -> payers.waitsMs().size() == 30);
+    return admitted;
+  }
+
+  @Test
+  void noDoorClosesInAStallWhileAQuorumAnswers() {
+    Rig rig = Rig.worldwide(1, 13);
+    List<Integer> paused = comingLeaders(rig, 4);
+    paused.forEach(it -> rig.member(it).loop().pause());
+    int[] doors = rig.members().filter(it -> !paused.contains(it)).toArray();
+    rig.cluster
+        .conditions()
+        .add(
+            (_, _, frame) ->
+                read(frame) instanceof Message.Proposal ? FakeLinks.LinkConditions.LOST : 0);
+    assertThat(new Payers(rig, IntStream.of(doors)).payFor(4).waitsMs()).isEmpty();
+    assertThat(IntStream.of(doors).mapToLong(it -> rig.count(it, Count.NOT_ADMITTED)))
+        .containsOnly(0L);
   }
 
   @Test

@@ -109,7 +109,6 @@ class FloodTest {
 
   /** The flood and the bound of release 0.3.0. */
   @Test
-  @ExpectedToFail("journal/bugs/floods-get-more-in.md")
   void drawsThatAreBoundToBeRefusedAreThrottledFromManyKeys() {
     long tooMuch = 2 * DevelopmentPurses.BALANCE;
     IntConsumer hostile =
@@ -117,6 +116,23 @@ class FloodTest {
             send(door, rig.deployments.pay(hostileUser(), Hash.ZERO, tooMuch, rig.window(30_000)));
 
     assertThat(flood(1000, hostile).entries()).isLessThan(350);
+
+    // Meanwhile a payer who has just run something still gets its refusal certified.
+    rig.deploy(0, rig.deployments.pay(1, Hash.ZERO, 1, rig.window(30_000)));
+    int earlier = honest.size();
+    run(
+        2,
+        1000,
+        door -> {
+          hostile.accept(door);
+          if (sent % 250 == 0) {
+            byte[] overdraft =
+                rig.deployments.pay(1, Hash.ZERO, tooMuch, rig.window(30_000)).toBytes();
+            rig.at(door).submit(1, overdraft, honest::add);
+          }
+        });
+    assertThat(honest.subList(earlier, honest.size()))
+        .allMatch(Admission.Admitted.class::isInstance);
   }
 
   /** The flood and the bound of release 0.3.0. */
