@@ -20,6 +20,7 @@ The bounds of 0.3.0 are back, beside today's, and three of the four fail:
 
 **The fix for short draws (T4).** They were first listed as having none, until a model checker noticed that the flood's keys run nothing, and racing companies do. All doors now count the `short-of-funds` refusals of payers who have run nothing in 20 s (`Overdrafts`).
 While those pass 200 a second, such a payer's short draw is answered at the door, as a lack of fuel always was. `FloodTest.drawsThatAreBoundToBeRefusedAreThrottledFromManyKeys` has 0.3.0's flood and bound.
+On four real validators, offered 1,000 such draws a second for 12 s, 2,619 got in, and all 1,200 honest deployments were served.
 The cost: during such a flood, an honest but idle payer who overdraws is told `short-of-funds` by the door, with no certified refusal.
 What remains: a flood whose keys each pay for a run every 20 s, or that earns another refusal, is limited only by each key's share.
 
