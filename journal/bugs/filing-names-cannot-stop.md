@@ -8,10 +8,11 @@
 - Meanwhile: keep one message for each name; the work is counted and bounded, and loses nothing
 
 Each name in a term is filed in its owner's table, for the collector. A list of 1,600 names whose owners each have a page of 16 KB makes a cut of 16 million ticks, where the limit is 8 million.
-The machine's part of it took 38 ms. A term can name 2,600 owners, and one activation can take 17 terms. Waits for the disk, and the balances of an isolated deployment's 32-byte arguments, cannot stop either.
+The machine's part of it took 38 ms. A term can name 2,600 owners. One activation could take 17 terms, which [ran a validator out of heap](many-owners-fill-heap.md). It now has two terms' worth, or about 55 million ticks by that rate. Waits for the disk, and the balances of an isolated deployment's 32-byte arguments, cannot stop either.
 
 | Considered | Why not |
 |---|---|
 | Filing over several cuts | Until a term is filed the collector may drop what it holds, so one user could keep the collector waiting for everyone |
+| Filing from a queue, with the collector checking each drop against it | A taken term's names are unfiled before its successor's are filed, so each drop must read every queued term, and a slip drops live state. That risks tokens to save tenths of a second |
 | One table for all names in others' terms | Smaller pages gain a factor of under three, and every search would read two ranges |
 | Fewer owners in a term | It would break lists that work today, and bring [N15](large-programs-fill-a-list.md) back |

@@ -23,6 +23,8 @@ The first version stopped once the state seemed to be back, and a model tester t
 
 **What is left.** Nothing that was signed bounds what a run stores, and the disk is finite, so some run must wait. Others wait with it if the state is out by then.
 A rehearsal cannot foresee another program's answer, which may come days later from another deployment. Nor can such a call be undone, since others have seen its question.
+Nor can it be kept out: until the answer comes it looks just like a call that stays within its deposit, which is promised not to wait. If none of many such calls may then hold the state, all their copies must be stored at once, for nothing. So for an answer that comes later, no fix keeps the other promises.
+A stranger's listener can also use a long call's deposit up just before rationing begins.
 A longer rehearsal only moves the limit for loops. A program's own runs are not put off, since that would change the order of their output.
 
 | Rejected | Why |
@@ -30,4 +32,6 @@ A longer rehearsal only moves the limit for loops. A program's own runs are not 
 | Undoing the call | Its steps are burnt, and the proof does not cover taking them twice |
 | Letting the body that puts state back go through | The copy is then stored for nothing, by any number of calls |
 | One such overdraft for each program | A second call holds the contract as before, and programs are cheap |
+| Rehearsing through other programs | It foresees only an answer that comes at once, and the caller's own code could use the room up before that. Keeping it needs a new order of a run's tasks |
+| An overdraft for which the state's own deposit is held | It covers one call. The next must be kept out before it is known to copy, or hold the contract as before |
 | Asking room for a copy of every call that takes state | Calls that stay within their deposits would wait |

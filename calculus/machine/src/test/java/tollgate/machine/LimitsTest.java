@@ -1,13 +1,16 @@
 package tollgate.machine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -29,7 +32,6 @@ import tollgate.machine.value.Fault;
 
 /** The machine's ceilings, at their edges. */
 class LimitsTest {
-  private static final int SMALL_STACK_BYTES = 512 * 1024;
   private static final int PADDING_BYTES = 50_000;
 
   @ParameterizedTest
@@ -192,8 +194,31 @@ class LimitsTest {
     assertThat(world.machine.held(World.address("caller"))).isZero();
   }
 
-  @Test
-  void theDeepestProgramRunsOnTheDeepestValueWithinHalfAMebibyteOfStack() throws Exception {
+  /**
+   * A frame's size depends on how its method was compiled, so each case has a JVM of its own. The
+   * second has the largest frames, and a thread has 1,024 KiB.
+   */
+  @ParameterizedTest
+  @CsvSource({"512, -Xint", "768, -XX:TieredStopAtLevel=3 -Xbatch -XX:CompileThresholdScaling=0.1"})
+  void theDeepestProgramRunsOnTheDeepestValueWithinASmallStack(String stackKib, String options)
+      throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(options.split(" ", -1)));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), getClass().getName(), stackKib));
+    Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(jvm.getInputStream().readAllBytes(), UTF_8);
+    assertThat(jvm.waitFor()).as(output).isZero();
+  }
+
+  public static void main(String[] args) throws Exception {
+    for (int round = 0; round < 2; round++) {
+      runTheDeepest(Long.parseLong(args[0]) << 10);
+    }
+  }
+
+  private static void runTheDeepest(long stackBytes) throws Exception {
     Data deep = Data.NIL;
     for (int depth = 1; depth < Limits.VALUE_DEPTH_MAX; depth++) {
       deep = new Data.MapOf(List.of(new Data.Entry(deep, Data.NIL)));
@@ -219,7 +244,7 @@ class LimitsTest {
       world.deploy("a", (VerifiedProgram) Checker.check(ProgramCodec.encode(program)));
     }
     FutureTask<Integer> run = new FutureTask<>(world::settle);
-    Thread.ofPlatform().stackSize(SMALL_STACK_BYTES).start(run);
+    Thread.ofPlatform().stackSize(stackBytes).start(run);
     run.get();
     assertThat(world.machine.census().messages()).isEqualTo(3);
     assertThat(world.history)

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
@@ -71,6 +72,30 @@ class RecordsTest {
     world.cutAt(world.timeMs + Leftovers.RETIRED_MEMORY_MS);
     assertThat(world.machine.hasRetired(Hash.ofText("deployment 0"))).isFalse();
     assertThat(world.records).as("only the counters").hasSize(1);
+  }
+
+  /** The bound that release 0.3.0 met. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/pages-cost-more.md", withExceptions = AssertionError.class)
+  void thatBidWritesUnder8000Bytes() {
+    World world = auctionWithBids(5_000);
+    world.deploy("last", BID, new Data.Int(2));
+    assertThat(writtenBytes(world.cut())).isLessThan(8_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/pages-cost-more.md", withExceptions = AssertionError.class)
+  void aLargeValueIsStoredOnceHoweverManyTermsHoldIt() {
+    String source =
+        """
+        param text: String
+        new loop in {
+          contract loop(@i) = { if (i > 0) { for (<- @"c") { @"d"!(text) } | loop!(i - 1) } } | loop!(100)
+        }""";
+    World world = new World();
+    world.deploy("ada", source, new Data.Text("x".repeat(60_000)));
+    world.settle();
+    assertThat(world.storedBytes()).isBetween(60_000L, 60_000L + 100 * 500);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.load.Desk;
 import tollgate.load.workload.Invocation;
 import tollgate.protocol.Receipt;
@@ -21,10 +22,12 @@ import tollgate.protocol.Receipt;
 class LargeContractsTest {
   private static final boolean IS_FULL = System.getProperty("tollgate.full") != null;
 
-  /** More than a receive may pass over, so a call that searched would fail. */
+  /** So many that a call which searched would take far more work. */
   private static final int MANY = 5_000;
 
   private static final long CLOSE_MS = Desk.START_MS + 86_400_000;
+
+  private double growthMax = 2;
 
   @Test
   void anOrderBookServesTheBestAndOldestOfferAndCancelsAny() {
@@ -77,6 +80,10 @@ class LargeContractsTest {
 
   @Test
   void aRegistryKeepsOneEntryForEachCarrier() {
+    useARegistry();
+  }
+
+  private void useARegistry() {
     int carriers = IS_FULL ? 40_000 : MANY;
     Crowd crowd = new Crowd(carriers);
     Receipt registry = crowd.run(crowd.by(0, "large/registry.rho", "eu"));
@@ -102,6 +109,14 @@ class LargeContractsTest {
     crowd.run(register.apply(last, ""));
     assertThat(crowd.run(lookUp.apply(last)).effects().output()).containsExactly("\"\"");
     assertThat(crowd.run(lookUp.apply(1)).effects().output()).containsExactly("\"carrier 1\"");
+  }
+
+  /** The bound that this test had at first. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/pages-cost-more.md", withExceptions = AssertionError.class)
+  void aLargeRegistryTakesAtMostHalfAsMuchWorkAgain() {
+    growthMax = 1.5;
+    useARegistry();
   }
 
   @Test
@@ -150,7 +165,7 @@ class LargeContractsTest {
   }
 
   /** A later call of a name may take twice the work of the first, since the tables grow deeper. */
-  private static void cost(
+  private void cost(
       Crowd crowd, Map<String, Long> small, String name, Invocation call, String... output) {
     long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     Receipt receipt = crowd.run(call);
@@ -158,7 +173,7 @@ class LargeContractsTest {
         (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs) / 1000;
     assertThat(receipt.effects().output()).containsExactly(output);
     small.putIfAbsent(name, crowd.workTicks);
-    assertThat(crowd.workTicks).as(name).isBetween(1L, 2 * small.get(name));
+    assertThat(crowd.workTicks).as(name).isBetween(1L, (long) (growthMax * small.get(name)));
     if (IS_FULL) {
       System.out.printf(
           "%s: %d tokens, %d ticks, %d µs%n",
