@@ -19,4 +19,4 @@ Checking every doubt on the way to tokens, and not only products, refused the or
 
 **Cost.** With no test of the time, a factor of over about 2.9 million on elapsed milliseconds is refused, even in a program that retires sooner.
 
-**What remains.** A running total is taken to stay within the supply or the time, or one step if that is more. That is false of one that adds `now() * rate` on each call. Other faults on the state alone are looked for only while tokens are in hand. The libraries do not run `deploy`'s checks of arguments.
+**What remains.** [A running total can still overflow](running-total-overflows.md). Other faults on the state alone are looked for only while tokens are in hand. The libraries do not run `deploy`'s checks of arguments.

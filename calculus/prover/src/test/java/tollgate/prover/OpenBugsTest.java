@@ -2,8 +2,12 @@ package tollgate.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.Instance;
 
 class OpenBugsTest {
   @Test
@@ -18,5 +22,25 @@ class OpenBugsTest {
           walk!(items)
         }""";
     assertThat(Prover.prove(source)).isInstanceOf(Proof.class);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/running-total-overflows.md")
+  void aTotalThatSixCallsOverflowIsRefused() {
+    String source =
+        """
+        param rate: Nat
+        new claim, state in { publish claim | state!(0, draw(payer, 5000)) |
+          contract claim() = { for (@total, @pot <- state) {
+            split pot at 10 into due, rest { deposit(due, caller()) | state!(total + now() * rate, rest) }
+            else { state!(total, pot) } } } }""";
+    Instance call =
+        Prover.prove(source)
+            .orThrow()
+            .program()
+            .instantiate(List.of(new Data.Int(1_000_000)), List.of(Hash.ZERO))
+            .instanceOrThrow();
+    assertThat(Inspection.objectionToArguments(call, () -> 1_000_000, 1_800_000_000_000L))
+        .isPresent();
   }
 }
