@@ -17,6 +17,9 @@ One difference from 0.3.0 stays, since the ledger's rule changed: calls, and pay
 **Checked.** A model that wrote none of them compared the 16 groups of tests that changed with their earlier forms, and found each as strict. `FuzzTest` asks for more proofs, but for a smaller share of its mutants: 4.2% in place of 6.3%.
 Of the other rows that had not been judged, T6 and T13 to T15 passed, and T9, T10, T12 and T16 were looser. [The index](README.md) has each.
 
+**Two of the machine's were changed since.** `LimitsTest` ran the deepest program in 512 KiB of stack, and overflowed now and then, by how its methods were compiled. It now has 512 KiB interpreted, and 768 KiB with the JIT's largest frames, which is looser.
+Those frames overflow 512 KiB at `835e1fa5` too, and a validator's threads have 1,024. `RationedHistoriesTest` keeps its 2,000 s for its usual seeds. A wider search allows what the promised rate of lending needs, up to 5,000.
+
 **The whole default run,** at its full rate, once each. The machine's 32 cores were shared, with a load average of 50 to 130.
 
 | Validators | Commit | Deployments | Result |

@@ -195,11 +195,15 @@ class RationedHistoriesTest {
     } while (world.machine.carried() > 0 || world.machine.nextTimerMs().isPresent());
   }
 
-  /** More than usual only if lending all that is unpaid, at the promised rate, takes longer. */
+  /** A wider search meets seeds whose lending, at the promised rate, takes longer. */
   private int secondsToEnd() {
+    if (Integer.getInteger("tollgate.seeds") == null) {
+      return 2_000;
+    }
     double unpaid = (double) world.machine.usage().unpaidUnits();
     long free = Tariff.units(CollectorTest.SCARCE.unpaidBytesMax());
-    return (int) Math.max(2_000, 1.2 * unpaid * unpaid / (2 * free * Credit.UNITS_PER_SECOND));
+    return (int)
+        Math.clamp(1.2 * unpaid * unpaid / (2 * free * Credit.UNITS_PER_SECOND), 2_000, 5_000);
   }
 
   private void cut(long afterMs) {

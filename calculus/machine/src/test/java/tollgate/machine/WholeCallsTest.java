@@ -34,8 +34,7 @@ class WholeCallsTest {
           """
           for (@=who, _ <- members & <- turn) { members!(who, true) | turn!() }
           until now() else { for (<- turn) { turn!() | ADD } }""",
-          BY_AN_EMPTY_ENTRY,
-          "later!(who, large) at now() + 20");
+          BY_AN_EMPTY_ENTRY);
 
   private World world;
 
@@ -55,12 +54,11 @@ class WholeCallsTest {
             ? Budget.DEFAULT
             : new Budget(slice, 16 * slice, 250 * slice, 8 * slice, 9, 200),
         """
-        new enrol, add, later, members, turn in {
+        new enrol, add, members, turn in {
           publish enrol | turn!() | contract add(@who: Int, @large: Bool) = { ADD } |
-          contract later(@who: Int, @large: Bool) = { %s } |
           contract enrol(@who: Int, @large: Bool) = { %s }
         }"""
-            .formatted(BY_AN_EMPTY_ENTRY, lookUp)
+            .formatted(lookUp)
             .replace("ADD", "if (large) { @\"copies\"!(text) } | members!(who, true) | emit(who)"));
     for (int call = 0; call < 8 * MEMBERS; call++) {
       boolean isLarge = call < 4 * MEMBERS || random.nextBoolean();
@@ -106,13 +104,14 @@ class WholeCallsTest {
   @Test
   void anEntryThatGoesBackIsStillOlderThanTheEmptyOne() {
     start(
-        Budget.DEFAULT,
+        new Budget(100, 100, 250_000, 115_000, 9, 200),
         """
         new visit, fill, rows, out(`rho:io:stdout`) in {
           publish visit | publish fill |
           contract fill(@i: Int) = { rows!((i, 0), true) } |
           contract visit(@i: Int) = {
-            let @key <- (i, 0) in { rows!(key, false) | for (@=key, @isIn: Bool <- rows) { @"copies"!(text, text) | out!(isIn) } }
+            let @key <- (i, 0) in { rows!(key, false) | for (@=key, @isIn: Bool <- rows) { @"copies"!(text, text) | out!(isIn) |
+              for (@=key, _ <- rows) { Nil } } }
           }
         }""");
     String fills =
@@ -129,6 +128,25 @@ class WholeCallsTest {
     assertThat(world.history)
         .flatMap(Progress::output)
         .containsExactly("true", "true", "true", "true");
+  }
+
+  @Test
+  void timersThatSendAnEmptyEntryAddItOnce() {
+    start(
+        Budget.DEFAULT,
+        """
+        new enrol, admit, members in {
+          publish enrol | contract enrol() = { admit!(1, "%s") at 500 } |
+          contract admit(@who: Int, @roomToBegin: String) = { %s }
+        }"""
+            .formatted("x".repeat(3_000), BY_AN_EMPTY_ENTRY)
+            .replace("ADD", "@\"copies\"!(text, text) | members!(who, true) | emit(who)"));
+    String enrol = "param spareBytes: Nat\nimport enrol\nenrol!()";
+    IntStream.range(0, 3).forEach(_ -> world.deploy("ann", enrol, new Data.Int(8_000)));
+    world.cut();
+    finish();
+
+    assertThat(world.history).flatMap(Progress::events).hasSize(1);
   }
 
   @Test
