@@ -68,7 +68,7 @@ final class Backlogs {
   }
 
   /** If so it asks again, in case the marker was lost with its link. */
-  boolean isBackedUp(int peer) {
+  private boolean isBackedUp(int peer) {
     boolean isLate = loop.nowMicros() - unansweredSinceMicros[peer] > PROMPT_MICROS;
     if (isLate && loop.nowMicros() - askedMicros[peer] > PROMPT_MICROS) {
       ask(peer);

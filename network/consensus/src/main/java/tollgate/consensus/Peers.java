@@ -74,8 +74,8 @@ final class Peers {
   }
 
   /**
-   * Sends what may have been sent before, and will be again if need be. If it is bulky it does not
-   * go behind a backlog, which may hold the last copy, and behind which votes wait.
+   * Sends what may have been sent before, and that its receiver can ask for. If it is bulky it does
+   * not go behind a backlog, which may hold the last copy, and behind which votes wait.
    */
   void sendAgain(int[] peers, Message message) {
     byte[] frame = message.toFrame();
@@ -91,14 +91,12 @@ final class Peers {
     backlogs.onAnswer(peer, answer.nonce());
   }
 
-  /** Sends what a peer asked for, at the cost of its share, and as for {@link #sendAgain}. */
+  /** Sends what a peer asked for, at the cost of its share. */
   void reply(int peer, Message message) {
     byte[] frame = message.toFrame();
     long costMicros = (REPLY_OVERHEAD_BYTES + frame.length) * 1_000_000L / replyBytesPerSecond;
     paidUntilMicros[peer] = Math.max(paidUntilMicros[peer], host.loop().nowMicros()) + costMicros;
-    if (frame.length < BULKY_BYTES || !backlogs.isBackedUp(peer)) {
-      send(new int[] {peer}, frame);
-    }
+    send(new int[] {peer}, frame);
   }
 
   /** Whether a peer has some of its share left. A small request can call for a large reply. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,6 +58,7 @@ final class Cluster {
   Predicate<Member> isDoor = _ -> true;
   BiPredicate<Integer, Integer> seemsUnlinked = (_, _) -> false;
   long extraDelayMicros;
+  IntToLongFunction distanceMicros = _ -> 0;
   long bytesSent;
 
   /** What each member can send in a second, to all its peers together. */
@@ -195,6 +197,8 @@ final class Cluster {
         : get(from).core.taskMicros()
             + get(from).queueMicros(frame)
             + extraDelayMicros
+            + distanceMicros.applyAsLong(from)
+            + distanceMicros.applyAsLong(to)
             + ROUND_TRIP_MS[from % 4][to % 4] * 500L
             + world.random().nextLong(costs.scale() > 0 ? Costs.JITTER_MICROS : 2_000);
   }

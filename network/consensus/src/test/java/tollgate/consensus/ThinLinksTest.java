@@ -32,6 +32,27 @@ final class ThinLinksTest {
     assertThat(cluster.waitMs(1)).isLessThan(2 * sendingMs);
   }
 
+  /** A marker is always on its way to it, though nothing queues. It must fetch one whole lane. */
+  @Test
+  void aFarValidatorUnderSteadyLoadIsSentWhatItAsksFor() {
+    Cluster cluster = new Cluster(1, 4, Tuning.STANDARD);
+    cluster.awaitReady();
+    int leader = cluster.leader().index;
+    int far = (leader + 2) % 4;
+    int unlinked = (leader + 1) % 4;
+    cluster.distanceMicros = member -> member == far ? 350_000 : 0;
+    int[] doors = {leader, unlinked, (leader + 3) % 4};
+    for (int i = 0; i < 600; i++) {
+      if (i == 100) {
+        cluster.isCut = (from, to) -> from == unlinked && to == far;
+      }
+      cluster.get(doors[i % 3]).submit(PAYLOAD_BYTES);
+      cluster.world.runFor(SECOND / 30);
+    }
+
+    assertThat(cluster.get(far).executedHeight).isGreaterThan(cluster.height() - 100);
+  }
+
   @Test
   void aBurstThatWasLostWithItsMarkersIsSentAgain() {
     Cluster cluster = new Cluster(1, 4, Tuning.STANDARD);
