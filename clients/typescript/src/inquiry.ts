@@ -48,6 +48,8 @@ class Inquiry<T> {
   readonly #prunings = new Denials();
   readonly #answered: Peer[] = [];
   readonly #toAskAgain: Peer[] = [];
+  /** The last error of each that has been asked, and has not answered since. */
+  readonly #unheard = new Map<Peer, ApiError["code"]>();
   readonly #timers = new Timers();
   #setback = new ApiError("unreachable", "no validator answered in time");
   #pauseMs = PAUSE_MS_MIN;
@@ -85,6 +87,16 @@ class Inquiry<T> {
     );
   }
 
+  /** Whether one that is up has yet to say that it lacks the answer. It may be the archive. */
+  get #mayBeCrowdedOut(): boolean {
+    return (
+      this.#tally.skipsWhatIsPruned === true &&
+      [...this.#unheard].some(
+        ([peer, code]) => code === "busy" || (code === "unreachable" && peer.hasAnsweredLately),
+      )
+    );
+  }
+
   /** @param patienceMs how long those whom it now asks may take before they are overdue */
   #advance(patienceMs: number): void {
     const isDenied = this.#witnesses.size === 0 && this.#isBorneOut(this.#denials.commonest);
@@ -110,7 +122,8 @@ class Inquiry<T> {
       (haveTheFewAnswered && [...this.#open.values()].every((peer) => peer.isUnreachable));
     const isVain =
       (this.#toAskAgain.length === 0 && !this.#tally.asksAgain) ||
-      this.#denials.count + this.#prunings.count >= this.roster.witnessesMin ||
+      (this.#denials.count + this.#prunings.count >= this.roster.witnessesMin &&
+        !this.#mayBeCrowdedOut) ||
       haveTheFewAnswered;
     if ((this.#open.size === 0 && isVain) || (this.#awaited.size === 0 && willDo)) {
       this.#finish();
@@ -130,6 +143,7 @@ class Inquiry<T> {
   async #ask(peer: Peer, patienceMs: number): Promise<void> {
     const request = new AbortController();
     this.#open.set(request, peer);
+    if (!this.#unheard.has(peer)) this.#unheard.set(peer, "unreachable");
     this.#awaited.add(request);
     this.#awaitFor(request, peer, patienceMs);
     this.#after(this.#waitMs + Math.max(REQUEST_TIMEOUT_MS, patienceMs), () => request.abort());
@@ -156,6 +170,7 @@ class Inquiry<T> {
   }
 
   #onAnswer(peer: Peer, answer: T): void {
+    this.#unheard.delete(peer);
     const identity = toHex(peer.validator.voteKey);
     if (peer.standing === "left" && !this.#needsOneOnly) {
       this.#tally.hearFromFormer?.(answer, identity);
@@ -169,6 +184,7 @@ class Inquiry<T> {
 
   #onProblem(peer: Peer, problem: ApiError): void {
     this.roster.hear(problem, peer);
+    this.#unheard.set(peer, problem.code);
     const identity = toHex(peer.validator.voteKey);
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
     const isDenial = !isOwnFault && !problem.needsArchive && peer.standing !== "left";
@@ -199,6 +215,10 @@ class Inquiry<T> {
     const isHarmless =
       this.#needsOneOnly && denial?.problem.code === "unknown" && lack?.code !== "pruned";
     if (denial && (this.#isBorneOut(denial) || isHarmless)) return denial.problem;
+    if (lack && this.#mayBeCrowdedOut) {
+      const message = "a validator that may have older receipts is too busy to say";
+      return new ApiError("not-ready", message, "unconfirmed");
+    }
     if (lack) return lack;
     return this.#witnesses.size === 0 && denial === undefined
       ? this.#setback

@@ -25,6 +25,7 @@ export class Lack extends ApiError {
  * believed only of heights that all others lack.
  */
 export class PageTally implements Tally<History> {
+  readonly skipsWhatIsPruned = true;
   /** Those that reach furthest come first. */
   readonly #pages: { page: History; reach: Place; validator: string; isMember: boolean }[] = [];
   readonly #items = new Map<string, News>();

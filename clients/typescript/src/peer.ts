@@ -9,6 +9,7 @@ import { Shared } from "./shared.js";
 const BINARY = "application/octet-stream";
 const ANSWER_BYTES_MAX = 32 * 1024 * 1024;
 const SUSPECT_MS = 5_000;
+const LATELY_MS = 30_000;
 const LIAR_MS = 60_000;
 
 export interface Request {
@@ -29,11 +30,17 @@ export class Peer {
   #avoidedUntilMs = 0;
   #silentUntilMs = 0;
   #heardMs = -Infinity;
+  #answeredMs = -Infinity;
 
   constructor(readonly validator: Validator) {}
 
   get isAvoided(): boolean {
     return performance.now() < Math.max(this.#avoidedUntilMs, this.#silentUntilMs);
+  }
+
+  /** If so, a read of it that times out has met a crowd, and not a validator that is down. */
+  get hasAnsweredLately(): boolean {
+    return performance.now() - this.#answeredMs < LATELY_MS;
   }
 
   onHeard(): void {
@@ -85,8 +92,9 @@ export class Peer {
     });
     this.isUnreachable = false;
     demand(response.body !== null, "the answer has no body");
-    if (response.status === 200) return response.body;
-    throw problemIn(response.status, await collect(response.body));
+    if (response.status !== 200) throw problemIn(response.status, await collect(response.body));
+    this.#answeredMs = performance.now();
+    return response.body;
   }
 }
 

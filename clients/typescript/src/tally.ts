@@ -9,6 +9,8 @@ export interface Tally<T> {
   hearOfLack?(problem: ApiError, validator: string): void;
   /** Whether answers change with the ledger, so that those who differ may yet agree. */
   readonly asksAgain?: boolean;
+  /** Whether a reader who is told `pruned` skips ahead, and so loses what was not. */
+  readonly skipsWhatIsPruned?: boolean;
   /** How many more answers to ask for. With none, the verdict is there. */
   readonly wanted: number;
   /** What the answers so far come to, if they are enough. The others may no longer keep it. */

@@ -227,6 +227,16 @@ test("a liar who ends where an honest page does cannot say that it is the last",
   assert.equal(tally.verdict(false)?.result.more, true);
 });
 
+test("an archive that is crowded is asked again, and is not taken to have pruned", async (t) => {
+  const pruned = Array<StandIn>(3).fill(keepingFrom(heightAt(all.length - 1) + 1));
+  for (const setback of [saying(429, "busy"), hangingUp]) {
+    let left = 3;
+    const crowded = onlyAt(/history/, (...asked) => (left-- > 0 ? setback : passingOn)(...asked));
+    const { client } = await clientOf(net.network, t, [crowded, ...pruned]);
+    assert.deepEqual(await heardBy(client, AbortSignal.timeout(30_000), "0.0"), cursors);
+  }
+});
+
 test("an archive that is cut off still gives what it has", async (t) => {
   const height = heightAt(all.length - 1);
   const stale = onlyAt(/status/, sending(JSON.stringify({ phase: "stale", height: 1e9 })));

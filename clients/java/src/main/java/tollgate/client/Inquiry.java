@@ -3,8 +3,10 @@ package tollgate.client;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -26,6 +28,11 @@ final class Inquiry<T> implements Dispatch.Job {
   private static final long PAUSE_MS_MAX = 500;
   private static final Problem UNCONFIRMED =
       new Problem(ErrorCode.NOT_READY, "unconfirmed", "too few validators bear out the answer");
+  private static final Problem CROWDED_OUT =
+      new Problem(
+          ErrorCode.NOT_READY,
+          "unconfirmed",
+          "a validator that may have older receipts is too busy to say");
 
   /** One question to one validator. */
   private static final class Request {
@@ -55,6 +62,10 @@ final class Inquiry<T> implements Dispatch.Job {
   private final Denials prunings = new Denials();
   private final List<Peer> answered = new ArrayList<>();
   private final Queue<Peer> toAskAgain = new ArrayDeque<>();
+
+  /** The last error of each that has been asked, and has not answered since. */
+  private final Map<Peer, ErrorCode> unheard = new HashMap<>();
+
   private @Nullable ScheduledFuture<?> deadline;
   private Problem setback = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private long pauseMs = PAUSE_MS_MIN;
@@ -113,7 +124,7 @@ final class Inquiry<T> implements Dispatch.Job {
     boolean haveTheFewAnswered = haveOthersPruned() && tally.verdict(true).isPresent();
     boolean isVain =
         (toAskAgain.isEmpty() && !tally.asksAgain())
-            || denials.count() + prunings.count() >= enough()
+            || (denials.count() + prunings.count() >= enough() && !mayBeCrowdedOut())
             || haveTheFewAnswered;
     // A slow validator may be the true archive, so it is waited for unless it has already failed.
     boolean willDo =
@@ -140,6 +151,7 @@ final class Inquiry<T> implements Dispatch.Job {
 
   private void ask(Request request, long patienceMs) {
     open.add(request);
+    unheard.putIfAbsent(request.peer, ErrorCode.UNREACHABLE);
     awaited.add(request);
     CompletableFuture.completedFuture(request.peer.api())
         .thenCompose(question)
@@ -173,6 +185,7 @@ final class Inquiry<T> implements Dispatch.Job {
     if (result.isDone()) {
       return;
     }
+    unheard.remove(peer);
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();
     }
@@ -189,6 +202,7 @@ final class Inquiry<T> implements Dispatch.Job {
 
   private void onProblem(Peer peer, Throwable thrown) {
     Problem problem = ApiException.problemOf(thrown);
+    unheard.put(peer, problem.code());
     // To wait in vain at every validator in turn would take far too long.
     boolean needsArchive =
         waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
@@ -213,6 +227,17 @@ final class Inquiry<T> implements Dispatch.Job {
   /** A few are enough, as for a page, but they cannot end a search for an archive. */
   private boolean isBorneOut(Denials.Denial denial) {
     return denial.count() >= Math.clamp(prunings.count() + 1L, dispatch.fewWitnesses(), enough());
+  }
+
+  /** Whether one that is up has yet to say that it lacks the answer. It may be the archive. */
+  private boolean mayBeCrowdedOut() {
+    return tally.skipsWhatIsPruned()
+        && unheard.entrySet().stream()
+            .anyMatch(
+                it ->
+                    it.getValue() == ErrorCode.BUSY
+                        || (it.getValue() == ErrorCode.UNREACHABLE
+                            && it.getKey().api().hasAnsweredLately()));
   }
 
   private boolean haveOthersPruned() {
@@ -246,8 +271,8 @@ final class Inquiry<T> implements Dispatch.Job {
     return denials
         .commonest()
         .filter(it -> isBorneOut(it) || (it.problem().code() == ErrorCode.UNKNOWN && isHarmless))
-        .or(() -> lack)
         .map(Denials.Denial::problem)
+        .or(() -> lack.map(it -> mayBeCrowdedOut() ? CROWDED_OUT : it.problem()))
         .orElse(witnesses.isEmpty() && denials.count() == 0 ? setback : UNCONFIRMED);
   }
 }

@@ -60,6 +60,11 @@ final class PageTally implements Tally<History> {
   }
 
   @Override
+  public boolean skipsWhatIsPruned() {
+    return true;
+  }
+
+  @Override
   public void hear(PublicKey validator, History page) {
     vouched.put(validator, reachOf(page));
     hearFromFormer(validator, page);

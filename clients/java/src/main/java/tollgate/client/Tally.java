@@ -12,6 +12,11 @@ interface Tally<T> {
     return false;
   }
 
+  /** Whether a reader who is told {@code pruned} skips ahead, and so loses what was not. */
+  default boolean skipsWhatIsPruned() {
+    return false;
+  }
+
   /** One that has left may still be the only archive, but it bears out no one else. */
   default void hearFromFormer(PublicKey validator, T answer) {}
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import tollgate.client.http.Call;
 import tollgate.client.http.Response;
@@ -47,8 +48,11 @@ public final class ValidatorApi {
 
   private static final Set<String> CURRENT_PHASES = Set.of("ready", "filling");
 
+  private static final long LATELY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final Line line;
   private final Threads threads;
+  private volatile long answeredNanos = System.nanoTime() - LATELY_NANOS;
 
   ValidatorApi(Line line, Threads threads) {
     this.line = line;
@@ -62,7 +66,18 @@ public final class ValidatorApi {
   /** A validator that is not ready answers this too. */
   public CompletableFuture<Status> status() {
     return line.read(Call.get("/v1/status").forJson(), 0)
-        .thenApply(response -> Status.fromJson(JsonValue.parse(response.body().array())));
+        .thenApply(response -> Status.fromJson(JsonValue.parse(response.body().array())))
+        .thenApply(this::noted);
+  }
+
+  /** If so, a read of it that times out has met a crowd, and not a validator that is down. */
+  boolean hasAnsweredLately() {
+    return System.nanoTime() - answeredNanos < LATELY_NANOS;
+  }
+
+  private <T> T noted(T answer) {
+    answeredNanos = System.nanoTime();
+    return answer;
   }
 
   /** Hands in an approved change of committee. Only a handover shows that it took effect. */
@@ -347,7 +362,7 @@ public final class ValidatorApi {
   }
 
   private CompletableFuture<byte[]> body(Call call, long waitMs) {
-    return line.read(call, waitMs).thenApply(ValidatorApi::successfulBody);
+    return line.read(call, waitMs).thenApply(ValidatorApi::successfulBody).thenApply(this::noted);
   }
 
   private CertifiedReceipt verified(CertifiedReceipt claim) {

@@ -299,6 +299,26 @@ class HistoryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"BUSY", "UNREACHABLE"})
+  void anArchiveThatIsCrowdedIsAskedAgainAndIsNotTakenToHavePruned(ErrorCode setback) {
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    var whole = network.get(0).routes;
+    AtomicInteger left = new AtomicInteger(3);
+    network.get(0).refuseReads(new Problem(setback, "later"));
+    network.get(0).routes =
+        uri ->
+            whole
+                .apply(uri)
+                .filter(_ -> !uri.getPath().endsWith("/history") || left.decrementAndGet() < 0);
+    assertThat(followed("0.0")).isEqualTo(all);
+
+    left.set(Integer.MAX_VALUE);
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
+      assertThat(hasty.news(SUBJECT, "0.0", 0).handle((page, _) -> page).join()).isNull();
+    }
+  }
+
   /** As it does after the last receipt of a purse in a very large cut. */
   @Test
   void norWhatFollowsAnArchivesEmptyPage() {
