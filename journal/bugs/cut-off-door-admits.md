@@ -20,7 +20,7 @@ In the simulator, one of 4, four of 8 and three of 13 admit nothing from 2 s on 
 | Close when nothing is final for 1.5 s | That turns everyone away at a slow change of leader |
 | Judge by a sample of peers | A sample can fall on the third that may be out, and close a door that has a quorum |
 
-**The test was replaced.** The old one sent what was turned away to the same door again, and counted that as waiting, so no refusal could pass it. The new one demands that nothing is admitted, and that all are served after healing.
+**The test was replaced.** The old one sent what was turned away to the same door again, and counted that as waiting, so no refusal could pass it. The new one has the same load, and demands that each is turned away before healing and served after it. Its first form had dropped the load beside the fault, which a model checker noticed.
 
 **Cost.** With no vote to spare, a needed validator that pauses for over 1.7 s closes all doors until it answers. Clients send again.
 

@@ -6,6 +6,7 @@ import static tollgate.sim.world.Cluster.SECOND;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,10 +90,16 @@ class BoundsUnderFaultsTest {
     List<Integer> side =
         IntStream.rangeClosed(1, away).mapToObj(i -> (rig.leader() + i) % size).toList();
     Runnable heal = cutOff(rig, side);
-    rig.world.runFor(afterSeconds * SECOND);
+    rig.payFor(afterSeconds);
+    ToLongFunction<Count> total = what -> side.stream().mapToLong(it -> rig.count(it, what)).sum();
+    long admittedBefore = total.applyAsLong(Count.ADMITTED);
+    long refusedBefore = total.applyAsLong(Count.NOT_ADMITTED);
     Payers payers = new Payers(rig, side.stream().mapToInt(it -> it)).payFor(3);
-    long admitted = side.stream().mapToLong(it -> rig.count(it, Count.ADMITTED)).sum();
+    long admitted = total.applyAsLong(Count.ADMITTED) - admittedBefore;
+    long refused = total.applyAsLong(Count.NOT_ADMITTED) - refusedBefore;
+    assertThat(admitted + refused).as("answered before healing").isGreaterThanOrEqualTo(30);
     heal.run();
+    rig.payFor(3);
     rig.await("all are served once it has healed", () -> payers.waitsMs().size() == 30);
     return admitted;
   }
