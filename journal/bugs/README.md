@@ -66,6 +66,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`count` of an item depends on the order of `|`](count-beside-payment.md) | `break-programs/count-beside-payment-is-zero` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [`count` of a stack in a collection is taken too early](count-of-item-too-early.md) | `programs/count-of-collected-stack` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [One crash as a recovery ends leaves the network halted](crash-at-end-of-recovery.md) | `upkeep/crash-at-end-of-recovery-halts` | [`HandoverCrashTest.aLostDiskThatCrashesAsARecoveryEndsVotesInTheNextEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [Followers from the oldest height skipped an archive that was crowded](crowded-archive-is-skipped.md) | `break-door/crowded-archive-is-skipped` | [`HistoryTest.anArchiveThatIsCrowdedIsAskedAgainAndIsNotTakenToHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [Copies of a deployment that was crowded out add to its payer's load](crowded-copies-burden-payer.md) | the second lead under "Door" | [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [What does not match on a contract's own name loses its state, or locks its entries](crowded-loses-state.md) | `money/waiting-calls-crowd-out-state`, `money/tuple-key-locks-escrow`, `break-machine3/given-back-entry-loses-place` | [`LongSearchTest`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`WholeCallsTest.anEntryThatGoesBackIsStillOlderThanTheEmptyOne`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [One false cursor made a follower deaf for good](cursor-index-out-of-range.md) | `users/cursor-index-out-of-range` | [`HistoryTest.aCursorThatNoValidatorTakesIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a cursor that no validator takes" |
