@@ -3,10 +3,12 @@
 - Ids: N57
 - Status: open
 - Found by: a model, from the list of known bugs
-- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java)
+- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java)
 - Exposed: authors of such recursions
 - Meanwhile: run them in a funding slot
 
 **How it shows.** Quicksort, merge sort and other recursions that an answer on a return channel steers are `unbounded`. A list in a contract's state is reserved for at its limit. Nothing is paid wrongly.
 
 **Cause.** A toll is a form over a message's own fields, and says nothing of the size of an answer. No checker finds every bound, and stronger proofs need a new version of programs. That was not tried.
+
+**A cost of [seeing growth behind a `delete`](growth-behind-a-delete.md).** A map that gets a caller's key and loses it again in one step proved before, and is now refused while tokens are at stake. One of the prover's stories did that, and was rewritten. A test of the map's size gets it through.

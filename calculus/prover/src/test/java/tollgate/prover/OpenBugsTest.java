@@ -43,4 +43,15 @@ class OpenBugsTest {
     assertThat(Inspection.objectionToArguments(call, () -> 1_000_000, 1_800_000_000_000L))
         .isPresent();
   }
+
+  @Test
+  @ExpectedToFail("journal/bugs/valid-rholang-refused.md")
+  void aKeyThatIsSetAndDeletedAgainIsNoGrowth() {
+    String source =
+        """
+        new poke, state, close in { publish poke | state!({"fee": 1, "name": "x"}, draw(payer, 9)) | close!() at 9000 |
+          contract poke() = { for (@v, @pot <- state) { state!(v.set("name", "y").set(caller(), 1).delete(caller()), pot) } } |
+          for (<- close & @v, @pot <- state) { emit(v.get("fee") + 1) | deposit(pot, payer) } }""";
+    assertThat(Prover.prove(source)).isInstanceOf(Proof.class);
+  }
 }
