@@ -3,8 +3,10 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.validator.Phase;
 import tollgate.validator.history.Retention;
 
 class SettledGapTest {
@@ -25,5 +27,18 @@ class SettledGapTest {
     List<Integer> left = List.of(0, 1, 2);
     left.forEach(member -> rig.member(member).restartWith(Rig.SETTINGS.withRetention(larger)));
     left.forEach(rig::awaitReady);
+  }
+
+  @Test
+  void oneThatIsMadeAnArchiveWaitsForAMemberThatIsAway() {
+    Rig rig = new Rig(1, 4, Rig.SETTINGS.withRetention(new Retention(2_000, 40_000)));
+    rig.payFor(20);
+    rig.kill(3);
+    rig.member(0).restartWith(Rig.SETTINGS.withRetention(Retention.ARCHIVE));
+    rig.payFor(30);
+    assertThat(rig.at(0).phase()).isEqualTo(Phase.FILLING);
+
+    rig.start(3);
+    rig.awaitReady(0);
   }
 }
