@@ -15,3 +15,5 @@ An edit also ends with the first handover that lists its validator otherwise.
 **Rejected.** Keeping a founder's edit through the first handover. Only the submitter could tell that it was one, and the validator reads its own file.
 
 **Cost.** Such a change must be proposed and approved again. One that release 0.4.0 proposed or approved is not checked.
+
+**A first version refused too much.** It also compared the APIs' addresses, and so refused a submitter who reaches them through a proxy, which `MissedHandoverTest` caught. A founder's move of its API alone is therefore still undone: edit `addresses` afterwards.

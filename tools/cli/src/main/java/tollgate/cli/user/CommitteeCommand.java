@@ -263,9 +263,10 @@ final class CommitteeCommand {
     for (Seat seat : NetworkFile.seatsOf(next)) {
       PublicKey identity = seat.member().identity();
       OptionalInt index = network.indexOf(identity);
+      // A submitter may reach the APIs by a route of its own, so only peer addresses show a move.
       if (index.isPresent()
           && !cards.get().contains(identity)
-          && !network.validators().contains(seat)) {
+          && !network.validators().get(index.getAsInt()).peer().equals(seat.peer())) {
         throw Failure.of(
             "moved-since",
             "validator %d has other addresses in the network file than when this change was proposed, which would put it back at %s. Propose it again"
