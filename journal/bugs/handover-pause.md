@@ -17,6 +17,8 @@
 | Hearing a quorum | about 0.1 | 0.1 to 0.2 |
 | The whole silence, which ends with the first cut's receipts | 0.95, 1.0, 1.3 and 1.9 | 1.7, 1.9, 1.9, 2.3 and 2.7 |
 
+One of eight handovers in [the witness's whole runs](fault-tests-loosened.md) broke its bound, with 2,175 ms at a load average of 103.
+
 **Cause.** A handover is a restart inside the process. Its steps come one after another, and each grows as cores get scarce. None is most of it.
 
 **What was mended.** Before it saved the last state, a validator synced its vote log and its archive, which it had just done to sign that state. Other jobs got ahead of the save meanwhile. One that has signed now skips both.

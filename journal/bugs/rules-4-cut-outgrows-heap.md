@@ -1,6 +1,6 @@
 # Under rules 4, a cut can write or import more than the heap holds
 
-- Ids: N41
+- Ids: `machine/rules-4-cut-outgrows-heap`, N41
 - Status: fixed
 - Found by: a model developer, looking for more of [this kind](heavy-terms-fill-heap.md)
 - Test: [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java)

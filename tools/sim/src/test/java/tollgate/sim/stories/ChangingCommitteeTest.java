@@ -37,7 +37,9 @@ import tollgate.sim.faults.Lie;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.Phase;
 import tollgate.validator.Validator;
+import tollgate.validator.answer.Answer;
 import tollgate.validator.door.Admission;
+import tollgate.validator.history.CutRecord;
 
 final class ChangingCommitteeTest {
   static LongStream seeds() {
@@ -103,6 +105,25 @@ final class ChangingCommitteeTest {
     rig.world.runFor(20 * SECOND);
     Invariant.check(rig.at(0).epoch() == 1, "the committee has changed");
     assertThat(rig.longestSilenceMicros).isLessThan(2 * SECOND);
+  }
+
+  @Test
+  void aLeaverDeniesNothingThatItsDiskMayYetGiveBack() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.propose(0, rig.change(List.of(0, 1, 2, 4)));
+    rig.await("it has left", rig.at(3)::hasSeenTheEnd);
+    rig.world.runFor(SECOND);
+    List<Answer<List<CutRecord>>> answers = new ArrayList<>();
+    for (boolean isUnreadable : List.of(true, true, false)) {
+      rig.at(3).disk().setUnreadable("history", isUnreadable);
+      rig.world.runFor(isUnreadable ? 0 : 10 * SECOND);
+      rig.at(3).validator().receipts().cuts(1, 1, answers::add);
+      rig.world.runFor(SECOND);
+    }
+
+    assertThat(answers.subList(0, 2)).allMatch(Answer.Withheld.class::isInstance);
+    assertThat(answers.getLast())
+        .matches(it -> it instanceof Answer.Given<List<CutRecord>>(var cuts) && cuts.size() == 1);
   }
 
   /** One that stays drops its connections as it moves on. A leaver keeps them. */
