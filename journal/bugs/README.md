@@ -19,10 +19,10 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [One liar can make a reader skip an archive that is crowded, or hold up one that starts below what is kept](liar-passes-a-crowded-archive.md) | none | none yet |
 | [In a backlog of long calls, an entry can seem missing while a call that has it waits for other state](old-calls-cut-in.md) | none | [`LongSearchTest.soItDoesIfACallWaitsForOtherStateWhileItHasTheEntry`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
-| [A running total that gains a time or a pot's count on each call can overflow, and lock the pot](running-total-overflows.md) | `break-prover3/sums-of-products` | [`OpenBugsTest.aTotalThatSixCallsOverflowIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
+| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`OpenBugsTest.aTotalOfTokensThatGoRoundIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [No whole run of the tests was made on 2 cores](two-cores-untested.md) | N69 | none yet |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
@@ -34,7 +34,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 |---|---|---|
 | [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40 | [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
-| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42 | [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
@@ -88,6 +88,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A dry run shows tokens as held that the real run returns](dry-run-shows-false-hold.md) | `ledger/dry-run-shows-false-hold`, `ledger/N17-dry-run-opened-and-closed-purse`, N17 | [`DryRunTest`](../../ledger/state/src/test/java/tollgate/state/DryRunTest.java) |
 | [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A call to an upgradable contract holds its publisher's timers after it has ended](ended-call-holds-deadlines.md) | `break-machine3/ended-call-holds-deadlines` | [`DeadlineTest.aRunThatHasEndedHoldsNoneOfThatPublishersTimers`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
+| [An entry's own values got no check for a fault that comes on every call](entries-lock-their-tokens.md) | `programs4/keyed-entry-locks`, `programs4/heavy-argument-voids-close` | [`LocksTest.anEntryIsStateWhicheverCallMadeIt`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.anArgumentIsWeighedInAContractToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`TotalsTest.aTestOfATextsBytesKeepsItsEntryPayable`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
 | [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
 | [The explorer named false counterparties, and stated what it did not know](explorer-false-statements.md) | the explorer's faults 1 to 6 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
@@ -96,6 +97,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A payment that ran, or could still run, was said never to have run](false-never-ran.md) | `clients/n21-false-expired`, `commands/x1-invalid-then-runs`, N21, X1 | [`HandoverTest.thoseWhoHaveLeftCannotCallAPaymentExpired`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`OneValidatorsWordTest.whatLaterRulesMayTakeIsNotInvalid`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's false pin bound a call to code that was not yet on the ledger](false-pin.md) | `commands/x13-false-pin`, X13 | [`OneValidatorsWordTest.aPinIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A fast clock's announcement of new rules outlived its validator](fast-clock-announces-for-long.md) | none | [`SwitchCertificateTest.aFastClocksAnnouncementCountsNoLongerThanAnyOther`](../../network/validator/src/test/java/tollgate/validator/rules/SwitchCertificateTest.java) |
+| [A fault put an entry back behind the empty one, and a gift was paid again](fault-leaves-an-empty-entry.md) | `programs4/fault-leaves-empty-entry` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The witness's default run left out the rounds that failed, and some checks became looser after 0.3.0](fault-tests-loosened.md) | T1, T7, T8, T11 | [`LateDepositsTest`](../../tools/load/src/test/java/tollgate/load/audit/LateDepositsTest.java), [`AuditTest.anAcceptedRunFaultsForRoom`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java) |
 | [A run that prints much loses faults from its receipts](faults-lost-from-receipts.md) | `ledger/faults-lost-from-receipts`, X16 | [`ToldFaultsTest`](../../ledger/state/src/test/java/tollgate/state/ToldFaultsTest.java) |
 | [An epoch's first cut went through relays that might still be starting](first-cut-relayed.md) | G | [`FirstCutTest`](../../network/consensus/src/test/java/tollgate/consensus/FirstCutTest.java) |
@@ -206,6 +208,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
+| [A running total that gained a time or a pot's count on each call overflowed, and locked the pot](running-total-overflows.md) | `break-prover3/sums-of-products` | [`TotalsTest.noTotalLocksItsPot`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java), [`LocksTest.aRunningTotalAddsOnlyWhatIsNewOrIsTested`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
 | [A send is left out for its toll, and the rest of the deal goes on](send-left-out.md) | `programs/known-N14-N65-send-left-out`, N14, N65 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [`genesis` reads `1000,000` as 1,000 tokens, against `--decimal-mark .`](sheet-ignores-decimal-mark.md) | `operator/sheet-ignores-decimal-mark` | [`BalanceSheetTest.aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused`](../../network/node/src/test/java/tollgate/node/genesis/BalanceSheetTest.java) |
@@ -236,7 +239,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [The switch to rules 5 locks a purse that is bound to some built programs](switch-locks-bound-purse.md) | `machine/bound-purse-locked` | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
-| [An amount times the time that had passed overflowed, and locked the pot](time-overflows-a-product.md) | `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product` | [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [An amount times the time that had passed overflowed, and locked the pot](time-overflows-a-product.md) | `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product`, `programs4/split-part-hides-product`, `programs4/timer-count-product-voids` | [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aProductOfAPaymentIsSparedOnlyIfLessWouldDo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.aCountOfItsOwnTokensGoesUpToWhatItDraws`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After trouble had ended, a paused leader still cost 3 to 8 s](timeouts-stay-stretched.md) | `core/timeouts-stay-stretched` | [`SlowLinksTest.onceLinksAreQuickAgainAPausedLeaderIsReplacedWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java), [`SlowLinksTest.soItIsOnceCutsAreNoLongerLost`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |
 | [TLS buffers lie outside the API's limits, and use up direct memory](tls-buffers.md) | `guards/tls-slow-readers-exhaust-direct-memory`, N48 | [`ReservationTest.halfSentTlsRecordsCountAndADroppedConnectionClosesAtOnce`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
 | [A deployment was sent although its tolls could not be tried](tolls-untried-in-silence.md) | none | [`SignedAsShownTest.aDeploymentWhoseTollsCannotBeTriedIsNotSent`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
@@ -277,4 +280,5 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Three leads on the operators' tools were no bugs](operators-leads.md) | none | none |
 | [A draw under a contract is refused without a total](pull-payment-needs-a-total.md) | N68 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A few tokens stay in receives of programs that retired under rules 3](receives-left-by-rules-3.md) | N16 | [`OtherRulesTest.aReceiveThatOutlivedItsProgramUnderRules3IsServedAfterTheSwitchesAsBefore`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
+| [Two first messages on one name might pass for one, and a pool's piece go home](two-first-messages.md) | `money/two-first-messages` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [One TypeScript process falls behind at the peak](typescript-falls-behind.md) | N44 | none, since it is a matter of one process's CPU |

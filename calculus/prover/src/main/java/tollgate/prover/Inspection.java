@@ -41,8 +41,7 @@ public final class Inspection {
   /** Why a program should not be deployed with these arguments, given the tokens and the time. */
   public static Optional<Unproved> objectionToArguments(
       Instance deployment, LongSupplier supply, long nowMs) {
-    return objection(
-        () -> Audit.checkArguments(deployment.program(), deployment.inputs(), supply, nowMs));
+    return objection(() -> Audit.checkArguments(deployment, supply, nowMs));
   }
 
   /** Why it should not be deployed with its imports pinned to these deployments, in order. */

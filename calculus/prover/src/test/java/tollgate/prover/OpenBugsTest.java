@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
-import tollgate.kernel.Data;
 import tollgate.kernel.check.Instance;
 
 class OpenBugsTest {
@@ -25,23 +24,21 @@ class OpenBugsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/running-total-overflows.md")
-  void aTotalThatSixCallsOverflowIsRefused() {
+  @ExpectedToFail("journal/bugs/turnover-overflows.md")
+  void aTotalOfTokensThatGoRoundIsRefused() {
     String source =
         """
-        param rate: Nat
-        new claim, state in { publish claim | state!(0, draw(payer, 5000)) |
-          contract claim() = { for (@total, @pot <- state) {
-            split pot at 10 into due, rest { deposit(due, caller()) | state!(total + now() * rate, rest) }
-            else { state!(total, pot) } } } }""";
+        new save, take, state in { publish save | publish take | state!(0, ()) |
+          contract save(@m: Stack) = { for (@paid, @pot <- state) { state!(paid, join(pot, m)) } } |
+          contract take() = { for (@paid, @pot <- state) {
+            deposit(pot, caller()) | state!(paid + count(pot), ()) } } }""";
     Instance call =
         Prover.prove(source)
             .orThrow()
             .program()
-            .instantiate(List.of(new Data.Int(1_000_000)), List.of(Hash.ZERO))
+            .instantiate(List.of(), List.of(Hash.ZERO))
             .instanceOrThrow();
-    assertThat(Inspection.objectionToArguments(call, () -> 1_000_000, 1_800_000_000_000L))
-        .isPresent();
+    assertThat(Inspection.objectionToArguments(call, () -> 1L << 60, 0)).isPresent();
   }
 
   @Test

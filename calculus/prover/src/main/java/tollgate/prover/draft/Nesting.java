@@ -1,12 +1,16 @@
 package tollgate.prover.draft;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
@@ -27,6 +31,11 @@ public final class Nesting {
     /** The receive whose messages the inner process has got, if this step enters its body. */
     public Proc.@Nullable Receive taker() {
       return quote == null && branch == 0 && around instanceof Proc.Receive it ? it : null;
+    }
+
+    /** Whether the inner process may run at a later time than the outer one. */
+    public boolean leavesTheActivation() {
+      return quote != null || around instanceof Proc.Receive || around instanceof Proc.Fund;
     }
   }
 
@@ -73,6 +82,29 @@ public final class Nesting {
   public Expr resolve(Expr expr) {
     Expr defined = expr instanceof Expr.Var ? definitions.get(expr) : null;
     return defined == null ? expr : resolve(defined);
+  }
+
+  /** Whether some part of an expression passes a test, or of what its variables were bound to. */
+  public boolean mentions(Expr value, Predicate<Expr> test) {
+    return mentions(value, test, _ -> true);
+  }
+
+  /** The same, looking only inside some terms. */
+  public boolean mentions(Expr value, Predicate<Expr> test, Predicate<Expr> isEntered) {
+    Set<Expr> seen = new HashSet<>();
+    for (Deque<Expr> due = new ArrayDeque<>(List.of(value)); !due.isEmpty(); ) {
+      Expr part = due.remove();
+      if (test.test(part)) {
+        return true;
+      }
+      switch (part) {
+        case Expr.Var _ when seen.add(part) -> due.add(resolve(part));
+        case Expr.Apply apply when isEntered.test(part) -> due.addAll(apply.operands());
+        case Expr.Matches matches -> due.add(matches.target());
+        default -> {}
+      }
+    }
+    return false;
   }
 
   /** Whether two expressions have one value wherever both are in scope. */

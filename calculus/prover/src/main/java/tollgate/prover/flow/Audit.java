@@ -18,6 +18,7 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Measure;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
+import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Disassembly;
 import tollgate.prover.draft.Draft;
@@ -27,6 +28,9 @@ import tollgate.prover.draft.Terms;
 
 /** Applies the prover's checks to a finished program, going by its bytes alone. */
 public final class Audit {
+  /** No ledger has more tokens. */
+  private static final long SUPPLY_MAX = Long.MAX_VALUE / 2;
+
   private final Disassembly parts;
   private final Flow flow;
   private final Routes routes;
@@ -65,17 +69,26 @@ public final class Audit {
    * Objects to arguments with which some of the program faults whenever it runs, or with which a
    * caller has tokens or time enough to make it. The supply is asked for only if that matters.
    */
-  public static void checkArguments(
-      VerifiedProgram program, List<Data> arguments, LongSupplier supply, long nowMs) {
-    if (program.sites().size() > 1) {
-      Audit audit = new Audit(program, arguments);
+  public static void checkArguments(Instance deployment, LongSupplier supply, long nowMs) {
+    if (deployment.program().sites().size() > 1) {
+      Audit audit = new Audit(deployment.program(), deployment.inputs());
       Entries entries = new Entries(audit.flow, audit.routes, Route::builtShape, audit.parts::type);
-      audit.checkArguments(arguments, entries);
-      // The author answers for a count of its own tokens.
-      Products products =
-          new Products(audit.flow, audit.routes, entries.exist() ? supply : () -> 0, nowMs);
-      CallerFaults.checkArguments(audit.flow, audit.routes, Route::builtShape, entries, products);
+      audit.checkArguments(deployment.inputs(), entries);
+      long own = deployment.demand().stream().mapToLong(Instance.Claim::amount).sum();
+      audit.checkRanges(entries, own, nowMs);
+      if (entries.exist() || entries.hasAnswers()) {
+        try {
+          audit.checkRanges(entries, SUPPLY_MAX, nowMs);
+        } catch (Objection _) {
+          audit.checkRanges(entries, supply.getAsLong(), nowMs);
+        }
+      }
     }
+  }
+
+  private void checkRanges(Entries entries, long supply, long nowMs) {
+    Ranges ranges = new Ranges(flow, routes, supply, nowMs);
+    CallerFaults.checkArguments(flow, routes, Route::builtShape, entries, ranges);
   }
 
   private void checkArguments(List<Data> arguments, Entries entries) {

@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
-import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.prover.draft.Objection;
@@ -26,8 +25,9 @@ import tollgate.prover.draft.Terms;
  */
 public final class CallerFaults {
   private static final String ADVICE =
-      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. For a number or a key, a test with `if` will do. Emit a stack's `count` in its place.";
+      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. For a key, a sign or a divisor, a test with `if` will do. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
 
+  private final Choices choices;
   private final Chances chances;
   private final Stakes stakes;
   private final Hazards callers;
@@ -45,8 +45,10 @@ public final class CallerFaults {
       Publishers publishers) {
     Triggers triggers = new Triggers(flow, routes, _ -> false);
     Origins origins = new Origins(flow, routes);
-    this.chances = new Chances(flow, routes, shapes, triggers);
-    this.stakes = new Stakes(flow, routes, triggers, chances);
+    Custody custody = new Custody(flow, routes);
+    this.choices = new Choices(flow, routes, triggers, custody);
+    this.chances = new Chances(flow, routes, shapes, triggers, choices);
+    this.stakes = new Stakes(flow, routes, triggers, chances, custody);
     this.callers = new Hazards(flow, routes, shapes, entries);
     this.others = new Hazards(flow, routes, shapes, entries, entries::isOthers);
     this.dealings = new Dealings(flow, routes, entries, origins, publishers);
@@ -72,40 +74,56 @@ public final class CallerFaults {
     }
   }
 
-  /** Checks the products and the weights in a program whose flow knows its arguments. */
+  /** Checks the arithmetic and the weights in a program whose flow knows its arguments. */
   static void checkArguments(
-      Flow flow, Routes routes, Function<Route, Shape> shapes, Entries entries, Products products) {
-    if (routes.handleTokens() && (entries.exist() || flow.uses(Op.MULTIPLY))) {
+      Flow flow, Routes routes, Function<Route, Shape> shapes, Entries entries, Ranges ranges) {
+    if (routes.handleTokens()
+        && (entries.exist() || flow.procs.stream().anyMatch(CallerFaults::computes))) {
       CallerFaults faults = new CallerFaults(flow, routes, shapes, entries, Publishers.JUDGED);
       for (Proc proc : flow.procs) {
         if (!flow.isTried(proc)) {
-          faults.checkProducts(proc, products);
+          if (computes(proc)) {
+            faults.checkArithmetic(proc, ranges);
+          }
           if (entries.exist()) {
-            faults
-                .stakes
-                .stakeAt(proc)
-                .ifPresent(it -> object(faults.sizes.tooHeavy(proc), it, Sizes.ADVICE));
+            faults.checkWeights(proc);
           }
         }
       }
     }
   }
 
-  private void checkProducts(Proc proc, Products products) {
-    if (Terms.parts(proc).stream()
-        .anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == Op.MULTIPLY)) {
-      stakes.stakeAt(proc).ifPresent(what -> object(products.of(proc), what, Products.ADVICE));
-      stakes
-          .barredAt(proc)
-          .ifPresent(
-              what ->
-                  object(
-                      products
-                          .of(proc)
-                          .filter(it -> !chances.countsTheCallsPayment(it.cause(), proc)),
-                      what,
-                      Products.ADVICE));
-    }
+  private void checkWeights(Proc proc) {
+    stakes.stakeAt(proc).ifPresent(it -> object(sizes.tooHeavy(proc), it, Sizes.ADVICE));
+    checkForLocks(proc, () -> sizes.tooHeavy(proc), Sizes.ADVICE);
+  }
+
+  private static boolean computes(Proc proc) {
+    return Terms.parts(proc).stream()
+        .anyMatch(it -> it instanceof Expr.Apply apply && Doubts.ARITHMETIC.contains(apply.op()));
+  }
+
+  private void checkArithmetic(Proc proc, Ranges ranges) {
+    stakes
+        .stakeAt(proc)
+        .ifPresent(
+            what -> {
+              object(ranges.productsIn(proc), what, Ranges.PRODUCT_ADVICE);
+              object(ranges.sumsIn(proc), what, Ranges.SUM_ADVICE);
+            });
+    stakes
+        .barredAt(proc)
+        .ifPresent(
+            what -> {
+              object(
+                  ranges.productsIn(proc).filter(it -> !choices.couldPayLess(it.cause(), proc)),
+                  what,
+                  Ranges.PRODUCT_ADVICE);
+              object(
+                  ranges.sumsIn(proc).filter(_ -> !choices.onlyPaysIn(proc)),
+                  what,
+                  Ranges.SUM_ADVICE);
+            });
   }
 
   private void check(Proc proc) {
@@ -135,6 +153,16 @@ public final class CallerFaults {
     }
     checkForLocks(proc, () -> sizes.of(proc, false).stream(), Sizes.ADVICE);
     checkForLocks(proc, () -> doubts.of(proc), ADVICE);
+    stakes
+        .lockedAt(proc)
+        .ifPresent(
+            what ->
+                object(
+                    doubts
+                        .ofSigns(proc)
+                        .filter(it -> !choices.choosesMoreThanAKey(it.cause(), proc)),
+                    what,
+                    ADVICE));
   }
 
   private void checkForLocks(Proc proc, Supplier<Stream<Hazards.Hazard>> hazards, String advice) {

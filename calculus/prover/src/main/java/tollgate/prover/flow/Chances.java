@@ -1,15 +1,12 @@
 package tollgate.prover.flow;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
@@ -24,6 +21,7 @@ final class Chances {
   private final Routes routes;
   private final Function<Route, Shape> shapes;
   private final Triggers triggers;
+  private final Choices choices;
 
   /** What any collection may hold, such as the boxes of its stacks. */
   private final Set<Value> collected = new HashSet<>();
@@ -31,7 +29,9 @@ final class Chances {
   /** The values that anyone at all can add to. */
   private final Set<Value> filled = new HashSet<>();
 
-  Chances(Flow flow, Routes routes, Function<Route, Shape> shapes, Triggers triggers) {
+  Chances(
+      Flow flow, Routes routes, Function<Route, Shape> shapes, Triggers triggers, Choices choices) {
+    this.choices = choices;
     this.shapes = shapes;
     this.flow = flow;
     this.routes = routes;
@@ -183,62 +183,6 @@ final class Chances {
 
   /** Whether a value comes from the state, and the present call has no bearing on it. */
   private boolean isOfTheStateAlone(Expr value, Proc proc) {
-    Set<Integer> ofTheCall = variablesOfTheCall(proc);
-    return !mentions(value, it -> flow.trust.isCaller(it) || isAmong(it, ofTheCall));
-  }
-
-  /** Whether the caller could make a number smaller by paying less. A key gives no such choice. */
-  boolean countsTheCallsPayment(Expr number, Proc proc) {
-    Set<Integer> ofTheCall = variablesOfTheCall(proc);
-    return mentions(
-        number,
-        it ->
-            it instanceof Expr.Apply count
-                && count.op() == Op.STACK_COUNT
-                && isAmong(flow.nesting().resolve(count.operands().getFirst()), ofTheCall));
-  }
-
-  private static boolean isAmong(Expr expr, Set<Integer> variables) {
-    return expr instanceof Expr.Var(int variable) && variables.contains(variable);
-  }
-
-  private Set<Integer> variablesOfTheCall(Proc proc) {
-    Set<Integer> ofTheCall = new HashSet<>();
-    for (Proc.Receive taker : flow.nesting().takers(proc)) {
-      for (List<Proc.Bind> calls :
-          List.of(triggers.outsideCalls(taker), triggers.privateCalls(taker))) {
-        calls.forEach(call -> call.patterns().forEach(it -> ofTheCall.addAll(Terms.binders(it))));
-      }
-    }
-    for (Nesting.Step step : flow.nesting().around(proc)) {
-      if (step.taker() != null) {
-        break;
-      }
-      // A name made here, such as the box of a payment, is as new as the call.
-      ofTheCall.addAll(step.around() instanceof Proc.New fresh ? List.of(fresh.slot()) : List.of());
-    }
-    for (Nesting.Step step : flow.nesting().around(proc).reversed()) {
-      if (step.around() instanceof Proc.Split split
-          && isAmong(flow.nesting().resolve(split.stack()), ofTheCall)) {
-        ofTheCall.addAll(Terms.bound(split));
-      }
-    }
-    return ofTheCall;
-  }
-
-  private boolean mentions(Expr value, Predicate<Expr> test) {
-    Set<Expr> seen = new HashSet<>();
-    Deque<Expr> due = new ArrayDeque<>();
-    Terms.forEachPart(value, due::add);
-    while (!due.isEmpty()) {
-      Expr part = due.remove();
-      if (test.test(part)) {
-        return true;
-      }
-      if (part instanceof Expr.Var && seen.add(part)) {
-        Terms.forEachPart(flow.nesting().resolve(part), due::add);
-      }
-    }
-    return false;
+    return !choices.bearOn(value, proc);
   }
 }

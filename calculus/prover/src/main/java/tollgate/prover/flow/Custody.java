@@ -1,5 +1,6 @@
 package tollgate.prover.flow;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +12,7 @@ import tollgate.kernel.Expr;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
+import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Terms;
 
 /**
@@ -164,6 +166,44 @@ final class Custody {
     };
   }
 
+  /**
+   * Whether a call has sent a message of its own on a route, to take the older of that and any
+   * other. What a fault or a declined debit puts back would come behind the one that is left.
+   */
+  boolean hasAStandIn(Proc.Receive receive, Route route) {
+    List<Nesting.Step> around = flow.nesting().around(receive);
+    for (Nesting.Step step : around) {
+      if (step.taker() != null && step.taker().persistent()) {
+        break;
+      }
+      if (step.around() instanceof Proc.Par par && !flow.nesting().takers(par).isEmpty()) {
+        List<Proc> beside = new ArrayList<>();
+        Terms.forEachInActivation(par, beside::add);
+        boolean isInHand = at(par).held().contains(route);
+        if (beside.stream()
+            .anyMatch(
+                it ->
+                    it instanceof Proc.Send send
+                        && routes.of(send) == route
+                        && !isAnAlternative(send, around)
+                        && (!isInHand || isAnotherEntry(send)))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether a send is in another branch of a choice on the way to some process. */
+  private boolean isAnAlternative(Proc.Send send, List<Nesting.Step> way) {
+    return flow.nesting().around(send).stream()
+        .filter(it -> !(it.around() instanceof Proc.Par))
+        .anyMatch(
+            it ->
+                way.stream()
+                    .anyMatch(own -> own.around() == it.around() && own.branch() != it.branch()));
+  }
+
   private Set<Route> handedOn(Object routeOrQuote) {
     return handedOn.computeIfAbsent(routeOrQuote, _ -> new LinkedHashSet<>());
   }
@@ -190,6 +230,9 @@ final class Custody {
                   .noneMatch(
                       it -> flow.nesting().takers(it).stream().anyMatch(taker -> taker == receive));
       handed.addAll(isState && !isJoinsCall ? Set.of() : handedOn(route));
+      if (isPrivate && isState && hasAStandIn(receive, route)) {
+        handed.add(route);
+      }
     }
     boolean wasAtRoot = isAtRoot;
     isAtRoot &= !receive.persistent();

@@ -185,6 +185,17 @@ public final class Declines {
             ADVICE);
       }
     }
+    for (Route route : allowsFaults ? Set.<Route>of() : putBack) {
+      if (flow.nesting().takers(draw).stream()
+          .anyMatch(it -> takes(it, route) && custody.hasAStandIn(it, route))) {
+        throw new Objection(
+            "caller-can-fault",
+            draw.at(),
+            "a caller can use this allowance up, and a spare message would then be left on `%s`"
+                .formatted(route.name()),
+            "Put the entry back first, and draw in a private contract that takes no state. Or keep the allowance yourself: `pot!(draw(payer, total))`, and `split` it for each charge.");
+      }
+    }
     Optional<Integer> stack = allowsFaults ? Optional.empty() : dropped(draw);
     if (stack.isPresent()) {
       throw new Objection(

@@ -75,6 +75,18 @@ final class Doubts {
                         : Stream.empty()));
   }
 
+  /** Those of them that a number is negative, or a divisor 0. */
+  Stream<Hazard> ofSigns(Proc proc) {
+    return Stream.concat(
+        hazards.needsOf(proc).stream().flatMap(it -> ofItsSign(it, proc).stream()),
+        Terms.parts(proc).stream()
+            .flatMap(
+                it ->
+                    it instanceof Expr.Apply apply && divides(apply)
+                        ? of(apply, new Site(it, proc)).stream()
+                        : Stream.empty()));
+  }
+
   /** Only then does one operand alone decide whether it faults. */
   private static boolean divides(Expr.Apply apply) {
     return apply.op() == Op.DIVIDE || apply.op() == Op.REMAINDER;
@@ -89,6 +101,11 @@ final class Doubts {
         || mayBeOtherThan(need.kinds(), operand, true)) {
       return doubt(need.at(), operand, "may be of the wrong type");
     }
+    return ofItsSign(need, proc);
+  }
+
+  private Optional<Hazard> ofItsSign(Hazards.Need need, Proc proc) {
+    Site operand = new Site(need.operand(), proc);
     boolean isShown = !need.kinds().equals(List.of(Kind.NAT)) || numbers.isNatural(operand);
     return unless(isShown, need.at(), operand, "may be negative");
   }

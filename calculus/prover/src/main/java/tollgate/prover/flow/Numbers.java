@@ -10,7 +10,9 @@ import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Op;
 import tollgate.kernel.Position;
+import tollgate.kernel.Proc;
 import tollgate.prover.draft.Nesting;
+import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Origins.Site;
 
 /** What can be shown of a number from the way it was made, and from the tests that it passed. */
@@ -50,7 +52,10 @@ final class Numbers {
   /** The most that tests let a value's length be, if that is within a limit. Otherwise -1. */
   long mostLength(Site site, long limit) {
     Expr length = new Expr.Apply(Position.NONE, Op.LENGTH, List.of(site.expr()));
-    return ceiling(site, limit, it -> nesting.isSame(it, length));
+    // A text has no more characters than bytes.
+    Expr bytes = new Expr.Apply(Position.NONE, Op.TO_UTF8_BYTES, List.of(site.expr()));
+    Expr size = new Expr.Apply(Position.NONE, Op.LENGTH, List.of(bytes));
+    return ceiling(site, limit, it -> nesting.isSame(it, length) || nesting.isSame(it, size));
   }
 
   /**
@@ -219,8 +224,30 @@ final class Numbers {
         it ->
             nesting.isSame(it, whole.expr()) || (isNow(nesting.resolve(it)) && isNow(whole.expr()));
     return isBelow(part, isWhole, floor == 0)
+        || (isNow(part.expr()) && isAhead(whole, floor == 0))
         || (floor == 0 && isFraction && isNatural(whole))
         || (floor == 0 && taken.equals(new Expr.Const(new Data.Int(1))) && isAtLeast(whole, 1));
+  }
+
+  /** Whether a test in its own activation has found a time still to come. */
+  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+  private boolean isAhead(Site time, boolean mayBeEqual) {
+    return nesting.around(time.proc()).stream()
+        .takeWhile(it -> !it.leavesTheActivation())
+        // A named condition may have been worked out earlier.
+        .filter(it -> it.around() instanceof Proc.If)
+        .flatMap(
+            step ->
+                nesting.facts(step).stream()
+                    .filter(
+                        it ->
+                            Terms.parts(step.around()).stream()
+                                .anyMatch(part -> part == it.left())))
+        .anyMatch(
+            it ->
+                (it.op() == Op.LESS || (mayBeEqual && it.op() == Op.LESS_OR_EQUAL))
+                    && isNow(it.left())
+                    && nesting.isSame(it.right(), time.expr()));
   }
 
   /** Whether it is {@code whole * a / b}, for literals with {@code a <= b}. */

@@ -24,10 +24,10 @@ final class Stakes {
   private final Chances chances;
   private final IdentityHashMap<Proc, Optional<String>> captured = new IdentityHashMap<>();
 
-  Stakes(Flow flow, Routes routes, Triggers triggers, Chances chances) {
+  Stakes(Flow flow, Routes routes, Triggers triggers, Chances chances, Custody custody) {
     this.flow = flow;
     this.routes = routes;
-    this.custody = new Custody(flow, routes);
+    this.custody = custody;
     this.triggers = triggers;
     this.chances = chances;
   }

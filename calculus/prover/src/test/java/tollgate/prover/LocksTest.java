@@ -1,0 +1,195 @@
+package tollgate.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.Instance;
+
+/** A fault that would come again on every call is refused, by the prover or with the arguments. */
+class LocksTest {
+  private static final long NOW_MS = 1_800_000_000_000L;
+  private static final Data MILLION = new Data.Int(1_000_000);
+
+  private static Instance call(Proof proof, Data... arguments) {
+    return proof.program().instantiate(List.of(arguments), List.of(Hash.ZERO)).instanceOrThrow();
+  }
+
+  /** The word by which the refusal tells what is wrong, or "deploys". */
+  private static String verdict(String source, Data... arguments) {
+    Attempt attempt = Prover.prove(source);
+    Unproved why =
+        attempt instanceof Proof proof
+            ? Inspection.objectionToArguments(
+                    call(proof, arguments), () -> 1_000_000_000_000_000L, NOW_MS)
+                .orElse(null)
+            : (Unproved) attempt;
+    return why == null
+        ? "deploys"
+        : why.message().replaceAll(".*(sum|product|negative|large|be 0).*", "$1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          total; state!(total + now() * rate, last, by, rest); sum
+          total; state!(total + now(), last, by, rest); sum
+          total; state!(total + count(rest), last, by, rest); sum
+          total; state!(total - count(rest), last, by, rest); sum
+          total; state!(count(rest) - total, last, by, rest); sum
+          total; state!(last + now(), total + 1, by, rest); sum
+          total; state!(total, last, by.set(caller(), by.getOrElse(caller(), 0) + now()), rest); sum
+          total; help!(total, now(), last, by, rest); sum
+          total; help!(total, count(due), last, by, rest); deploys
+          total; state!(total + 10, last, by, rest); deploys
+          total; state!(1 - total, last, by, rest); deploys
+          total; state!((total + now() * rate) % 1000003, last, by, rest); deploys
+          total; emit(now() * rate + now() * rate) | state!(total, last, by, rest); sum
+          total; state!(total + (now() - last) * rate, last, by, rest); sum
+          total; state!(total + (now() - last) * rate, now(), by, rest); deploys
+          total; let @t <- now() in let @w <- total + (t - last) * rate in state!(w, t, by, rest); deploys
+          total; let @t <- now() in let @w <- total + t - last in if (t % 2 == 0) state!(w, t, by, rest) else state!(w, last, by, rest); sum
+          total; state!(total + (now() - by.getOrElse(caller(), 0)), last, by.set(caller(), now()), rest); sum
+          total; state!(total, last + 31536000000, by, rest); sum
+          total; if (now() - last >= 31536000000) state!(total, last + 31536000000, by, rest) else state!(total, last, by, rest); deploys
+          total; if (total < 1000000000000000000) state!(total + now() * rate, last, by, rest) else state!(total, last, by, rest); deploys
+          total; let @n <- total + now() * rate in if (n < 1000000000000000000) state!(n, last, by, rest) else state!(total, last, by, rest); deploys
+          total; if (total > 5) state!(total + now() * rate, last, by, rest) else state!(6, last, by, rest); sum
+          total + count(m); state!(total - count(due), last, by, rest); deploys
+          total + count(m); state!(total - total / 10, last, by, rest); deploys
+          total + count(m); if (count(rest) <= total) state!(total - count(rest), last, by, rest) else state!(total, last, by, rest); deploys
+          total + count(m) * 3 / 100; emit(total * 3 / 100) | state!(total + 1, last, by, rest); deploys
+          total + count(pot); state!(total, last, by, rest); deploys
+          total + count(pot); state!(total + 1, last, by, rest); sum
+          total + count(pot); emit(total * 2) | state!(total, last, by, rest); product
+          """)
+  void aRunningTotalAddsOnlyWhatIsNewOrIsTested(
+      String onPaying, String onClaiming, String verdict) {
+    String source =
+        """
+        param rate: Nat
+        new pay, claim, help, state in { publish pay | publish claim | state!(0, now(), {}, draw(payer, 5000)) |
+          contract pay(@m: Stack) = { for (@total, @last, @by, @pot <- state) {
+            state!(%s, last, by, join(pot, rehome(m, payer))) } } |
+          contract claim() = { for (@total, @last, @by, @pot <- state) {
+            split pot at 10 into due, rest { deposit(due, caller()) | %s } else { state!(total, last, by, pot) } } } |
+          contract help(@a, @b, @last, @by, @pot) = { state!(a + b, last, by, pot) } }"""
+            .formatted(onPaying, onClaiming);
+    assertThat(verdict(source, MILLION)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"count(m), deploys", "now() * 1000000, sum"})
+  void aLoopMayAddUpPayments(String item, String verdict) {
+    String source =
+        """
+        new bid, close, bids, add in { publish bid | bids!([], ()) | close!() at 1000 |
+          contract bid(@m: Stack) = { for (@all, @pot <- bids) {
+            if (all.length() < 100) bids!(all ++ [%s], join(pot, m)) else bids!(all, pot) } } |
+          contract add(@xs, @sum, @pot) = { match xs {
+            [x ...more] => add!(more, sum + x, pot)
+            _ => { emit(sum) | deposit(pot, payer) } } } |
+          for (<- close & @all, @pot <- bids) { add!(all, 0, pot) } }"""
+            .formatted(item);
+    assertThat(verdict(source)).isEqualTo(verdict);
+  }
+
+  @Test
+  void aTotalOfPaymentsNeedsNoValidatorToTellTheSupply() {
+    String source =
+        """
+        new pay, state in { publish pay | state!(0, ()) |
+          contract pay(@m: Stack) = { for (@total, @pot <- state) { state!(total + count(m), join(pot, m)) } } }""";
+    assertThat(
+            Inspection.objectionToArguments(
+                call(Prover.prove(source).orThrow()),
+                () -> {
+                  throw new AssertionError("asked");
+                },
+                NOW_MS))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          for (@=who, @due, @m <- accounts) { PAY }; negative
+          for (@=who, @due, @m <- accounts) { if (due >= now()) { PAY } else deposit(m, who) }; deploys
+          for (@all <<- dues) { for (@=who, _, @m <- accounts) { let @due <- all.getOrElse(who, 0) in PAY } }; negative
+          for (@=who, @due, @m <- accounts) { if (due >= now()) { for (_ <<- dues) { PAY } } else deposit(m, who) }; negative
+          for (@=who, @due, @m <- accounts) { let @early <- due >= now() in for (_ <<- dues) { if (early) { PAY } else deposit(m, who) } }; negative
+          for (@all <<- dues) { help!(who, all.getOrElse(who, 0)) }; negative
+          help!(who, 5); negative
+          """)
+  void anEntryIsStateWhicheverCallMadeIt(String withdraw, String verdict) {
+    String source =
+        """
+        new save, withdraw, accounts, dues, help in { publish save | publish withdraw | dues!({payer: 5}) |
+          contract save(@m: Stack) = { accounts!(caller(), now() + 1000, m) } |
+          contract withdraw() = { let @who <- caller() in %s } %s }"""
+            .formatted(
+                withdraw,
+                withdraw.contains("help")
+                    ? "| contract help(@who, @due) = { for (@=who, _, @m <- accounts) { PAY } }"
+                    : "")
+            .replace(
+                "PAY",
+                "split m at due - now() into fee, rest { deposit(fee, payer) | deposit(rest, who) } else { deposit(m, who) }");
+    assertThat(verdict(source)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          emit(count(pay) * rate) | OUT; deploys
+          if (count(pay) > 0) { emit(count(pay) * rate) | OUT } else state!(pot); deploys
+          if (count(pay) >= 10000000000000) { emit(count(pay) * rate) | OUT } else state!(pot); product
+          let @n <- count(pay) * rate in if (count(pay) >= 10000000000000) { emit(n) | OUT } else state!(pot); product
+          split pay at 10000000000000 into due, more { emit(count(due) * rate) | OUT } else { state!(pot) }; product
+          split pay at 1000 into due, more { emit(count(due) * rate) | OUT } else { state!(pot) }; deploys
+          split pay at 1000 into due, more { state!(pot) } else { emit(count(pay) * rate) | OUT }; product
+          """)
+  void aProductOfAPaymentIsSparedOnlyIfLessWouldDo(String body, String verdict) {
+    String source =
+        """
+        param rate: Nat
+        new repay, state in { publish repay | state!(draw(payer, 5000)) |
+          contract repay(@pay: Stack) = { for (@pot <- state) { %s } } }"""
+            .formatted(body.replace("OUT", "deposit(pot, caller())"));
+    assertThat(verdict(source, MILLION)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, deploys", "500000000, product"})
+  void aCountOfItsOwnTokensGoesUpToWhatItDraws(long total, String verdict) {
+    String source =
+        """
+        param total: Nat
+        new tick, state in { state!(draw(payer, total)) | tick!() at now() + 500 |
+          for (<- tick & @pot <- state) { emit(count(pot) * now()) | deposit(pot, payer) } }""";
+    assertThat(verdict(source, new Data.Int(total))).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, deploys", "1000, large"})
+  void anArgumentIsWeighedInAContractToo(int length, String verdict) {
+    String source =
+        """
+        param terms: String
+        new book, close, state in { publish book | publish close | state!([], ()) |
+          contract book(@m: Stack) = { for (@seats, @pot <- state) {
+            if (seats.length() < 100) { state!(seats ++ [(caller(), terms)], join(pot, m)) } else { state!(seats, pot) } } } |
+          contract close() = { for (@seats, @pot <- state) { emit((terms, seats)) | deposit(pot, payer) } } }""";
+    assertThat(verdict(source, new Data.Text("x".repeat(length)))).isEqualTo(verdict);
+  }
+}
