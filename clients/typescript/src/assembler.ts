@@ -29,22 +29,21 @@ export function decodeCertificate(from: Decoder, form: ReceiptForm): Certificate
 /**
  * Makes one validator's claims into proofs that take few pairings to verify, since each costs some
  * 30 ms. A certificate also covers its checkpoint's ancestors, so those that arrive together are
- * chained to the newest. The busier the process, the more arrive together. Nothing is trusted here.
+ * chained to the newest. Nothing is trusted here.
  */
-export class ProofAssembler {
-  /** What has arrived in this turn of the event loop, by its first checkpoint's parent. */
-  #turn: { byParent: Map<string, Certificate>; end: Promise<void> } | undefined;
+export class Chains {
+  /** By the parent of each one's first checkpoint. */
+  readonly #byParent = new Map<string, Certificate>();
 
   constructor(private readonly committee: Committee) {}
 
-  async proofOf({ receiptAndPath, certificate }: Claim): Promise<Uint8Array> {
-    const { byParent, end } = (this.#turn ??= {
-      byParent: new Map<string, Certificate>(),
-      end: setImmediate().then(() => (this.#turn = undefined)),
-    });
-    byParent.set(certificate.chain[0]?.[0].parent ?? "", certificate);
-    await end;
-    const { chain, votes, finality } = extended(certificate, byParent);
+  add({ certificate }: Claim): void {
+    this.#byParent.set(certificate.chain[0]?.[0].parent ?? "", certificate);
+  }
+
+  /** Call it just before verifying, so that it can use the votes that have been verified by then. */
+  proofOf({ receiptAndPath, certificate }: Claim): Uint8Array {
+    const { chain, votes, finality } = extended(certificate, this.#byParent);
     const out = new Encoder().u8(finality ? SHORT_VERSION : VERSION).raw(receiptAndPath);
     out.list(chain, ([, bytes]) => out.raw(bytes)).raw(this.committee.bestVotes(votes));
     if (finality) out.bytes(finality.cut).raw(this.committee.bestVotes(finality.votes));
@@ -52,11 +51,32 @@ export class ProofAssembler {
   }
 }
 
-/** A full certificate stays full, since its receipt may be one that cannot be short. */
-function extended(own: Certificate, byParent: ReadonlyMap<string, Certificate>): Certificate {
-  const next = byParent.get(own.chain.at(-1)?.[0].hash ?? "");
-  if (next === undefined || own.chain.length >= CHAIN_MAX || (next.finality && !own.finality)) {
-    return own;
+/** Chains what arrives in one turn of the event loop. The busier the process, the more that is. */
+export class ProofAssembler {
+  #turn: { chains: Chains; end: Promise<void> } | undefined;
+
+  constructor(private readonly committee: Committee) {}
+
+  async proofOf(claim: Claim): Promise<Uint8Array> {
+    const { chains, end } = (this.#turn ??= {
+      chains: new Chains(this.committee),
+      end: setImmediate().then(() => (this.#turn = undefined)),
+    });
+    chains.add(claim);
+    await end;
+    return chains.proofOf(claim);
   }
+}
+
+/**
+ * A full certificate stays full, since its receipt may be one that cannot be short. Chains end at
+ * fixed heights, so that those of a long stretch share their ends.
+ */
+function extended(own: Certificate, byParent: ReadonlyMap<string, Certificate>): Certificate {
+  const last = own.chain.at(-1)?.[0];
+  if (last === undefined || (last.height + 1) % CHAIN_MAX === 0) return own;
+  const next = byParent.get(last.hash);
+  if (next === undefined || own.chain.length + next.chain.length > CHAIN_MAX) return own;
+  if (next.finality && !own.finality) return own;
   return extended({ ...next, chain: [...own.chain, ...next.chain] }, byParent);
 }

@@ -4,8 +4,7 @@ import { Decoder, demand, Encoder } from "./codec.js";
 import type { Committee } from "./committee.js";
 import type { Peer } from "./peer.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
-import { decodePath, type ReceiptForm } from "./proofs.js";
-import { decodeReceipt } from "./receipt.js";
+import { type ReceiptForm, skimReceiptAndPath } from "./proofs.js";
 
 const BATCH_VERSION = 1;
 const DEPLOYMENTS_MAX = 256;
@@ -134,8 +133,7 @@ export function* answersIn(
     } else {
       if (kind !== "asBefore") certificate = decodeCertificate(from, kind);
       demand(certificate !== undefined, "a receipt has no checkpoint");
-      const [, receiptAndPath] = from.withBytes(() => [decodeReceipt(from), decodePath(from)]);
-      yield { index, answer: { receiptAndPath, certificate } };
+      yield { index, answer: { receiptAndPath: skimReceiptAndPath(from), certificate } };
     }
   }
 }

@@ -34,6 +34,8 @@ import { Waits } from "./waits.js";
  * would queue, so the full form is then the quicker.
  */
 const OPEN_FOR_SHORT_MAX = 4;
+/** More lines or events than the work of a dry run can make. */
+const DRY_RUN_ITEMS_MAX = 1 << 19;
 
 export interface Options extends Following {
   /** The indexes of the validators to try first, such as those in this region. */
@@ -134,7 +136,9 @@ export class Client {
   async dryRun(deployment: Deployment): Promise<Receipt> {
     const request = { path: "/v1/dry-runs", body: deployment.withoutSignatures().toBytes() };
     return this.#borneOut(async (peer, signal) =>
-      Decoder.whole(await peer.fetch(request, signal), decodeReceipt),
+      Decoder.whole(await peer.fetch(request, signal), (from) =>
+        decodeReceipt(from, DRY_RUN_ITEMS_MAX),
+      ),
     );
   }
 

@@ -6,6 +6,8 @@ import { utf8 } from "@scure/base";
 export type Hash = string;
 
 export const HASH_BYTES = 32;
+/** The longest chain of checkpoints. Only a receipt has longer lists. */
+export const LIST_ITEMS_MAX = 1 << 16;
 
 /** Bytes, a file or a value that break the rules of their format. */
 export class MalformedError extends Error {
@@ -118,6 +120,7 @@ const UTF_8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 export class Decoder {
   readonly #buffer: Uint8Array;
   #position = 0;
+  #isSkimming = false;
 
   constructor(buffer: Uint8Array) {
     this.#buffer = buffer;
@@ -141,14 +144,25 @@ export class Decoder {
     return [read(this), this.#buffer.subarray(start, this.#position)];
   }
 
+  /**
+   * The bytes of a value, found without building its lists, hashes or texts. One byte can make an
+   * item that takes microseconds, so what has no limit is only skimmed until it has been proved.
+   */
+  skim(read: (from: Decoder) => unknown): Uint8Array {
+    this.#isSkimming = true;
+    try {
+      return this.withBytes(read)[1];
+    } finally {
+      this.#isSkimming = false;
+    }
+  }
+
   raw(length: number): Uint8Array {
-    demand(length <= this.#buffer.length - this.#position, "the bytes end early");
-    this.#position += length;
-    return this.#buffer.subarray(this.#position - length, this.#position);
+    return this.#buffer.subarray(this.#skip(length), this.#position);
   }
 
   u8(): number {
-    return this.raw(1)[0] ?? 0;
+    return this.#buffer[this.#skip(1)] ?? 0;
   }
 
   tag<T>(constants: readonly T[]): T {
@@ -174,6 +188,7 @@ export class Decoder {
 
   /** A height, a time or a count. */
   nat(): number {
+    if ((this.#buffer[this.#position] ?? 0) < 0x80) return this.u8();
     const value = Number(this.#unsigned());
     demand(Number.isSafeInteger(value), "a number is too large");
     return value;
@@ -189,7 +204,8 @@ export class Decoder {
   }
 
   hash(): Hash {
-    return toHex(this.raw(HASH_BYTES));
+    const bytes = this.raw(HASH_BYTES);
+    return this.#isSkimming ? "" : toHex(bytes);
   }
 
   bytes(): Uint8Array {
@@ -197,6 +213,10 @@ export class Decoder {
   }
 
   text(): string {
+    if (this.#isSkimming) {
+      this.#skip(this.nat());
+      return "";
+    }
     const bytes = this.bytes();
     try {
       return UTF_8.decode(bytes);
@@ -206,10 +226,22 @@ export class Decoder {
   }
 
   /** Each item takes at least a byte, so a false count ends with the bytes. */
-  list<T>(read: (from: Decoder) => T): T[] {
+  list<T>(read: (from: Decoder) => T, countMax = LIST_ITEMS_MAX): T[] {
+    const count = this.nat();
+    demand(count <= countMax, "a list is too long");
     const items = [];
-    for (let left = this.nat(); left > 0; left--) items.push(read(this));
+    for (let left = count; left > 0; left--) {
+      const item = read(this);
+      if (!this.#isSkimming) items.push(item);
+    }
     return items;
+  }
+
+  /** Returns where the bytes began. */
+  #skip(length: number): number {
+    demand(length <= this.#buffer.length - this.#position, "the bytes end early");
+    this.#position += length;
+    return this.#position - length;
   }
 
   #unsigned(): bigint {

@@ -36,7 +36,7 @@ const KINDS = [
   "set",
   "map",
 ] as const;
-const DEPTH_MAX = 64;
+export const DEPTH_MAX = 64;
 
 /** The one form of a value: sets and maps are in order, and a map's keys and values alternate. */
 type Canonical =

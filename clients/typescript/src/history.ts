@@ -1,10 +1,11 @@
+import { Chains, type Claim, decodeCertificate } from "./assembler.js";
 import { Decoder, demand } from "./codec.js";
 import { type Checkpoint, type Committee, decodeCheckpoint } from "./committee.js";
 import { isAbout, type News, pathOf, type Subject } from "./events.js";
 import type { Peer } from "./peer.js";
 import { formatCursor, indexAt, type Leg, parseCursor } from "./place.js";
 import { ApiError } from "./problem.js";
-import { readPlacedReceipt } from "./proofs.js";
+import { readPlacedReceipt, skimReceiptAndPath } from "./proofs.js";
 import { decodeReceipt } from "./receipt.js";
 import type { OffTheClock } from "./timers.js";
 import { inTurn } from "./turns.js";
@@ -26,6 +27,18 @@ export interface History {
 interface Item extends News {
   readonly checkpoint: Checkpoint;
   readonly turns: readonly boolean[];
+}
+
+/** An item of a page, not yet verified. */
+interface Shown extends Claim {
+  readonly cursor: string;
+}
+
+function decodeShown(from: Decoder): Shown {
+  const cursor = from.text();
+  from.version(VERSION, "the certified receipt");
+  const receiptAndPath = skimReceiptAndPath(from);
+  return { cursor, receiptAndPath, certificate: decodeCertificate(from, "full") };
 }
 
 /** One validator's pages of one subject's history. That none is left out is its word. */
@@ -72,22 +85,26 @@ export class Pages {
     demand(count <= Math.min(limit, PAGE_ITEMS_MAX), "the page is longer than was asked for");
     const items: Item[] = [];
     await this.offTheClock(async () => {
+      const chains = new Chains(this.committee);
+      const claims: Shown[] = [];
+      while (claims.length < count) claims.push(await inTurn(() => decodeShown(page)));
+      for (const claim of claims) chains.add(claim);
       // Each may cost a pairing, and payments share this thread.
-      while (items.length < count) items.push(await inTurn(() => this.#readItem(page)));
+      for (const claim of claims) items.push(await inTurn(() => this.#verified(claim, chains)));
     });
     const rest = { cursor: page.text(), more: page.bool(), retainedFromHeight: page.nat() };
     demand(page.isAtEnd, "bytes follow the end");
     return { items, ...rest };
   }
 
-  #readItem(from: Decoder): Item {
+  #verified(shown: Shown, chains: Chains): Item {
     this.signal.throwIfAborted();
-    const cursor = from.text();
-    const [{ receipt, ...place }, proof] = from.withBytes(() =>
+    const proof = chains.proofOf(shown);
+    const { receipt, ...place } = Decoder.whole(proof, (from) =>
       readPlacedReceipt(from, this.committee),
     );
     demand(isAbout(this.subject, receipt), "the receipt is about something else");
-    return { cursor, receipt: { ...receipt, proof }, ...place };
+    return { cursor: shown.cursor, receipt: { ...receipt, proof }, ...place };
   }
 
   /** How many receipts each cut has, for those in which a path starts to the right. */
@@ -113,7 +130,7 @@ export class Pages {
       if (!(thrown instanceof ApiError && thrown.code === "pruned")) throw thrown;
       const cuts = await get(`/v1/cuts?from=${height}&limit=1`);
       cuts.version(VERSION, "the list of cuts");
-      cuts.list(() => cuts.list(decodeReceipt));
+      cuts.skim(() => cuts.list(() => cuts.list(decodeReceipt, Infinity)));
       return cuts;
     });
     demand(chain.nat() > 0, "the proof has no checkpoint");

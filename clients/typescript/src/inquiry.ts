@@ -110,7 +110,11 @@ class Inquiry<T> {
         this.#onAllAsked();
         return;
       }
-      void this.#ask(peer, patienceMs);
+      this.#ask(peer, patienceMs).catch((thrown: unknown) => {
+        // Left unhandled, it would end the process.
+        this.reject(peer.judge(thrown));
+        this.#end();
+      });
     }
   }
 
@@ -229,11 +233,15 @@ class Inquiry<T> {
     if (!this.#isOver) this.#timers.after(delayMs, step);
   }
 
-  readonly #finish = (): void => {
+  #end(): void {
     this.#isOver = true;
     this.question.signal?.removeEventListener("abort", this.#finish);
     this.#timers.clear();
     for (const request of this.#open.keys()) request.abort();
+  }
+
+  readonly #finish = (): void => {
+    this.#end();
     const verdict = this.#tally.verdict(this.#haveOthersPruned);
     if (verdict === undefined) this.reject(this.#problem);
     else this.resolve(verdict.result);

@@ -1,5 +1,5 @@
 import { base64, hex } from "@scure/base";
-import { checkHash, demand, type Hash, MalformedError } from "./codec.js";
+import { checkHash, demand, type Hash, LIST_ITEMS_MAX, MalformedError } from "./codec.js";
 
 /** JSON from a file or a validator. Each accessor checks a type, and its error names the field. */
 export class Json {
@@ -38,6 +38,7 @@ export class Json {
 
   list(): Json[] {
     demand(Array.isArray(this.value), `${this.path} is not a list`);
+    demand(this.value.length <= LIST_ITEMS_MAX, `${this.path} is too long`);
     return this.value.map((item, index) => new Json(item, `${this.path}[${index}]`));
   }
 

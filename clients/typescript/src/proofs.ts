@@ -1,7 +1,7 @@
 import { Decoder, demand, Encoder, type Hash, HASH_BYTES } from "./codec.js";
 import type { Checkpoint, Committee } from "./committee.js";
 import type { Window } from "./deployment.js";
-import { decodeReceipt, isFinal, type Receipt } from "./receipt.js";
+import { decodeReceipt, isFinal, type Receipt, skimReceipt } from "./receipt.js";
 import { hasEarlier } from "./run.js";
 
 export const VERSION = 1;
@@ -10,6 +10,7 @@ const LEAF_TAG = 0;
 const BRANCH_TAG = 0x10;
 const FAN_OUT = 4;
 const PURSES_CHILD = 0;
+const PATH_STEPS_MAX = 64;
 
 /** A value that has been verified, and the bytes with which anyone can verify it again. */
 export type Certified<T> = T & { readonly proof: Uint8Array };
@@ -57,17 +58,18 @@ export function readPlacedReceipt(
     isShort || version === VERSION,
     `a certified receipt of version ${version} is not taken here`,
   );
-  const [receipt, bytes] = from.withBytes(decodeReceipt);
+  const bytes = skimReceipt(from);
   const path = decodePath(from);
   const root = path.reduce(
     (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
     Encoder.tagged("R").raw(bytes).digest(),
   );
-  demand(!isShort || mayBeShort(receipt), "this receipt needs the full certificate");
   const checkpoint = isShort
     ? committee.readShortCertified(from, window.fromMs)
     : committee.readCertified(from);
   demand(checkpoint.receiptsRoot === root, "the receipt is not in its checkpoint");
+  const receipt = Decoder.whole(bytes, decodeReceipt);
+  demand(!isShort || mayBeShort(receipt), "this receipt needs the full certificate");
   const turns = path.slice(0, -1).map(({ isLeft }) => isLeft);
   return { receipt, checkpoint, turns: turns.reverse() };
 }
@@ -97,8 +99,13 @@ export function verifyBalance(proof: Uint8Array, committee: Committee): Certifie
   });
 }
 
-export function decodePath(from: Decoder) {
-  return from.list(() => ({ isLeft: from.bool(), sibling: from.hash() }));
+function decodePath(from: Decoder) {
+  return from.list(() => ({ isLeft: from.bool(), sibling: from.hash() }), PATH_STEPS_MAX);
+}
+
+/** A receipt and its path, not yet proved. */
+export function skimReceiptAndPath(from: Decoder): Uint8Array {
+  return from.withBytes(() => [skimReceipt(from), decodePath(from)])[1];
 }
 
 function mayBeShort(receipt: Receipt): boolean {

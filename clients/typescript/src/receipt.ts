@@ -90,7 +90,13 @@ export function eventsFrom(receipt: Receipt, deployment: Hash): Event[] {
   return receipt.events.filter(({ emitter }) => emitter?.deployment === deployment);
 }
 
-export function decodeReceipt(from: Decoder): Receipt {
+/** The bytes of a receipt that has yet to be proved. */
+export function skimReceipt(from: Decoder): Uint8Array {
+  return from.skim(decodeReceipt);
+}
+
+/** @param itemsMax for each of its lists. Give one unless the receipt is certified */
+export function decodeReceipt(from: Decoder, itemsMax = Infinity): Receipt {
   const version = from.u8();
   demand(
     version === 1 || version === 2,
@@ -113,10 +119,10 @@ export function decodeReceipt(from: Decoder): Receipt {
       returned: from.tokens(),
       paid: from.tokens(),
     },
-    debits: from.list(decodeAmount),
-    credits: from.list(decodeAmount),
+    debits: from.list(decodeAmount, itemsMax),
+    credits: from.list(decodeAmount, itemsMax),
     burnt: from.tokens(),
-    ...decodeEffects(from, version),
+    ...decodeEffects(from, version, itemsMax),
   };
   demand(from.bool() === (status === "refused"), "only a refused receipt has a refusal");
   return status === "refused"
@@ -124,11 +130,12 @@ export function decodeReceipt(from: Decoder): Receipt {
     : { ...facts, status };
 }
 
-function decodeEffects(from: Decoder, version: number) {
-  const [stdout, stderr] = [from.list(() => from.text()), from.list(() => from.text())];
-  const events = from.list(() => decodeEvent(from, version));
-  const faults = from.list(decodeFault);
-  const names = from.list(decodeName);
+function decodeEffects(from: Decoder, version: number, itemsMax: number) {
+  const lines = () => from.list(() => from.text(), itemsMax);
+  const [stdout, stderr] = [lines(), lines()];
+  const events = from.list(() => decodeEvent(from, version), itemsMax);
+  const faults = from.list(decodeFault, itemsMax);
+  const names = from.list(decodeName, itemsMax);
   const after = takeNote(names, /^after ([1-9]\d{0,14})$/);
   const isTyped = takeNote(names, /^typed$/) !== undefined;
   const printed = (text: string) => (isTyped ? unescape(text) : text);

@@ -1,7 +1,14 @@
 import { hex } from "@scure/base";
-import { type Hash, MalformedError } from "./codec.js";
-import type { Data } from "./data.js";
+import { demand, type Hash, MalformedError } from "./codec.js";
+import { type Data, DEPTH_MAX } from "./data.js";
 import type { Json } from "./json.js";
+
+/** More than a full page has, with the heaviest message at its end. */
+const NODES_MAX = 1 << 18;
+
+interface Budget {
+  nodes: number;
+}
 
 /** Data, a stack of tokens, or the text of a value with a name or a process in it. */
 export type Field = Data | { readonly tokens: bigint } | { readonly printed: string };
@@ -37,6 +44,7 @@ export function queryText({ key, ...plain }: StateQuery): string {
 }
 
 export function readState(json: Json): ContractState {
+  const budget = { nodes: NODES_MAX };
   return {
     height: json.get("height").nat(),
     deployment: json.get("deployment").hash(),
@@ -45,7 +53,10 @@ export function readState(json: Json): ContractState {
       .list()
       .map((message) => ({
         channel: message.get("channel").text(),
-        fields: message.get("fields").list().map(readField),
+        fields: message
+          .get("fields")
+          .list()
+          .map((field) => readField(field, budget)),
       })),
     cursor: json.find("cursor")?.text(),
   };
@@ -61,21 +72,31 @@ function toJson(data: Data): unknown {
   return { map: toJson(data.map) };
 }
 
-function readField(json: Json): Field {
-  if (json.tag() === "tokens") return { tokens: json.get("tokens").bigint() };
-  return json.tag() === "printed" ? { printed: json.get("printed").text() } : readData(json);
+function spend(budget: Budget): void {
+  demand(budget.nodes-- > 0, "the page is too large");
 }
 
-function readData(json: Json): Data {
+function readField(json: Json, budget: Budget): Field {
+  spend(budget);
+  if (json.tag() === "tokens") return { tokens: json.get("tokens").bigint() };
+  return json.tag() === "printed"
+    ? { printed: json.get("printed").text() }
+    : readData(json, 1, budget);
+}
+
+function readData(json: Json, depth: number, budget: Budget): Data {
+  spend(budget);
+  demand(depth <= DEPTH_MAX, `a value is nested over ${DEPTH_MAX} deep`);
+  const readItem = (item: Json) => readData(item, depth + 1, budget);
   const tag = json.tag();
-  if (tag === undefined) return json.plain(readData);
+  if (tag === undefined) return json.plain(readItem);
   const inner = json.get(tag);
   if (tag === "int") return inner.bigint();
   if (tag === "uri") return { uri: inner.text() };
   if (tag === "bytes") return inner.hex();
-  if (tag === "tuple") return { tuple: inner.list().map(readData) };
-  if (tag === "set") return { set: inner.list().map(readData) };
+  if (tag === "tuple") return { tuple: inner.list().map(readItem) };
+  if (tag === "set") return { set: inner.list().map(readItem) };
   if (tag !== "map") throw new MalformedError(`${tag} is not a kind of data`);
-  const pairs = inner.list().map((pair) => pair.list().map(readData));
+  const pairs = inner.list().map((pair) => pair.list().map(readItem));
   return { map: pairs.map(([key = null, value = null]) => [key, value] as const) };
 }

@@ -1,10 +1,14 @@
 import { hex } from "@scure/base";
-import { demand, MalformedError } from "./codec.js";
-import type { Data } from "./data.js";
+import { type Data, DEPTH_MAX } from "./data.js";
 
-const DEPTH_MAX = 64;
 const WORD = /\\\d*|-?[0-9a-f]+/y;
 const INT = /^-?\d{1,19}$/;
+/** Made once, since a receipt may have a hundred thousand such lines. */
+const NOT_DATA = new Error("the text is not data");
+
+function expect(holds: boolean): asserts holds {
+  if (!holds) throw NOT_DATA;
+}
 
 /** A typed receipt's text for a value, as Rholang prints it: without its backslashes. */
 export function unescape(text: string): string {
@@ -25,7 +29,7 @@ export function parseValue(text: string): Data | undefined {
     const start = at;
     while (!take(delimiter)) {
       take("\\");
-      demand(at++ < text.length, "expected a closing delimiter");
+      expect(at++ < text.length);
     }
     return unescape(text.slice(start, at - 1));
   }
@@ -33,7 +37,7 @@ export function parseValue(text: string): Data | undefined {
   function items<T>(close: string, item: () => T): T[] {
     const all: T[] = [];
     while (!take(close)) {
-      demand(all.length === 0 || take(", "), "expected a comma");
+      expect(all.length === 0 || take(", "));
       all.push(item());
     }
     return all;
@@ -41,22 +45,22 @@ export function parseValue(text: string): Data | undefined {
 
   function entry(item: () => Data): [Data, Data] {
     const key = item();
-    demand(take(" : "), "expected a key's value");
+    expect(take(" : "));
     return [key, item()];
   }
 
   function word(): Data {
     WORD.lastIndex = at;
     const [found] = WORD.exec(text) ?? [];
-    demand(found !== undefined, "expected data");
+    expect(found !== undefined);
     at += found.length;
     if (INT.test(found)) return BigInt(found);
-    demand(/^([0-9a-f]{2})*$/.test(unescape(found)), "expected bytes");
+    expect(/^([0-9a-f]{2})*$/.test(unescape(found)));
     return hex.decode(unescape(found));
   }
 
   function value(depth: number): Data {
-    demand(depth <= DEPTH_MAX, "a value is too deep");
+    expect(depth <= DEPTH_MAX);
     const item = () => value(depth + 1);
     if (take("Nil")) return null;
     if (take("true")) return true;
@@ -74,7 +78,7 @@ export function parseValue(text: string): Data | undefined {
     const data = value(1);
     return at === text.length ? data : undefined;
   } catch (thrown) {
-    if (thrown instanceof MalformedError) return undefined;
+    if (thrown === NOT_DATA) return undefined;
     throw thrown;
   }
 }

@@ -12,7 +12,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import tollgate.crypto.PublicKey;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
@@ -66,7 +65,9 @@ final class Inquiry<T> implements Dispatch.Job {
   /** The last error of each that has been asked, and has not answered since. */
   private final Map<Peer, ErrorCode> unheard = new HashMap<>();
 
-  private @Nullable ScheduledFuture<?> deadline;
+  /** Each holds the answers until it fires or is cancelled. */
+  private final List<ScheduledFuture<?>> timers = new ArrayList<>();
+
   private Problem setback = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private long pauseMs = PAUSE_MS_MIN;
   private boolean isPausing;
@@ -92,7 +93,7 @@ final class Inquiry<T> implements Dispatch.Job {
 
   @Override
   public void start() {
-    deadline = dispatch.after(waitMs + dispatch.options().patienceMs(), this::giveUp);
+    after(waitMs + dispatch.options().patienceMs(), this::giveUp);
     // One that waits alone is soon joined by a second. Several stand in for each other.
     advance((needsOneOnly ? 0 : waitMs) + silenceMs());
   }
@@ -134,7 +135,7 @@ final class Inquiry<T> implements Dispatch.Job {
       giveUp();
     } else if (!isPausing && !isVain) {
       isPausing = true;
-      dispatch.after(pauseMs, this::askAgain);
+      after(pauseMs, this::askAgain);
       pauseMs = Math.min(2 * pauseMs, PAUSE_MS_MAX);
     }
   }
@@ -171,7 +172,7 @@ final class Inquiry<T> implements Dispatch.Job {
   }
 
   private void awaitFor(Request request, long patienceMs) {
-    dispatch.after(
+    after(
         patienceMs,
         () -> {
           if (awaited.remove(request)) {
@@ -179,6 +180,10 @@ final class Inquiry<T> implements Dispatch.Job {
             advance(waitMs + 2 * patienceMs);
           }
         });
+  }
+
+  private void after(long delayMs, Runnable step) {
+    timers.add(dispatch.after(delayMs, step));
   }
 
   private void onAnswer(Peer peer, T answer) {
@@ -255,9 +260,7 @@ final class Inquiry<T> implements Dispatch.Job {
   private void finish(Optional<T> verdict) {
     dispatch.onClosed(this);
     awaited.clear();
-    if (deadline != null) {
-      deadline.cancel(false);
-    }
+    timers.forEach(timer -> timer.cancel(false));
     verdict.ifPresentOrElse(
         result::complete, () -> result.completeExceptionally(new ApiException(problem())));
   }

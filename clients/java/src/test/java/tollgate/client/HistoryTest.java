@@ -4,6 +4,7 @@ import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.client.MockLedger.SUBJECT;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -192,6 +193,16 @@ class HistoryTest {
       Throwable thrown = hasty.news(SUBJECT, "3", 0).handle((_, failure) -> failure).join();
       assertThat(ApiException.problemOf(thrown).needsArchive()).isFalse();
     }
+  }
+
+  @Test
+  void aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait() {
+    var page = new WeakReference<>(client.news(SUBJECT, "0", 60_000).join());
+    for (int i = 0; i < 200 && page.get() != null; i++) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+      System.gc();
+    }
+    assertThat(page.get()).isNull();
   }
 
   @Test
