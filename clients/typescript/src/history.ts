@@ -1,5 +1,5 @@
 import { Chains, type Claim, decodeCertificate } from "./assembler.js";
-import { Decoder, demand } from "./codec.js";
+import { Decoder, demand, type Hash, hashOf } from "./codec.js";
 import { type Checkpoint, type Committee, decodeCheckpoint } from "./committee.js";
 import { isAbout, type News, pathOf, type Subject } from "./events.js";
 import type { Peer } from "./peer.js";
@@ -53,29 +53,38 @@ export class Pages {
 
   /** Each receipt is past the one before, under the only cursor that its Merkle path allows. */
   async placed(leg: Leg, limit: number, waitMs: number): Promise<History> {
-    const page = await this.unplaced(leg, limit, waitMs);
     let last = leg.from;
-    for (const { cursor } of page.items) {
+    const page = await this.unplaced(leg, limit, waitMs, ({ cursor, receipt, checkpoint }) => {
       demand(leg.isPast(parseCursor(cursor), last), "the receipts are out of order");
       last = parseCursor(cursor);
-    }
+      // A later checkpoint's root covers the receipt too, but by a path that says nothing.
+      demand(
+        checkpoint.height === receipt.height && last[0] === receipt.height,
+        "the cursor is not the receipt's",
+      );
+    });
     // Going back, a validator that has nothing older names the oldest place that it has.
     const isAtEnd = !leg.isForward && page.items.length === 0 && !page.more;
     demand(!leg.isPast(last, parseCursor(page.cursor)) || isAtEnd, "the cursor goes back");
     const counts = await this.#countsFor(page.items);
     for (const { cursor, receipt, checkpoint, turns } of page.items) {
       const place = [receipt.height, indexAt(turns, counts.get(checkpoint.height))] as const;
-      // A later checkpoint's root covers the receipt too, but by a path that says nothing.
-      demand(
-        checkpoint.height === receipt.height && cursor === formatCursor(place),
-        "the cursor is not the receipt's",
-      );
+      demand(cursor === formatCursor(place), "the cursor is not the receipt's");
     }
     return { ...page, items: page.items.map(({ receipt, cursor }) => ({ receipt, cursor })) };
   }
 
-  /** Throws unless the committee issued each receipt, and each is about the subject. */
-  async unplaced({ cursor, isForward }: Leg, limit: number, waitMs = 0) {
+  /**
+   * Throws unless the committee issued each receipt, and each is about the subject.
+   *
+   * @param check sees each item before the next is verified, so that a lie costs one pairing
+   */
+  async unplaced(
+    { cursor, isForward }: Leg,
+    limit: number,
+    waitMs = 0,
+    check?: (item: Item) => void,
+  ) {
     const from = cursor === "" ? "" : `&cursor=${cursor}`;
     const order = isForward ? "&order=oldest" : "";
     const path = `${pathOf(this.subject)}/history?limit=${limit}&waitMs=${waitMs}${order}${from}`;
@@ -89,16 +98,24 @@ export class Pages {
       const claims: Shown[] = [];
       while (claims.length < count) claims.push(await inTurn(() => decodeShown(page)));
       for (const claim of claims) chains.add(claim);
-      // Each may cost a pairing, and payments share this thread.
-      for (const claim of claims) items.push(await inTurn(() => this.#verified(claim, chains)));
+      const seen = new Set<Hash>();
+      for (const claim of claims) {
+        // Each may cost a pairing, and payments share this thread.
+        const item = await inTurn(() => this.#verified(claim, chains, seen));
+        check?.(item);
+        items.push(item);
+      }
     });
     const rest = { cursor: page.text(), more: page.bool(), retainedFromHeight: page.nat() };
     demand(page.isAtEnd, "bytes follow the end");
     return { items, ...rest };
   }
 
-  #verified(shown: Shown, chains: Chains): Item {
+  #verified(shown: Shown, chains: Chains, seen: Set<Hash>): Item {
     this.signal.throwIfAborted();
+    const digest = hashOf(shown.receiptAndPath);
+    demand(!seen.has(digest), "a receipt comes twice");
+    seen.add(digest);
     const proof = chains.proofOf(shown);
     const { receipt, ...place } = Decoder.whole(proof, (from) =>
       readPlacedReceipt(from, this.committee),

@@ -32,8 +32,8 @@ const network = {
 };
 
 /** It credits `PURSE`, and prints empty lines. */
-function receiptOf(lines: number): Uint8Array {
-  const out = new Encoder().u8(1).hash(ZERO).u8(0).nat(1).nat(1).hash(ZERO);
+function receiptOf(lines: number, height = 1): Uint8Array {
+  const out = new Encoder().u8(1).hash(ZERO).u8(0).nat(height).nat(1).hash(ZERO);
   out.raw(new Uint8Array(6)).nat(0).nat(1).hash(PURSE).nat(5).nat(0);
   return out
     .nat(lines)
@@ -57,11 +57,15 @@ function hashOfCheckpoint(bytes: Uint8Array): string {
 }
 
 /** One receipt in each of the cuts from height 1, each under its own cut's votes. */
-function pageOf(cuts: number, voters: readonly number[]): Uint8Array {
-  const receipt = receiptOf(0);
-  const root = Encoder.tagged("R").raw(receipt).digest();
+function pageOf(
+  cuts: number,
+  voters: readonly number[],
+  receiptAt = (height: number) => receiptOf(0, height),
+): Uint8Array {
   const out = new Encoder().u8(1).nat(cuts);
   for (let [height, parent] = [1, ZERO]; height <= cuts; height++) {
+    const receipt = receiptAt(height);
+    const root = Encoder.tagged("R").raw(receipt).digest();
     const head = new Encoder().u8(1).nat(height).hash(parent).hash(ZERO).nat(1).hash(ZERO);
     const checkpoint = head.hash(root).nat(height).hash(ZERO).raw(new Uint8Array(4)).toBytes();
     out.text(`${height}.0`).u8(1).raw(receipt).nat(0).nat(1).raw(checkpoint);
@@ -71,11 +75,11 @@ function pageOf(cuts: number, voters: readonly number[]): Uint8Array {
   return out.text(`${cuts}`).bool(false).nat(0).toBytes();
 }
 
-function read(page: Uint8Array, committee: Committee) {
+function read(page: Uint8Array, committee: Committee, after = "0") {
   const peer = new Peer(at(network.validators, 0));
   peer.fetch = () => Promise.resolve(page);
   const pages = new Pages(PURSE, committee, peer, new AbortController().signal, (work) => work());
-  return pages.unplaced(new Leg("0", true), 200);
+  return pages.placed(new Leg(after, true), 200, 0);
 }
 
 function stateOf(field: unknown): Json {
@@ -93,6 +97,19 @@ test("two validators' pages of a busy purse take one pairing for 16 cuts, and ea
   assert.equal(new Set(proofs.map((proof) => toHex(proof.subarray(-96)))).size, 3);
   const stranger = new Committee(network);
   for (const proof of proofs) assert.equal(verifyReceipt(proof, stranger).id, ZERO);
+});
+
+test("a page of old or repeated receipts is refused at the first, and not after them all", async (t) => {
+  for (const [page, after] of [
+    [pageOf(40, [0, 1, 2]), "40"],
+    [pageOf(40, [0, 1, 2], () => receiptOf(0)), "0"],
+    [pageOf(40, [0, 1, 2], (height) => receiptOf(height)), "0"],
+  ] as const) {
+    const committee = new Committee(network);
+    const checks = t.mock.method(committee, "readCertified");
+    await assert.rejects(read(page, committee, after), /out of order|twice|not the receipt's/);
+    assert.ok(checks.mock.callCount() <= 2);
+  }
 });
 
 test("no line of a receipt is read before the receipt is proved", async (t) => {
