@@ -25,7 +25,7 @@ import tollgate.prover.draft.Terms;
  */
 public final class CallerFaults {
   private static final String ADVICE =
-      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. For a key, a sign or a divisor, a test with `if` will do. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
+      "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. A test with `if` will do for a key, a sign, or a divisor that no caller sent. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
 
   private final Choices choices;
   private final Chances chances;

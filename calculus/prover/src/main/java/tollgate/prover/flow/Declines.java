@@ -203,7 +203,7 @@ public final class Declines {
           draw.at(),
           "a caller can use this allowance up, and `%s` would then go home"
               .formatted(flow.draft.variables().name(stack.get())),
-          ADVICE);
+          "Write draws that belong together in one block, with no `let` for the first. " + ADVICE);
     }
   }
 

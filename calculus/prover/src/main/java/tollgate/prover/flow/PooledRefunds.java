@@ -24,7 +24,7 @@ import tollgate.prover.draft.Terms;
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class PooledRefunds {
   private static final String ADVICE =
-      "Pay each piece out with `deposit` on every path, also in a split's `else`, or say whose it is with `rehome(piece, address)`. A piece may wait only in one message of state that a published contract takes, and only code that has taken it may retire. With a map of balances, let each entry be the tokens that its party has paid in and not taken out, pay interest from a stack of its own, and look up no other map before the split. Or keep a stack for each party: `shares!(who, rehome(join(share, money), who))`, and take from that with `for (@=who, @share <- shares)`.";
+      "Pay each piece out with `deposit` on every path, also in a split's `else`, or say whose it is with `rehome(piece, address)`, as it must be on a return channel. A piece may wait only in one message of state that a published contract takes, and only code that has taken it may retire. With a map of balances, let each entry be the tokens that its party has paid in and not taken out, pay interest from a stack of its own, and look up no other map before the split. Or keep a stack for each party: `shares!(who, rehome(join(share, money), who))`, and take from that with `for (@=who, @share <- shares)`.";
 
   private final Flow flow;
   private final Publishers publishers;
@@ -149,7 +149,7 @@ public final class PooledRefunds {
           passing.at(),
           "this sends what several parties paid in to `%s`, which may split it and send a piece home: nothing there says whose tokens are in it"
               .formatted(route.name()),
-          "Give it one owner first, with `rehome(pool, address)`. Or send each party's stack by itself.");
+          "Give it one owner first, with `rehome(pool, address)`. An upgrade does so for a party's own top-up too: `rehome(join(share, money), who)`. Or send each party's stack by itself.");
     }
   }
 

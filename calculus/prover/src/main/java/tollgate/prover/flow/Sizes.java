@@ -22,7 +22,7 @@ import tollgate.prover.flow.Origins.Site;
 /** Where a process makes a value that others can take past the limit on size. */
 final class Sizes {
   static final String ADVICE =
-      "Limit it where callers add to it, with a test such as `note.length() <= 1000` or `if (list.length() < 100)`. Or send or emit a long value by itself, not inside another. Or put that one send under `try { ... } else { ... }`, after taking any stack out of the collection with `let`. Or keep what callers add in one message for each entry, or in events.";
+      "Limit it where callers add to it, with a test such as `note.length() <= 1000` or `if (list.length() < 100)`. The limit is a literal, so beside a parameter write `list.length() < seats and list.length() < 100`. Or send or emit a long value by itself, not inside another. Or put that one send under `try { ... } else { ... }`, after taking any stack out of the collection with `let`. Or keep what callers add in one message for each entry, or in events.";
 
   private static final Set<Op> ADDING = EnumSet.of(Op.PUT, Op.INSERT, Op.CONCAT, Op.UNION);
   private static final Set<Op> WRAPPING =
@@ -88,7 +88,9 @@ final class Sizes {
   List<Hazard> of(Proc proc, boolean countsAll) {
     List<Hazard> found = new ArrayList<>();
     for (Expr part : Terms.parts(proc)) {
-      if (part instanceof Expr.Apply apply && mayGrow(flow, apply)) {
+      if (part instanceof Expr.Apply apply
+          && mayGrow(flow, apply)
+          && !swapsAStack(new Site(apply, proc))) {
         addFor(
             apply.at(),
             new Site(apply, proc),
@@ -106,6 +108,18 @@ final class Sizes {
     }
     tooHeavy(proc).forEach(found::add);
     return found;
+  }
+
+  /** A map of nothing but stacks weighs the same with another under a key that it has. */
+  private boolean swapsAStack(Site site) {
+    return ((Expr.Apply) site.expr()).op() == Op.PUT
+        && numbers.isTestedAgainst(site.operand(0), Op.CONTAINS, site.operand(1).expr())
+        && flow.values(site.expr()).stream()
+            .flatMap(it -> Store.items(it).stream())
+            .allMatch(Value.Name.class::isInstance)
+        // In a built program a stack's box is a name like any other, but a bundle weighs more.
+        && Stream.of(Op.BUNDLE, Op.BUNDLE_SEND, Op.BUNDLE_RECEIVE, Op.BUNDLE_NONE)
+            .noneMatch(flow::uses);
   }
 
   Stream<Hazard> tooHeavy(Proc proc) {

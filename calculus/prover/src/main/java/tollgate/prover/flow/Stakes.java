@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Nesting;
@@ -22,6 +24,7 @@ final class Stakes {
   private final Custody custody;
   private final Triggers triggers;
   private final Chances chances;
+  private final Payouts payouts;
   private final IdentityHashMap<Proc, Optional<String>> captured = new IdentityHashMap<>();
 
   Stakes(Flow flow, Routes routes, Triggers triggers, Chances chances, Custody custody) {
@@ -30,6 +33,7 @@ final class Stakes {
     this.custody = custody;
     this.triggers = triggers;
     this.chances = chances;
+    this.payouts = new Payouts(flow, routes);
   }
 
   /** Any state or stack that is in hand. */
@@ -102,7 +106,7 @@ final class Stakes {
 
   private Set<Route> lostAt(Proc proc) {
     Custody.Place place = custody.at(proc);
-    if (chances.isOnlyChance(proc)) {
+    if (chances.isOnlyChance(proc) || payouts.haveBeenMade(proc)) {
       return place.held();
     }
     Set<Route> lost = new LinkedHashSet<>(place.earlier());
@@ -147,25 +151,50 @@ final class Stakes {
         .flatMap(
             it ->
                 captured.computeIfAbsent(
-                    Terms.children(it.around()).get(it.branch()),
-                    body -> othersStack((Proc.Receive) it.around(), body)));
+                    Terms.children(it.around()).get(it.branch()), body -> othersStack(it, body)));
   }
 
-  private Optional<String> othersStack(Proc.Receive receive, Proc body) {
+  private Optional<String> othersStack(Nesting.Step wait, Proc body) {
+    Proc.Receive receive = (Proc.Receive) wait.around();
     Set<Integer> stacks = new LinkedHashSet<>();
     Terms.forEachUse(body, stacks::add);
     stacks.removeIf(it -> !routes.isStack(it));
     Terms.forEachProc(receive, inner -> stacks.removeAll(Terms.bound(inner)));
-    boolean hasPassedACall = triggers.takesOthersMessages(receive);
+    boolean isPastTheCall = triggers.takesOthersMessages(receive) || mayLast(wait);
     for (Nesting.Step step : flow.nesting().around(receive)) {
       Proc.Receive taker = step.taker();
-      if (taker != null && !hasPassedACall && triggers.takesOthersMessages(taker)) {
+      if (taker != null && !isPastTheCall && triggers.takesOthersMessages(taker)) {
         // What is bound from this call on is its caller's. What is bound before is another's.
         Terms.forEachProc(taker, inner -> stacks.removeAll(Terms.bound(inner)));
         break;
       }
+      isPastTheCall |= mayLast(step);
     }
     return stacks.stream().findFirst().map(it -> "`" + flow.draft.variables().name(it) + "`");
+  }
+
+  /** Whether a wait may outlast its call, so that others come to count on the payment. */
+  private boolean mayLast(Nesting.Step step) {
+    if (step.quote() != null || !(step.around() instanceof Proc.Receive wait)) {
+      return false;
+    }
+    if (wait.deadline() != null
+        && wait.deadline().timeMs() instanceof Expr.Apply time
+        && time.op() == Op.NOW) {
+      return false;
+    }
+    return step.taker() == null
+        || wait.binds().stream().map(routes::of).anyMatch(it -> !comesSoon(it, wait));
+  }
+
+  /** An answer or an item does, and so does state that is there from the start. */
+  private boolean comesSoon(Route route, Proc.Receive wait) {
+    return route.sends.stream().allMatch(it -> it.timeMs() == null)
+        && (route.channels.stream().anyMatch(flow::isBox)
+            || custody.at(wait).local().containsAll(route.channels)
+            || flow.successions().keeperOf(route) != null
+            || custody.hasAStandIn(wait, route)
+            || route.sends.stream().anyMatch(it -> flow.nesting().takers(it).isEmpty()));
   }
 
   private static String taken(Route route) {

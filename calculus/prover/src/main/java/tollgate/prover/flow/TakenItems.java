@@ -74,6 +74,10 @@ public final class TakenItems {
     switch (mover) {
       case Proc.Split split when carries(split.stack(), variable) -> {
         Terms.bound(split).forEach(it -> follow(it, split.enough(), isListed));
+        if (Terms.bound(split).stream().anyMatch(it -> !Terms.mayMove(split.enough(), it))
+            && !putsAPartBack(split)) {
+          checkDrop(split.at(), split, split.enough(), isListed);
+        }
         if (Terms.mayMove(split.tooFew(), split.slot())) {
           follow(split.slot(), split.tooFew(), isListed);
         } else if (books.mayRunShort(split)) {
@@ -88,6 +92,19 @@ public final class TakenItems {
               .forEach(i -> followField(routes.of(send), i, isStillListed));
       default -> {}
     }
+  }
+
+  /** Then the other part is meant to go home. */
+  private boolean putsAPartBack(Proc.Split split) {
+    List<Proc> inside = new ArrayList<>();
+    Terms.forEachProc(split.enough(), inside::add);
+    return inside.stream()
+        .anyMatch(
+            it ->
+                it instanceof Proc.Send send
+                    && flow.values(send.channel()).stream().anyMatch(flow::isBox)
+                    && Terms.bound(split).stream()
+                        .anyMatch(part -> Terms.moves(send.arguments(), part)));
   }
 
   private void followField(Route route, int field, boolean isListed) {

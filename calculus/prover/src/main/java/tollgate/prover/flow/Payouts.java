@@ -1,0 +1,90 @@
+package tollgate.prover.flow;
+
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
+import tollgate.prover.draft.Nesting;
+import tollgate.prover.draft.Terms;
+
+/** A fault undoes one activation. What its call pays in any other stays paid, and unrecorded. */
+final class Payouts {
+  private final Flow flow;
+  private final Routes routes;
+  private final IdentityHashMap<Proc, Boolean> paying = new IdentityHashMap<>();
+
+  /** The private contracts' routes that are called by code beside a payment. */
+  private final Set<Route> calledBeside = new HashSet<>();
+
+  /** Those whose contracts may pay. */
+  private final Set<Route> payers = new HashSet<>();
+
+  Payouts(Flow flow, Routes routes) {
+    this.flow = flow;
+    this.routes = routes;
+    List<Route> calls =
+        routes.all().stream()
+            .filter(it -> it.receives().stream().anyMatch(Keepers::isContract))
+            .toList();
+    do {
+      paying.clear();
+    } while (payers.addAll(
+        calls.stream()
+            .filter(it -> it.receives().stream().anyMatch(each -> pays(each.body().proc())))
+            .toList()));
+    for (boolean hasGrown = true; hasGrown; ) {
+      hasGrown =
+          calledBeside.addAll(
+              calls.stream()
+                  .filter(it -> it.sends.stream().anyMatch(send -> isBesideOne(send, true)))
+                  .toList());
+    }
+  }
+
+  /** Whether another activation of a process's call may pay, whatever becomes of this one. */
+  boolean haveBeenMade(Proc proc) {
+    return isBesideOne(proc, false);
+  }
+
+  private boolean isBesideOne(Proc proc, boolean countsItsOwn) {
+    boolean counts = countsItsOwn;
+    for (Nesting.Step step : flow.nesting().around(proc)) {
+      Proc.Receive taker = step.taker();
+      if (taker != null && taker.persistent()) {
+        return taker.binds().stream().map(routes::of).anyMatch(calledBeside::contains);
+      }
+      if (counts
+          && step.around() instanceof Proc.Par(List<Proc> parts)
+          && IntStream.range(0, parts.size())
+              .anyMatch(i -> i != step.branch() && pays(parts.get(i)))) {
+        return !flow.nesting().takers(step.around()).isEmpty();
+      }
+      counts |= step.leavesTheActivation();
+    }
+    return false;
+  }
+
+  private boolean pays(Proc proc) {
+    Boolean known = paying.get(proc);
+    if (known == null) {
+      known =
+          switch (proc) {
+            case Proc.Deposit _ -> true;
+            case Proc.Send send -> pays(routes.of(send));
+            case Proc.Receive receive when receive.persistent() -> false;
+            default -> Terms.children(proc).stream().anyMatch(this::pays);
+          };
+      paying.put(proc, known);
+    }
+    return known;
+  }
+
+  private boolean pays(Route route) {
+    return route.listeners.isEmpty()
+        ? route.sorts.contains(Sort.Basic.STACK)
+        : payers.contains(route);
+  }
+}
