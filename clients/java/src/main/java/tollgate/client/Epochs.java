@@ -43,10 +43,12 @@ final class Epochs {
   }
 
   /**
-   * Checks an answer, on the checker. Votes that do not hold may be those of a committee that we
-   * have yet to hear of, so the answer is false only once its sender has shown no such committee.
+   * Checks an answer. Votes that do not hold may be those of a committee that we have yet to hear
+   * of, so the answer is false only once its sender has shown no such committee.
+   *
+   * @param here the caller's thread, on which the check may be made again
    */
-  <T> CompletableFuture<T> checked(Line sender, Supplier<T> check) {
+  <T> CompletableFuture<T> checked(Line sender, Supplier<T> check, Executor here) {
     NetworkFile known = network;
     try {
       return CompletableFuture.completedFuture(check.get());
@@ -62,7 +64,7 @@ final class Epochs {
                 }
                 return check.get();
               },
-              checker);
+              here);
     }
   }
 

@@ -109,7 +109,9 @@ final class Shipment implements Listener {
     return threads
         .epochs()
         .checked(
-            attempts.getFirst().peer().line(), () -> answers.stream().map(this::verify).toList());
+            attempts.getFirst().peer().line(),
+            () -> answers.stream().map(this::verify).toList(),
+            threads.checker());
   }
 
   private Answer verify(Answer answer) {

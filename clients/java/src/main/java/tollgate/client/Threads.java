@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
 /**
- * A client's two threads.
+ * A client's two lasting threads. Answers to reads are checked at their validator's {@link Desk}.
  *
  * @param checker runs its tasks in order, and keeps the verifier's slow work off the loop
  */

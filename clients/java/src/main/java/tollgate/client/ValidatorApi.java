@@ -52,6 +52,7 @@ public final class ValidatorApi {
 
   private final Line line;
   private final Threads threads;
+  private final Desk desk = new Desk();
   private volatile long answeredNanos = System.nanoTime() - LATELY_NANOS;
 
   ValidatorApi(Line line, Threads threads) {
@@ -66,7 +67,8 @@ public final class ValidatorApi {
   /** A validator that is not ready answers this too. */
   public CompletableFuture<Status> status() {
     return line.read(Call.get("/v1/status").forJson(), 0)
-        .thenApply(response -> Status.fromJson(JsonValue.parse(response.body().array())))
+        .thenCompose(response -> desk.read(response.body().array(), JsonValue::parse))
+        .thenApply(Status::fromJson)
         .thenApply(this::noted);
   }
 
@@ -302,7 +304,7 @@ public final class ValidatorApi {
 
   /** Any call that answers JSON. Nothing in the answer is verified. */
   public CompletableFuture<JsonValue> json(Call call) {
-    return body(call.forJson(), 0).thenApply(JsonValue::parse);
+    return body(call.forJson(), 0).thenCompose(body -> desk.read(body, JsonValue::parse));
   }
 
   private CompletableFuture<History> page(Subject subject, String query, long waitMs) {
@@ -346,7 +348,7 @@ public final class ValidatorApi {
 
   private <C, T> CompletableFuture<T> certified(CompletableFuture<C> claim, Function<C, T> check) {
     return claim.thenComposeAsync(
-        it -> threads.epochs().checked(line, () -> check.apply(it)), threads.checker());
+        it -> threads.epochs().checked(line, () -> check.apply(it), desk), desk);
   }
 
   private static ChannelType typeOf(JsonValue json) {
@@ -358,7 +360,8 @@ public final class ValidatorApi {
   }
 
   private <T> CompletableFuture<T> binary(Call call, long waitMs, Function<Decoder, T> decode) {
-    return body(call, waitMs).thenApplyAsync(b -> Decoder.whole(b, decode), threads.checker());
+    Function<Decoder, T> bounded = in -> decode.apply(in.withItemsMax(History.ANSWER_ITEMS_MAX));
+    return body(call, waitMs).thenCompose(body -> desk.read(body, b -> Decoder.whole(b, bounded)));
   }
 
   private CompletableFuture<byte[]> body(Call call, long waitMs) {

@@ -2,6 +2,7 @@ package tollgate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -58,6 +59,57 @@ class ReadTest {
     answer(0, proof(PURSE, 70), current);
     assertThat(problemOf(askFirst(10))).isEqualTo(ErrorCode.FALSE_ANSWER);
     assertThat(askFirst(9).join().proof().balance()).isEqualTo(70);
+  }
+
+  @Test
+  void whatOneValidatorsAnswerTakesHoldsUpNoOther() {
+    long nowMs = System.currentTimeMillis();
+    CertifiedCheckpoint current = certify(proof(PURSE, 70), nowMs, network.quorum());
+    answer(0, proof(PURSE, 70), current);
+    answer(1, proof(PURSE, 70), current);
+    Thread asker = Thread.currentThread();
+    var mayGoOn = new CompletableFuture<Void>();
+    var isHeld = new CompletableFuture<Boolean>();
+    try {
+      // A step that is added too late runs here, and not on the thread that read the answer.
+      while (!isHeld.getNow(false)) {
+        var read = client.validator(0).balance(PURSE, 0);
+        var held = read.thenRun(() -> holdUnlessOn(asker, isHeld, mayGoOn));
+        CompletableFuture.anyOf(held, isHeld).join();
+      }
+      assertThat(client.validator(1).balance(PURSE, 0)).succeedsWithin(Duration.ofSeconds(40));
+    } finally {
+      mayGoOn.complete(null);
+    }
+  }
+
+  private static void holdUnlessOn(
+      Thread asker, CompletableFuture<Boolean> isHeld, CompletableFuture<Void> mayGoOn) {
+    if (!Thread.currentThread().equals(asker)) {
+      isHeld.complete(true);
+      mayGoOn.join();
+    }
+  }
+
+  @Test
+  void answersThatWaitToBeReadAreBounded() {
+    var desk = new Desk();
+    var mayGoOn = new CompletableFuture<Integer>();
+    byte[] half = new byte[Desk.WAITING_BYTES_MAX / 2];
+    var reads = Stream.generate(() -> desk.read(half, _ -> mayGoOn.join())).limit(3).toList();
+    assertThat(problemOf(reads.get(2))).isEqualTo(ErrorCode.BUSY);
+    mayGoOn.complete(1);
+    reads.get(1).join();
+    assertThat(desk.read(half, bytes -> bytes.length).join()).isEqualTo(half.length);
+  }
+
+  @Test
+  void anAnswerWithMoreItemsThanAnyTrueOneIsNotBuilt() {
+    int lines = History.ANSWER_ITEMS_MAX + 1;
+    Encoder out = new Encoder().u8(1).u8(1).hash(PURSE).u8(0).nat(1).nat(1).hash(PURSE);
+    network.get(0).onRead = out.raw(new byte[9]).nat(lines).raw(new byte[lines + 5]).toArray();
+    Throwable thrown = client.validator(0).receipt(PURSE, 0).handle((_, it) -> it).join();
+    assertThat(ApiException.problemOf(thrown).message()).contains("too many items");
   }
 
   @Test

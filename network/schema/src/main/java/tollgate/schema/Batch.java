@@ -77,7 +77,7 @@ public final class Batch {
 
   /** The answers in a frame that has lost its length. */
   public static List<Answer> decodeFrame(byte[] frame) {
-    Decoder in = new Decoder(frame);
+    Decoder in = new Decoder(frame).withItemsMax(History.ANSWER_ITEMS_MAX);
     in.version(VERSION, "the answer");
     List<Answer> answers = new ArrayList<>();
     CertifiedCheckpoint last = null;

@@ -17,6 +17,12 @@ import tollgate.protocol.CertifiedReceipt;
 public record History(List<Item> items, String cursor, boolean more, long retainedFromHeight) {
   public static final int ITEMS_MAX = 200;
 
+  /**
+   * More than all the lists of any true answer hold: a page ends after 2.5 MB, and the work of the
+   * cut that comes last makes under 1.5 million. A liar's 32 MiB must not become a gigabyte.
+   */
+  public static final int ANSWER_ITEMS_MAX = 4 << 20;
+
   private static final int VERSION = 1;
   private static final int CURSOR_BYTES_MAX = 40;
 
