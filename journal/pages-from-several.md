@@ -23,11 +23,17 @@ Two stale validators would bear each other out, and a page of 0.4.0 does not say
 
 ## Where others have pruned
 
-An archive may be the only witness. A validator that says `pruned` also says, in its status, where it has receipts again. The page may go on with fewer witnesses only while k of those lack each height, and none has it again.
-A liar could then name the next height each time, and make a reader crawl. So after an empty page the client goes on at once, and no longer heeds those who named that place.
-A liar who plays the archive hides nothing that an honest validator keeps. `PageTallyTest` tries 20,000 random mixes of pruning, silence and lies.
+An archive may be the only witness, and a liar can play one. So fewer than k are never believed. Once k validators have said `pruned`, whoever gave a page must prove it: the client reads `/v1/cuts` over the page's heights,
+and a receipt about the subject that the page lacks makes it a false answer. The receipts still come from the page, since a proof that was cut out of the cuts would carry up to 1,000 checkpoints.
 
-An honest page with no receipt and no `more` has reached the present or its oldest height, so on this stretch it holds no other back. One with `more` has paused, before a gap or after a very large cut. The client goes on from there at once, and heeds each validator for [eight pauses in a row](bugs/liar-skips-paused-archive.md).
+| So that | |
+|---|---|
+| A read ends in time | The page is cut short where the proof has got to after a second |
+| A liar cannot make a reader crawl | The furthest proved page is taken, and a page ends at a receipt or a height. k unproved pages that differ are taken only if they agree on a receipt or 1,000 heights |
+| Many followers do not crowd the archive | A client asks each validator for one page of cuts at a time, and remembers whom the last 40,000 or so receipts were about |
+| It works going back | Large cuts end an answer early, at the wrong end. The client then asks for fewer |
+
+[Taking one archive's word](bugs/liar-passes-a-crowded-archive.md) was far quicker, and took four fixes without becoming safe. `PageTallyTest` tries 20,000 random mixes of pruning, silence and lies.
 
 ## Many followers in one process
 

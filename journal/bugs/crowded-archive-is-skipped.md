@@ -16,4 +16,4 @@ On real validators none of 3,000 followers then skipped anything: 855 got all, a
 **Cost.** A client cannot tell a crowded archive from a liar who acts one. So one liar can now hold up a follower that starts below what any honest validator keeps, and keep `pruned` from it. That follower is told so, and loses nothing; it goes on if it is given a height that is kept.
 A validator that has just died holds such a read up for 30 s.
 
-**What remains.** If a liar plays an archive with nothing to show just when the true one is crowded, its empty page is still believed. Otherwise a liar who stays busy could stop every reader of the true archive.
+**What remained.** A liar who played an archive while the true one was crowded [was still believed](liar-passes-a-crowded-archive.md).

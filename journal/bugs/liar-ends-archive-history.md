@@ -11,7 +11,7 @@
 
 **The same rule had a second hole,** found by reading. With no archive, a liar's page was the only one, and could reach the present. The follower then skipped payments that every honest validator still kept.
 
-**Fix.** [Too few witnesses are believed only of heights that as many others lack](../pages-from-several.md#where-others-have-pruned), and there an empty page holds no other back. A page that is kept from moving is never an answer, in either direction.
+**Fix,** since [replaced by a proof](liar-passes-a-crowded-archive.md). Too few witnesses are believed only of heights that as many others lack, and there an empty page holds no other back. A page that is kept from moving is never an answer, in either direction.
 Our first rule went as far as the second validator's oldest height, even if only two had answered. The property test showed that a liar then skipped heights which a silent one kept too.
 
 **Cost.** A validator that says `pruned` is asked for its status. With two of four validators down, one archive is no longer enough for old pages, but for `--validator`.

@@ -9,7 +9,7 @@
 
 **Cause.** `PageTally` took an honest empty page to have nothing beyond it. One also ends before a gap, and after a cut of 5,000 receipts in which the cursor lies.
 
-**Fix.** Such a page holds the others back, and the client goes on from its end at once. A liar could then make a reader crawl, so each validator is heeded for eight in a row.
+**Fix,** since [replaced by a proof](liar-passes-a-crowded-archive.md). Such a page holds the others back, and the client goes on from its end at once. A liar could then make a reader crawl, so each validator is heeded for eight in a row.
 An honest one needs more only if it has eight gaps, with nothing for this reader between them.
 
 Beside it: a liar whose page ended just where an honest one did could clear `more`. Now any page that ends there sets it.

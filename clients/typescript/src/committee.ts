@@ -55,7 +55,7 @@ export function decodeCheckpoint(from: Decoder): Checkpoint {
 
 type Ballot = readonly [kind: number, viewOrHeight: number, digest: Hash];
 
-function readChain(from: Decoder): { first: Checkpoint; last: Checkpoint } {
+function readChain(from: Decoder) {
   const [first, ...descendants] = from.list(decodeCheckpoint);
   demand(first !== undefined, "the proof has no checkpoint");
   // The last one's height chooses the committee, so it must not be an old one's over a new one.
@@ -66,7 +66,7 @@ function readChain(from: Decoder): { first: Checkpoint; last: Checkpoint } {
     );
     return child;
   }, first);
-  return { first, last };
+  return { first, descendants, last };
 }
 
 export function decodeVotes(from: Decoder) {
@@ -158,10 +158,15 @@ export class Committee {
 
   /** Reads a checkpoint, its descendants and the votes for the last. Throws unless they hold. */
   readCertified(from: Decoder): Checkpoint {
-    const { first, last } = readChain(from);
+    return this.readCertifiedChain(from)[0];
+  }
+
+  /** The same, with the descendants. */
+  readCertifiedChain(from: Decoder): [Checkpoint, ...Checkpoint[]] {
+    const { first, descendants, last } = readChain(from);
     const epoch = this.#at(last.height);
     epoch.readVotes(from, [CHECKPOINT_BALLOT, last.height, last.hash], epoch.quorum);
-    return first;
+    return [first, ...descendants];
   }
 
   /**

@@ -31,14 +31,23 @@ function topicOf(subject: Hash | Name): Hash {
     : new Encoder().hash(toAddress(subject.publisher)).text(subject.label).digest();
 }
 
-/** The validators' rule for what is in a subject's history. */
-export function isAbout(subject: Subject, receipt: Receipt): boolean {
-  if (isDeployment(subject)) return receipt.id === subject.deployment;
+/** Anyone can emit to a topic that has the bytes of an id, so an id's key is marked. */
+export function keyOf(subject: Subject): string {
+  return isDeployment(subject) ? `id ${subject.deployment}` : topicOf(subject);
+}
+
+/** The validators' rule for whose histories have a receipt. */
+export function keysOf(receipt: Receipt): string[] {
   const refusal = receipt.status === "refused" ? receipt.refusal : undefined;
   return [
+    keyOf({ deployment: receipt.id }),
     ...[...receipt.debits, ...receipt.credits].map(({ purse }) => purse),
     ...receipt.events.map(({ topic }) => topic),
     ...receipt.names.map(topicOf),
     ...(refusal?.code === "short-of-funds" ? [refusal.purse] : []),
-  ].includes(topicOf(subject));
+  ];
+}
+
+export function isAbout(subject: Subject, receipt: Receipt): boolean {
+  return keysOf(receipt).includes(keyOf(subject));
 }

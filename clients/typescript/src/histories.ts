@@ -2,10 +2,13 @@ import { pathOf, type Subject } from "./events.js";
 import type { Timing } from "./failover.js";
 import { type History, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
+import { provedPart } from "./page-proof.js";
 import { Lack, PageTally } from "./page-tally.js";
+import type { Peer } from "./peer.js";
 import { formatCursor, Leg, parseCursor } from "./place.js";
 import { demandCurrentOrPast, isStalePast, type Present } from "./present.js";
 import { ApiError } from "./problem.js";
+import { ProvedCuts } from "./proved-cuts.js";
 import type { Roster } from "./roster.js";
 
 const NEWS_ITEMS_MAX = 50;
@@ -13,6 +16,10 @@ const OLDEST_KEPT = "0.0";
 
 /** Reads a subject's receipts from several validators, so that no one of them can hide any. */
 export class Histories {
+  /** Up to here, followers have had to read proofs. A wait for news would come before each. */
+  #provedHeight = -1;
+  readonly #cuts = new ProvedCuts();
+
   constructor(
     private readonly roster: Roster,
     private readonly present: Present,
@@ -25,7 +32,9 @@ export class Histories {
     if (page.more || page.retainedFromHeight <= 1) return page;
     try {
       const { items, more, retainedFromHeight } = await this.#back(subject, page.cursor, 1);
-      return { ...page, more: more || items.length > 0, retainedFromHeight };
+      // It may only have led to another validator's end, past which a third goes on.
+      const endsHigherUp = retainedFromHeight > 1 && retainedFromHeight < page.retainedFromHeight;
+      return { ...page, more: more || items.length > 0 || endsHigherUp, retainedFromHeight };
     } catch (thrown) {
       return { ...page, more: !isPruned(thrown) || thrown.reason === "gap" };
     }
@@ -34,7 +43,8 @@ export class Histories {
   /** The receipts that follow, oldest first. If there are none yet, it waits for one. */
   async after(subject: Subject, leg: Leg, waitMs: number, signal: AbortSignal): Promise<History> {
     const from = (cursor: string) => this.#tally(new Leg(cursor, true), NEWS_ITEMS_MAX);
-    const read = (tally: PageTally) => this.#read(subject, tally, waitMs, signal);
+    const read = (tally: PageTally) =>
+      this.#read(subject, tally, tally.leg.from[0] <= this.#provedHeight ? 0 : waitMs, signal);
     if (formatCursor(leg.from) !== OLDEST_KEPT) return read(from(leg.cursor));
     // Each validator has its own oldest. One may name a place that it does not keep, so each is tried.
     const fromGenesis = from("0");
@@ -80,23 +90,39 @@ export class Histories {
     if (pastHeight === Infinity) await this.present.recent(signal);
     const endMs = performance.now() + waitMs;
     const leftMs = () => Math.max(0, Math.floor(endMs - performance.now()));
-    const ask: Read<History> = async (peer, request, offTheClock) => {
-      // One that is not current may be the only archive, but its page must not seem the last.
-      const isOld = leg.isForward && (await isStalePast(leg.from[0], peer, request));
-      if (!isOld) await demandCurrentOrPast(pastHeight, peer, request);
-      const pages = new Pages(subject, this.roster.committee, peer, request, offTheClock);
-      const page = await pages
-        .placed(leg, limit, isOld ? 0 : leftMs())
-        .catch(async (thrown: unknown) => {
+    const shown = new Map<Peer, History>();
+    const asking =
+      (mustProve: boolean): Read<History> =>
+      async (peer, request, offTheClock) => {
+        // One that is not current may be the only archive, but its page must not seem the last.
+        const isOld = leg.isForward && (await isStalePast(leg.from[0], peer, request));
+        if (!isOld) await demandCurrentOrPast(pastHeight, peer, request);
+        const pages = new Pages(subject, this.roster.committee, peer, request, offTheClock);
+        const earlier = shown.get(peer);
+        shown.delete(peer);
+        const read = async () => {
+          const page =
+            earlier ?? (await pages.placed(leg, limit, isOld || mustProve ? 0 : leftMs()));
+          if (mustProve) return provedPart(this.#cuts, pages, leg, page);
+          shown.set(peer, page);
+          return page;
+        };
+        const page = await read().catch(async (thrown: unknown) => {
           if (!isPruned(thrown)) throw thrown;
           const end = peer.status(request).then((status) => leg.endOfLack(status));
           throw new Lack(thrown, await end.catch(() => leg.end));
         });
-      return { ...page, more: page.more || isOld };
-    };
-    const page = await inquire({ ask, tally, waitMs, signal }, this.roster, this.timing);
-    const next = tally.after(page);
-    return next ? this.#read(subject, next, leftMs(), signal).catch(() => page) : page;
+        return { ...page, more: page.more || isOld };
+      };
+    const { roster, timing } = this;
+    const page = await inquire({ ask: asking(false), tally, waitMs, signal }, roster, timing);
+    if (!tally.needsProof) return page;
+    const proof = { ask: asking(true), tally: tally.ofProvedPages(), signal };
+    const proved = await inquire(proof, roster, timing);
+    if (leg.isForward && proved.more) {
+      this.#provedHeight = Math.max(this.#provedHeight, parseCursor(proved.cursor)[0]);
+    }
+    return proved;
   }
 }
 

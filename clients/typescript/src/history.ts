@@ -44,11 +44,11 @@ function decodeShown(from: Decoder): Shown {
 /** One validator's pages of one subject's history. That none is left out is its word. */
 export class Pages {
   constructor(
-    private readonly subject: Subject,
-    private readonly committee: Committee,
-    private readonly peer: Peer,
-    private readonly signal: AbortSignal,
-    private readonly offTheClock: OffTheClock,
+    readonly subject: Subject,
+    readonly committee: Committee,
+    readonly peer: Peer,
+    readonly signal: AbortSignal,
+    readonly offTheClock: OffTheClock,
   ) {}
 
   /** Each receipt is past the one before, under the only cursor that its Merkle path allows. */

@@ -1,12 +1,10 @@
 import type { News } from "./events.js";
 import type { History } from "./history.js";
+import { HEIGHTS_MAX } from "./page-proof.js";
 import { FIRST, formatCursor, Leg, parseCursor, type Place } from "./place.js";
 import { LAG_HEIGHTS_MAX } from "./present.js";
 import { ApiError } from "./problem.js";
 import type { Tally } from "./tally.js";
-
-/** How many empty pages in a row one validator is heeded for. Each gap that it has takes one. */
-export const PAUSES_MAX = 8;
 
 /** That a validator has pruned a page, and where it has receipts again. */
 export class Lack extends ApiError {
@@ -22,7 +20,7 @@ export class Lack extends ApiError {
  * Makes one page of several validators' pages. It goes as far as all its witnesses have searched,
  * and has every receipt up to there that any of them showed. So it is whole if one of them is
  * honest. If they differ it wants more, until those that hold it back are outnumbered. Fewer are
- * believed only of heights that all others lack.
+ * never believed: where the others have pruned, they must prove their pages.
  */
 export class PageTally implements Tally<History> {
   readonly skipsWhatIsPruned = true;
@@ -35,14 +33,12 @@ export class PageTally implements Tally<History> {
     readonly leg: Leg,
     private readonly witnesses: () => number,
     readonly limit: number,
-    /** Those who said that they have receipts from where this leg or an earlier one starts. */
-    private readonly tried: readonly string[] = [],
-    /** Each validator as often as an earlier leg has ended where it paused. */
-    private readonly pauses: readonly string[] = [],
+    private readonly arePagesProved = false,
   ) {}
 
   get wanted(): number {
     if (this.#vouched.length < this.witnesses()) return this.witnesses() - this.#vouched.length;
+    if (this.arePagesProved) return 0;
     // Validators that have all the news differ only by the few quiet heights that they have seen.
     const isQuiet =
       this.leg.isForward &&
@@ -59,23 +55,24 @@ export class PageTally implements Tally<History> {
   }
 
   /**
-   * The tally to go on with, if an empty page ends where a validator has paused, or says it has
-   * receipts again. So each can hold a reader back only a few times for each receipt.
+   * Whether the verdict is of no use, since too few keep what follows. If just enough do, a liar
+   * among them could make a reader crawl, so their page must be worth a step of the proof.
    */
-  after({ cursor, items, more }: History): PageTally | undefined {
-    const keepers = this.#untried.filter(([, end]) => formatCursor(end) === cursor);
-    const pausers = this.#pausing
-      .filter(({ reach }) => formatCursor(reach) === cursor)
-      .map(({ validator }) => validator);
-    if (keepers.length + pausers.length === 0 || items.length > 0 || !more) return undefined;
-    const tried = [...this.tried, ...keepers.map(([validator]) => validator)];
-    return new PageTally(
-      new Leg(cursor, this.leg.isForward),
-      this.witnesses,
-      this.limit,
-      tried.filter((validator) => !pausers.includes(validator)),
-      [...this.pauses, ...pausers],
+  get needsProof(): boolean {
+    const [[height], agreed] = [this.leg.from, this.#agreed];
+    return (
+      this.#pages.length > 0 &&
+      this.wanted > 0 &&
+      this.#lackers.length >= this.witnesses() &&
+      height < Infinity &&
+      this.#itemsUpTo(agreed).length === 0 &&
+      Math.abs(agreed[0] - height) < HEIGHTS_MAX
     );
+  }
+
+  /** The same read anew. One proved page will do, but it hears several and takes the furthest. */
+  ofProvedPages(): PageTally {
+    return new PageTally(this.leg, this.witnesses, this.limit, true);
   }
 
   /** Whether every page begins with this receipt. */
@@ -99,10 +96,13 @@ export class PageTally implements Tally<History> {
   }
 
   verdict(haveOthersPruned: boolean): { result: History } | undefined {
-    if (this.wanted === 0) return { result: this.#merged(this.#agreed) };
-    const reach = this.#further(this.#agreed, haveOthersPruned ? this.#ofTheFew : this.leg.from);
+    const reach = this.arePagesProved ? this.#furthest : this.#agreed;
     // A page that one validator keeps from moving would seem the last, or the present.
-    return this.leg.isPast(reach, this.leg.from) ? { result: this.#merged(reach) } : undefined;
+    const hasMoved = this.leg.isPast(reach, this.leg.from);
+    const willDo = this.arePagesProved
+      ? hasMoved && (this.wanted === 0 || haveOthersPruned)
+      : hasMoved || this.wanted === 0 || (haveOthersPruned && this.needsProof);
+    return willDo ? { result: this.#merged(reach) } : undefined;
   }
 
   get #lackers() {
@@ -111,24 +111,9 @@ export class PageTally implements Tally<History> {
     );
   }
 
-  get #untried() {
-    return this.#lackers.filter(([lacker]) => !this.tried.includes(lacker));
-  }
-
   /** The pages of the committee's members. */
   get #vouched() {
     return this.#pages.filter(({ isMember }) => isMember);
-  }
-
-  /** The empty pages whose validators say that they have more. */
-  get #pausing() {
-    return this.#pages.filter(
-      ({ page, reach, validator }) =>
-        page.items.length === 0 &&
-        page.more &&
-        this.leg.isPast(reach, this.leg.from) &&
-        this.pauses.filter((pauser) => pauser === validator).length < PAUSES_MAX,
-    );
   }
 
   get #agreed(): Place {
@@ -137,19 +122,6 @@ export class PageTally implements Tally<History> {
 
   get #furthest(): Place {
     return this.#pages[0]?.reach ?? this.leg.from;
-  }
-
-  /** An honest page with no receipt and no more has nothing beyond it, so it holds no one back. */
-  get #ofTheFew(): Place {
-    const showing = this.#pages.filter(({ page }) => page.items.length > 0);
-    const reaches = [...showing, ...this.#pausing].map(({ reach }) => reach);
-    // Up to here, enough validators lack each height, and too few have said that they keep it.
-    const [ends, witnesses] = [this.endsOfLack, this.witnesses()];
-    const lacked = ends[Math.min(witnesses - 1, ends.length - witnesses)] ?? this.leg.from;
-    return [lacked, ...this.#untried.map(([, end]) => end), ...reaches].reduce(
-      (a, b) => (this.leg.isPast(a, b) ? b : a),
-      this.#furthest,
-    );
   }
 
   #further(a: Place, b: Place): Place {

@@ -4,6 +4,7 @@ import { Json } from "./json.js";
 import type { Validator } from "./network.js";
 import { Pace } from "./pace.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
+import { Seats } from "./seats.js";
 import { Shared } from "./shared.js";
 
 const BINARY = "application/octet-stream";
@@ -25,6 +26,7 @@ export class Peer {
   /** Thousands of reads may want to know whether it is current. */
   readonly lateStatus = new Shared((signal) => this.status(signal));
   readonly streams = new Pace();
+  readonly cutReads = new Seats(1);
   /** A request failed for want of an answer, and none has come since. */
   isUnreachable = false;
   #avoidedUntilMs = 0;

@@ -36,13 +36,24 @@ export class Leg {
     return [this.isForward ? Infinity : 0, 0];
   }
 
+  /** The last place in a height, going this way. */
+  endOf(height: number): Place {
+    return [height, this.isForward ? LAST : 0];
+  }
+
+  /** The first height that has places past this one. */
+  heightPast(place: Place): number {
+    const step = this.isForward ? 1 : -1;
+    return place[0] + (this.compare(place, this.endOf(place[0])) === 0 ? step : 0);
+  }
+
   /** The far side of the first heights on this leg that a validator's status says it lacks. */
   endOfLack(status: Json): Place {
     const gaps = (status.find("gaps")?.list() ?? []).map(
       (gap) => [gap.get("fromHeight").nat(), gap.get("toHeight").nat()] as const,
     );
     return [[0, status.get("retainedFromHeight").nat() - 1] as const, ...gaps]
-      .map(([low, high]): Place => (this.isForward ? [high, LAST] : [low, 0]))
+      .map(([low, high]) => this.endOf(this.isForward ? high : low))
       .filter((place) => this.isPast(place, this.from))
       .reduce((a, b) => (this.isPast(a, b) ? b : a), this.end);
   }

@@ -62,7 +62,7 @@ export function readPlacedReceipt(
   const path = decodePath(from);
   const root = path.reduce(
     (node, { isLeft, sibling }) => (isLeft ? join(sibling, node) : join(node, sibling)),
-    Encoder.tagged("R").raw(bytes).digest(),
+    leafOf(bytes),
   );
   const checkpoint = isShort
     ? committee.readShortCertified(from, window.fromMs)
@@ -106,6 +106,21 @@ function decodePath(from: Decoder) {
 /** A receipt and its path, not yet proved. */
 export function skimReceiptAndPath(from: Decoder): Uint8Array {
   return from.withBytes(() => [skimReceipt(from), decodePath(from)])[1];
+}
+
+export function leafOf(receipt: Uint8Array): Hash {
+  return Encoder.tagged("R").raw(receipt).digest();
+}
+
+/** A cut's receipts are paired level by level, and their top is joined to the root before. */
+export function rootAfter(root: Hash, leaves: readonly Hash[]): Hash {
+  const [top] = leaves;
+  if (leaves.length <= 1) return top === undefined ? root : join(root, top);
+  const above = leaves.flatMap((left, i) => {
+    const right = leaves[i + 1];
+    return i % 2 === 1 ? [] : [right === undefined ? left : join(left, right)];
+  });
+  return rootAfter(root, above);
 }
 
 function mayBeShort(receipt: Receipt): boolean {

@@ -21,7 +21,7 @@ import {
   SigningKey,
 } from "../src/index.js";
 import { inquire, type Read } from "../src/inquiry.js";
-import { Lack, PageTally, PAUSES_MAX } from "../src/page-tally.js";
+import { Lack, PageTally } from "../src/page-tally.js";
 import { Peer } from "../src/peer.js";
 import { Leg, parseCursor } from "../src/place.js";
 import type { Present } from "../src/present.js";
@@ -43,6 +43,7 @@ import {
 } from "./stand-ins.js";
 import { at } from "./vectors.js";
 
+const BINARY = { accept: "application/octet-stream" };
 const net = await Devnet.start();
 after(() => net.stop());
 const transfer = await net.build("transfer");
@@ -150,6 +151,8 @@ const keepingFrom =
       return response.end(JSON.stringify({ phase: "ready", height: 1e9, retainedFromHeight: low }));
     }
     const [cursor, isForward] = [searchParams.get("cursor"), searchParams.has("order")];
+    if (pathname === "/v1/cuts" && Number(searchParams.get("from")) < low)
+      return saying(410, "pruned")(response, asked);
     if (!pathname.endsWith("history")) return passingOn(response, asked);
     if (cursor === null) return response.end(page([], `${low}.0`));
     if (cursor === "0.0") searchParams.set("cursor", String(low - 1));
@@ -176,7 +179,8 @@ test("one liar hides nothing that the one archive has", async (t) => {
 test("a liar who plays the archive skips nothing that others keep", async (t) => {
   const pruned = keepingFrom(heightAt(0));
   const standIns = [lying([], "999999999999"), pruned, pruned, pruned];
-  assert.deepEqual(await heardBy((await clientOf(net.network, t, standIns)).client), cursors);
+  const { client } = await clientOf(net.network, t, standIns);
+  assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
 });
 
 test("nor what only one of them keeps", async (t) => {
@@ -191,33 +195,6 @@ const emptyTo = (height: number, more: boolean) => ({
   cursor: String(height),
   more,
   retainedFromHeight: 0,
-});
-const lackTo = (height: number) => new Lack(new ApiError("pruned", ""), parseCursor(`${height}`));
-
-/** Two have pruned up to height 500, and the liar has the last word. */
-function goOn(tally: PageTally, lie: ReturnType<typeof emptyTo>, expectedEnd: number): PageTally {
-  for (const pruned of ["b", "c"]) tally.hearOfLack(lackTo(500), pruned);
-  tally.hear(lie, "liar");
-  const merged = tally.verdict(true)?.result;
-  assert.equal(merged?.cursor, String(expectedEnd));
-  return tally.after(merged) ?? assert.fail("the reader stops");
-}
-
-test("a liar leads no reader past an archive that pauses before each of its gaps", () => {
-  let tally = new PageTally(new Leg("0", true), () => 2, 50);
-  for (let end = 10; end <= 60; end += 10) {
-    if (end % 20 === 0) tally.hearOfLack(lackTo(end), "archive");
-    else tally.hear(emptyTo(end, true), "archive");
-    tally = goOn(tally, emptyTo(999, false), end);
-  }
-});
-
-test("a liar who always pauses holds a reader back only a few times", () => {
-  let tally = new PageTally(new Leg("0", true), () => 2, 50);
-  for (let end = 1; end <= PAUSES_MAX + 1; end++) {
-    tally.hear(emptyTo(999, false), "archive");
-    tally = goOn(tally, emptyTo(end, true), end <= PAUSES_MAX ? end : 500);
-  }
 });
 
 test("a liar who ends where an honest page does cannot say that it is the last", () => {
@@ -234,6 +211,76 @@ test("an archive that is crowded is asked again, and is not taken to have pruned
     const crowded = onlyAt(/history/, (...asked) => (left-- > 0 ? setback : passingOn)(...asked));
     const { client } = await clientOf(net.network, t, [crowded, ...pruned]);
     assert.deepEqual(await heardBy(client, AbortSignal.timeout(30_000), "0.0"), cursors);
+  }
+});
+
+/** A liar may well keep every cut. It shows nothing, and says that there is no more. */
+const blank = onlyAt(/history/, (response, { url }) =>
+  response.end(page([], url.searchParams.has("order") ? "999999999999" : "0.0")),
+);
+
+async function listedBy(client: Client, cursor = ""): Promise<string[]> {
+  const { items, more, cursor: next } = await client.history(payee.address, { cursor });
+  const older = more ? await listedBy(client, next) : [];
+  return [...older, ...items.map((item) => item.cursor).toReversed()];
+}
+
+test("a liar leads no reader past an archive that is crowded", async (t) => {
+  const top = heightAt(all.length - 1) + 1;
+  let left = 3;
+  const busy = saying(429, "busy");
+  const crowded = onlyAt(/history/, (...asked) => (left-- > 0 ? busy : passingOn)(...asked));
+  const standIns = [crowded, blank, keepingFrom(top), keepingFrom(top)];
+  const { client } = await clientOf(net.network, t, standIns);
+  assert.deepEqual(await listedBy(client, `${top}.0`), cursors);
+  left = 3;
+  assert.deepEqual(await heardBy(client), cursors);
+});
+
+test("a liar who plays the archive does not hide that receipts are pruned", async (t) => {
+  const top = heightAt(all.length - 1) + 1;
+  const standIns = [blank, ...Array<StandIn>(3).fill(keepingFrom(top))];
+  const { client } = await clientOf(net.network, t, standIns);
+  const follower = client.events(payee.address, 0, AbortSignal.timeout(60_000));
+  await assert.rejects(follower.next(), { code: "pruned" });
+  await assert.rejects(listedBy(client, `${top}.0`), { code: "pruned" });
+});
+
+test("the one archive proves its pages, however few cuts fit an answer", async (t) => {
+  const sparing = onlyAt(/cuts/, (response, asked) => {
+    const { searchParams } = asked.url;
+    searchParams.set("limit", String(Math.min(3, Number(searchParams.get("limit")))));
+    return passingOn(response, asked);
+  });
+  const top = heightAt(all.length - 1) + 1;
+  const standIns = [sparing, ...Array<StandIn>(3).fill(keepingFrom(top))];
+  const { client } = await clientOf(net.network, t, standIns);
+  assert.deepEqual(await listedBy(client, `${top}.0`), cursors);
+  assert.deepEqual(await heardBy(client), cursors);
+});
+
+test("cuts that lack a receipt, or are of other heights, prove nothing", async (t) => {
+  const forging = async (url: URL, forge: (cuts: Buffer) => Buffer) =>
+    forge(Buffer.from(await (await fetch(url, { headers: BINARY })).arrayBuffer()));
+  const lies = [
+    (url: URL) => forging(new URL("/v1/cuts?from=1&limit=1", url), (cuts) => cuts),
+    (url: URL) =>
+      forging(url, (cuts) => {
+        const hidden = Buffer.from(payee.address, "hex");
+        for (let i; (i = cuts.indexOf(hidden)) >= 0;) cuts.fill(0, i, i + hidden.length);
+        return cuts;
+      }),
+  ];
+  const [first, top] = [heightAt(0), heightAt(all.length - 1) + 1];
+  for (const lie of lies) {
+    const liar: StandIn = async (response, asked) =>
+      asked.url.pathname === "/v1/cuts"
+        ? response.end(await lie(asked.url))
+        : blank(response, asked);
+    const standIns = [liar, ...Array<StandIn>(3).fill(keepingFrom(top))];
+    const { client } = await clientOf(net.network, t, standIns);
+    const follower = client.events(payee.address, first - 1, AbortSignal.timeout(60_000));
+    await assert.rejects(follower.next(), { code: "pruned" });
   }
 });
 
@@ -643,7 +690,6 @@ test("a file with a signature that does not hold is refused", () => {
   assert.throws(() => Deployment.parse(altered.toText()), /no signature/);
 });
 
-const BINARY = { accept: "application/octet-stream" };
 const hasAny = async (list: Response) => list.ok && (await list.arrayBuffer()).byteLength > 1;
 
 test("one that has left is no witness, and a client finds the validators that remain", async (t) => {

@@ -1,8 +1,12 @@
 package tollgate.client;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import tollgate.schema.History;
 import tollgate.schema.Problem;
@@ -10,13 +14,18 @@ import tollgate.schema.Problem;
 /** Reads a subject's receipts from several validators, so that no one of them can hide any. */
 final class Histories {
   private interface Question {
-    CompletableFuture<History> put(ValidatorApi validator, Place from);
+    CompletableFuture<History> put(ValidatorApi validator, Place from, boolean mayWait);
   }
 
   private final Dispatch dispatch;
+  private final ProvedCuts cuts;
+
+  /** Up to here, followers have had to read proofs. A wait for news would come before each. */
+  private final AtomicLong provedHeight = new AtomicLong(-1);
 
   Histories(Dispatch dispatch) {
     this.dispatch = dispatch;
+    this.cuts = new ProvedCuts(dispatch.threads().checker());
   }
 
   /** Where one validator's history ends, an archive's goes on. */
@@ -75,10 +84,15 @@ final class Histories {
               boolean hasMore =
                   older == null
                       ? mayHaveMore(ApiException.problemOf(thrown))
-                      : older.more() || !older.items().isEmpty();
+                      : older.more() || !older.items().isEmpty() || endsHigherUp(older, page);
               long lowest = older == null ? page.retainedFromHeight() : older.retainedFromHeight();
               return new History(page.items(), page.cursor(), hasMore, lowest);
             });
+  }
+
+  /** Whether it has only led to another validator's end, past which a third may go on. */
+  private static boolean endsHigherUp(History older, History page) {
+    return older.retainedFromHeight() > 1 && older.retainedFromHeight() < page.retainedFromHeight();
   }
 
   private static boolean mayHaveMore(Problem problem) {
@@ -87,7 +101,7 @@ final class Histories {
 
   private CompletableFuture<History> page(Subject subject, String cursor, int limit) {
     Question older =
-        (validator, from) ->
+        (validator, from, _) ->
             validator
                 .currentOrPast(from.height())
                 .thenCompose(
@@ -97,7 +111,9 @@ final class Histories {
     return CompletableFuture.completedFuture(cursor)
         .thenApply(it -> new PageTally(Leg.before(it), dispatch::fewWitnesses, Math.max(1, limit)))
         .thenCompose(
-            tally -> read(tally, 0, older).thenCompose(page -> level(page, tally, subject, limit)));
+            tally ->
+                read(subject, tally, 0, older)
+                    .thenCompose(page -> level(page, tally, subject, limit)));
   }
 
   /**
@@ -110,7 +126,7 @@ final class Histories {
     if (!isNewest || page.items().isEmpty() || tally.allBeginWith(page.items().getFirst())) {
       return CompletableFuture.completedFuture(page);
     }
-    Place top = Place.parse(page.items().getFirst().cursor());
+    Place top = Place.of(page.items().getFirst());
     return page(subject, new Place(top.height(), top.index() + 1).toString(), limit);
   }
 
@@ -119,44 +135,59 @@ final class Histories {
   }
 
   private CompletableFuture<History> news(Subject subject, PageTally tally, long waitMs) {
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
+    long usefulMs = tally.leg().from().height() <= provedHeight.get() ? 0 : waitMs;
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(usefulMs);
     return read(
+        subject,
         tally,
-        waitMs,
-        (validator, from) -> {
+        usefulMs,
+        (validator, from, mayWait) -> {
           long leftMs = TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
-          return validator.currentNews(subject, from, Math.max(0, leftMs));
+          return validator.currentNews(subject, from, mayWait ? Math.max(0, leftMs) : 0);
         });
   }
 
-  private CompletableFuture<History> read(PageTally tally, long waitMs, Question question) {
+  private CompletableFuture<History> read(
+      Subject subject, PageTally tally, long waitMs, Question question) {
     Leg leg = tally.leg();
+    Map<ValidatorApi, History> shown = new ConcurrentHashMap<>();
     Function<ValidatorApi, CompletableFuture<History>> ask =
         validator ->
             question
-                .put(validator, leg.from())
-                .exceptionallyCompose(thrown -> withEndOfLack(thrown, validator, leg));
+                .put(validator, leg.from(), true)
+                .thenApply(page -> shown.computeIfAbsent(validator, _ -> page));
+    Function<ValidatorApi, CompletableFuture<History>> prove =
+        validator ->
+            Optional.ofNullable(shown.remove(validator))
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> question.put(validator, leg.from(), false))
+                .thenCompose(it -> new PageProof(cuts, validator, subject, leg, it).provedPart());
     return dispatch
         .onceCommitteeIsKnown(leg.isForward() || leg.from().equals(Place.END))
-        .thenCompose(_ -> dispatch.read(List.of(), waitMs, ask, tally))
+        .thenCompose(_ -> inquire(tally, waitMs, ask))
         .thenCompose(
             page ->
-                tally
-                    .after(page)
-                    .map(next -> readOn(page, next, waitMs, question))
-                    .orElseGet(() -> CompletableFuture.completedFuture(page)));
+                tally.needsProof()
+                    ? inquire(tally.ofProvedPages(), 0, prove).thenApply(it -> noted(it, leg))
+                    : CompletableFuture.completedFuture(page));
   }
 
-  /** Going forward, the search began with those who gave the empty page. */
-  private CompletableFuture<History> readOn(
-      History empty, PageTally tally, long waitMs, Question question) {
-    return read(tally, waitMs, question)
-        .thenApply(
-            it ->
-                tally.leg().isForward()
-                    ? new History(it.items(), it.cursor(), it.more(), empty.retainedFromHeight())
-                    : it)
-        .exceptionally(_ -> empty);
+  private History noted(History proved, Leg leg) {
+    if (leg.isForward() && proved.more()) {
+      provedHeight.accumulateAndGet(Place.parse(proved.cursor()).height(), Math::max);
+    }
+    return proved;
+  }
+
+  private CompletableFuture<History> inquire(
+      PageTally tally, long waitMs, Function<ValidatorApi, CompletableFuture<History>> ask) {
+    return dispatch.read(
+        List.of(),
+        waitMs,
+        validator ->
+            ask.apply(validator)
+                .exceptionallyCompose(thrown -> withEndOfLack(thrown, validator, tally.leg())),
+        tally);
   }
 
   private static CompletableFuture<History> withEndOfLack(

@@ -30,11 +30,22 @@ record Leg(Place from, boolean isForward) {
     return isForward ? Place.END : Place.START;
   }
 
+  /** The last place in a height, going this way. */
+  Place endOf(long height) {
+    return isForward ? Place.endOf(height) : new Place(height, 0);
+  }
+
+  /** The first height that has places past this one. */
+  long heightPast(Place place) {
+    long step = isForward ? 1 : -1;
+    return place.height() + (place.equals(endOf(place.height())) ? step : 0);
+  }
+
   /** The far side of the first heights on this leg that a validator says it lacks. */
   Place endOfLack(Status status) {
     Status.Gap pruned = new Status.Gap(0, status.retainedFromHeight() - 1);
     return Stream.concat(Stream.of(pruned), status.gaps().stream())
-        .map(gap -> isForward ? Place.endOf(gap.toHeight()) : new Place(gap.fromHeight(), 0))
+        .map(gap -> endOf(isForward ? gap.toHeight() : gap.fromHeight()))
         .filter(place -> isPast(place, from))
         .min(order())
         .orElse(end());
@@ -48,7 +59,7 @@ record Leg(Place from, boolean isForward) {
   boolean isInOrder(History page) {
     Place last = from;
     for (History.Item item : page.items()) {
-      Place place = Place.parse(item.cursor());
+      Place place = Place.of(item);
       if (!isPast(place, last)) {
         return false;
       }

@@ -3,31 +3,28 @@ package tollgate.client;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import tollgate.crypto.PublicKey;
+import tollgate.schema.Cuts;
 import tollgate.schema.History;
 
 /**
  * Makes one page of several validators' pages. It goes as far as all its witnesses have searched,
  * and has every receipt up to there that any of them showed. So it is whole if one of them is
  * honest. If they differ it wants more, until those that hold it back are outnumbered. Fewer are
- * believed only of heights that all others lack.
+ * never believed: where the others have pruned, they must {@linkplain PageProof prove} their pages.
  */
 final class PageTally implements Tally<History> {
-  /** How many empty pages in a row one validator is heeded for. Each gap that it has takes one. */
-  static final int PAUSES_MAX = 8;
-
   private final Leg leg;
   private final IntSupplier witnesses;
   private final int limit;
+  private final boolean arePagesProved;
 
   /** Those that reach furthest come first. */
   private final List<History> pages = new ArrayList<>();
@@ -39,19 +36,15 @@ final class PageTally implements Tally<History> {
 
   private final Map<PublicKey, Place> lacking = new HashMap<>();
 
-  /** Those who said that they have receipts from where this leg or an earlier one starts. */
-  private final Set<PublicKey> tried = new HashSet<>();
-
-  /** Where each has ended an empty page, and said that it has more. */
-  private final Map<PublicKey, Place> pausing = new HashMap<>();
-
-  /** How many earlier legs have ended where each paused. */
-  private final Map<PublicKey, Integer> pauses = new HashMap<>();
-
   PageTally(Leg leg, IntSupplier witnesses, int limit) {
+    this(leg, witnesses, limit, false);
+  }
+
+  private PageTally(Leg leg, IntSupplier witnesses, int limit, boolean arePagesProved) {
     this.leg = leg;
     this.witnesses = witnesses;
     this.limit = limit;
+    this.arePagesProved = arePagesProved;
     this.items = new TreeMap<>(leg.order());
   }
 
@@ -72,13 +65,9 @@ final class PageTally implements Tally<History> {
 
   @Override
   public void hearFromFormer(PublicKey validator, History page) {
-    boolean isPause = page.items().isEmpty() && page.more() && !reachOf(page).equals(leg.from());
-    if (isPause && pauses.getOrDefault(validator, 0) < PAUSES_MAX) {
-      pausing.put(validator, reachOf(page));
-    }
     pages.add(page);
     pages.sort(Comparator.comparing(this::reachOf, leg.order().reversed()));
-    page.items().forEach(item -> items.putIfAbsent(placeOf(item), item));
+    page.items().forEach(item -> items.putIfAbsent(Place.of(item), item));
   }
 
   @Override
@@ -92,49 +81,39 @@ final class PageTally implements Tally<History> {
   }
 
   /**
-   * The tally to go on with, if an empty page ends where a validator has paused, or says it has
-   * receipts again. So each can hold a reader back only a few times for each receipt.
+   * Whether the verdict is of no use, since too few keep what follows. If just enough do, a liar
+   * among them could make a reader crawl, so their page must be worth a step of the proof.
    */
-  Optional<PageTally> after(History page) {
-    Place end = reachOf(page);
-    List<PublicKey> keepers = untried().filter(it -> end.equals(lacking.get(it))).toList();
-    List<PublicKey> pausers =
-        pausing.keySet().stream().filter(it -> end.equals(pausing.get(it))).toList();
-    if ((keepers.isEmpty() && pausers.isEmpty()) || !page.items().isEmpty() || !page.more()) {
-      return Optional.empty();
+  boolean needsProof() {
+    if (pages.isEmpty() || wanted() == 0 || lackers().count() < witnesses()) {
+      return false;
     }
-    PageTally next = new PageTally(new Leg(end, leg.isForward()), witnesses, limit);
-    next.tried.addAll(tried);
-    next.tried.addAll(keepers);
-    next.pauses.putAll(pauses);
-    for (PublicKey pauser : pausers) {
-      next.pauses.merge(pauser, 1, Integer::sum);
-      next.tried.remove(pauser);
-    }
-    return Optional.of(next);
+    return !leg.from().equals(Place.END)
+        && items.headMap(agreed(), true).isEmpty()
+        && Math.abs(agreed().height() - leg.from().height()) < Cuts.HEIGHTS_MAX;
+  }
+
+  /** The same read anew. One proved page will do, but it hears several and takes the furthest. */
+  PageTally ofProvedPages() {
+    return new PageTally(leg, witnesses, limit, true);
   }
 
   private Stream<PublicKey> lackers() {
     return lacking.keySet().stream().filter(it -> !vouched.containsKey(it));
   }
 
-  private Stream<PublicKey> untried() {
-    return lackers().filter(it -> !tried.contains(it));
-  }
-
   /** Whether every page begins with this receipt. */
   boolean allBeginWith(History.Item item) {
     return pages.stream()
         .allMatch(
-            it -> !it.items().isEmpty() && placeOf(it.items().getFirst()).equals(placeOf(item)));
-  }
-
-  private static Place placeOf(History.Item item) {
-    return Place.parse(item.cursor());
+            it -> !it.items().isEmpty() && Place.of(it.items().getFirst()).equals(Place.of(item)));
   }
 
   @Override
   public int wanted() {
+    if (arePagesProved) {
+      return Math.max(0, witnesses() - vouched.size());
+    }
     if (vouched.size() < witnesses()) {
       return witnesses() - vouched.size();
     }
@@ -143,12 +122,17 @@ final class PageTally implements Tally<History> {
 
   @Override
   public Optional<History> verdict(boolean haveOthersPruned) {
-    if (wanted() == 0) {
-      return Optional.of(merged(agreed()));
+    if (arePagesProved) {
+      return pages.stream()
+          .findFirst()
+          .map(this::reachOf)
+          .filter(it -> (wanted() == 0 || haveOthersPruned) && leg.isPast(it, leg.from()))
+          .map(this::merged);
     }
-    Place reach = haveOthersPruned ? furthest(agreed(), reachOfTheFew()) : agreed();
     // A page that one validator keeps from moving would seem the last, or the present.
-    return Optional.of(reach).filter(it -> leg.isPast(it, leg.from())).map(this::merged);
+    boolean willDo =
+        wanted() == 0 || leg.isPast(agreed(), leg.from()) || (haveOthersPruned && needsProof());
+    return willDo ? Optional.of(merged(agreed())) : Optional.empty();
   }
 
   private int witnesses() {
@@ -161,24 +145,6 @@ final class PageTally implements Tally<History> {
         .skip(witnesses() - 1L)
         .findFirst()
         .orElse(leg.from());
-  }
-
-  /** An honest page with no receipt and no more has nothing beyond it, so it holds no one back. */
-  private Place reachOfTheFew() {
-    List<Place> ends = endsOfLack();
-    if (pages.isEmpty() || ends.size() < witnesses()) {
-      return leg.from();
-    }
-    // Up to here, enough validators lack each height, and too few have said that they keep it.
-    Place lacked = ends.get(Math.min(witnesses() - 1, ends.size() - witnesses()));
-    return Stream.of(
-            Stream.of(lacked, reachOf(pages.getFirst())),
-            untried().map(lacking::get),
-            pausing.values().stream(),
-            pages.stream().filter(page -> !page.items().isEmpty()).map(this::reachOf))
-        .flatMap(places -> places)
-        .min(leg.order())
-        .orElseThrow();
   }
 
   private boolean isHeldBack() {

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tollgate.codec.MalformedException;
+import tollgate.schema.History;
 
 /** What a cursor means: a height, and an index among its receipts. */
 record Place(long height, long index) {
@@ -25,6 +26,10 @@ record Place(long height, long index) {
       throw new MalformedException("\"" + cursor + "\" is not a cursor");
     }
     return new Place(Long.parseLong(parts.group(1)), indexIn(parts));
+  }
+
+  static Place of(History.Item item) {
+    return parse(item.cursor());
   }
 
   static Place endOf(long height) {

@@ -33,8 +33,10 @@ public record Subject(String path, Hash topic) {
 
   /** A true receipt about something else would still be a lie in this subject's history. */
   boolean isIn(Receipt receipt) {
-    return path.startsWith(DEPLOYMENTS)
-        ? receipt.id().equals(topic)
-        : Topics.of(receipt).contains(topic);
+    return isDeployment() ? receipt.id().equals(topic) : Topics.of(receipt).contains(topic);
+  }
+
+  boolean isDeployment() {
+    return path.startsWith(DEPLOYMENTS);
   }
 }

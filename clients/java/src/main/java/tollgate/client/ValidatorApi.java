@@ -376,7 +376,7 @@ public final class ValidatorApi {
     return threads.verifier().verified(claim).orElseThrow(this::falseAnswer);
   }
 
-  private <T> T believe(T claim, boolean holds) {
+  <T> T believe(T claim, boolean holds) {
     if (!holds) {
       throw falseAnswer();
     }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
@@ -217,13 +218,13 @@ class HistoryTest {
   }
 
   @Test
-  void theOneArchiveIsBelievedOfWhatAllOthersHavePruned() {
+  void theOneArchiveGivesWhatAllOthersHavePruned() {
     for (int i = 0; i < 3; i++) {
       var routes = network.get(i).routes;
       network.get(i).routes = uri -> routes.apply(uri).filter(_ -> uri.getQuery() == null);
       network.get(i).refuseReads(new Problem(ErrorCode.PRUNED, "ask an archive"));
     }
-    assertThat(cursorsOf(client.history(SUBJECT, "", 20).join())).isEqualTo(all.reversed());
+    assertThat(pagesBefore(client, "5")).flatMap(HistoryTest::cursorsOf).isEqualTo(all.reversed());
   }
 
   /** With the receipts that honest validators show, they were more than a page holds. */
@@ -285,7 +286,7 @@ class HistoryTest {
   void aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep() {
     IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 4));
     ledger.serve(network.get(0), _ -> new History(List.of(), "5", false, 0));
-    assertThat(followed("0")).isEqualTo(all.subList(6, all.size()));
+    assertThat(followed("0.0")).isEqualTo(all.subList(6, all.size()));
   }
 
   @Test
@@ -330,6 +331,105 @@ class HistoryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLiarLeadsNoReaderPastAnArchiveThatIsCrowded(boolean isForward) {
+    IntStream.range(1, 3).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    ledger.serve(network.get(3), _ -> new History(List.of(), isForward ? "5" : "0.0", false, 0));
+    var whole = network.get(0).routes;
+    AtomicInteger left = new AtomicInteger(3);
+    network.get(0).refuseReads(new Problem(ErrorCode.BUSY, "later"));
+    network.get(0).routes =
+        uri ->
+            whole
+                .apply(uri)
+                .filter(_ -> !uri.getPath().endsWith("/history") || left.decrementAndGet() < 0);
+    if (isForward) {
+      assertThat(followed("0")).isEqualTo(all);
+    } else {
+      assertThat(pagesBefore(client, "5.0"))
+          .flatMap(HistoryTest::cursorsOf)
+          .isEqualTo(all.subList(0, 8).reversed());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/busy-liar-hides-pruned.md",
+      withExceptions = AssertionError.class)
+  void aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept() {
+    IntStream.range(0, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    var routes = network.get(0).routes;
+    network.get(0).routes =
+        uri -> routes.apply(uri).filter(_ -> !uri.getPath().endsWith("history"));
+    network.get(0).refuseReads(new Problem(ErrorCode.BUSY, "so I say"));
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
+      assertThat(isBelieved(hasty.news(SUBJECT, "0.0", 0))).isTrue();
+    }
+  }
+
+  /** It would go on in the belief that nothing was paid meanwhile. */
+  @Test
+  void aLiarWhoPlaysTheArchiveDoesNotHideThatReceiptsArePruned() {
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 4));
+    ledger.serve(network.get(0), _ -> new History(List.of(), "5", false, 0));
+    assertThat(problemOf(client.news(SUBJECT, "0", 0))).isEqualTo(ErrorCode.PRUNED);
+    assertThat(problemOf(client.history(SUBJECT, "4.0", 20))).isEqualTo(ErrorCode.PRUNED);
+  }
+
+  /** Height 2 has no receipt, so what it says of that one is true. */
+  @Test
+  void aLiarDoesNotEndAListThatACrowdedArchiveGoesOnWith() {
+    IntStream.range(1, 3).forEach(i -> ledger.serveFrom(network.get(i), 3));
+    ledger.serve(network.get(3), _ -> new History(List.of(), "2.0", false, 2));
+    var whole = network.get(0).routes;
+    network.get(0).refuseReads(new Problem(ErrorCode.BUSY, "later"));
+    network.get(0).routes = uri -> whole.apply(uri).filter(_ -> !uri.getPath().endsWith("history"));
+    assertThat(client.history(SUBJECT, "4.0", 20).join().more()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void theOneArchiveProvesItsPagesHoweverFewCutsFitAnAnswer(int cutsMax) {
+    ledger.cutsMax = cutsMax;
+    ledger.usualLimit = 3;
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    assertThat(assertListsThemAll(client).more()).isFalse();
+    assertThat(followed("0")).isEqualTo(all);
+  }
+
+  @Test
+  void followersWhoCatchUpTogetherReadEachCutOnce() {
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    AtomicInteger asked = new AtomicInteger();
+    var routes = network.get(0).routes;
+    network.get(0).routes =
+        uri -> {
+          asked.addAndGet(uri.getPath().equals("/v1/cuts") ? 1 : 0);
+          return routes.apply(uri);
+        };
+    var pages = Stream.generate(() -> client.news(SUBJECT, "0", 0)).limit(CLIENTS).toList();
+    pages.forEach(page -> assertThat(cursorsOf(page.join())).isEqualTo(all));
+    assertThat(asked).hasValue(1);
+  }
+
+  @Test
+  void aPageGoesNoFurtherThanItsProof() {
+    ledger.cutsMax = 3;
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    var whole = network.get(0).routes;
+    network.get(0).refuseReads(new Problem(ErrorCode.BUSY, "later"));
+    network.get(0).routes = uri -> whole.apply(uri).filter(_ -> !uri.toString().contains("from=4"));
+    History page = client.news(SUBJECT, "0", 0).join();
+    assertThat(cursorsOf(page)).isEqualTo(all.subList(0, 6));
+    assertThat(page).extracting(History::cursor, History::more).containsExactly("3", true);
+
+    // An archive with nothing to show would wait for news before each further step.
+    network.get(0).routes =
+        uri -> whole.apply(uri).filter(_ -> !uri.toString().matches(".*waitMs=[1-9].*"));
+    assertThat(client.news(SUBJECT, "3", 60_000).join().items()).isNotEmpty();
+  }
+
   /** As it does after the last receipt of a purse in a very large cut. */
   @Test
   void norWhatFollowsAnArchivesEmptyPage() {
@@ -343,17 +443,16 @@ class HistoryTest {
   }
 
   @Test
-  void aLiarWhoAlwaysKeepsTheNextHeightHoldsAReaderBackOnce() {
-    PageTally tally = new PageTally(Leg.after("7"), () -> 2, 50);
-    for (int liarsEnd : new int[] {8, 9}) {
-      tally.hear(DevelopmentPurses.key(0).publicKey(), new History(List.of(), "999", false, 0));
-      for (int i = 1; i < 4; i++) {
-        Place end = Place.endOf(i == 1 ? liarsEnd : 500);
-        tally.hearOfLack(DevelopmentPurses.key(i).publicKey(), Optional.of(end));
-      }
-      History page = tally.verdict(true).orElseThrow();
-      assertThat(page.cursor()).isEqualTo(liarsEnd == 8 ? "8" : "500");
-      tally = tally.after(page).orElseThrow();
+  void aLiarWhoAlwaysEndsAtTheNextIndexMakesNoReaderCrawl() {
+    MockLedger late = new MockLedger(network, 0, 0, 0, 0, 2);
+    IntStream.range(1, 3).forEach(i -> late.serveFrom(network.get(i), 5));
+    AtomicInteger index = new AtomicInteger();
+    late.serve(network.get(0), identity());
+    late.serve(network.get(3), _ -> new History(List.of(), "1." + index.addAndGet(1), true, 0));
+    try (Client reader = Client.open(network.file, Options.DEFAULT.withSilenceMs(600_000))) {
+      assertThat(reader.news(SUBJECT, "0", 0).join().items()).hasSize(2);
+      late.serveFrom(network.get(0), 5);
+      assertThat(reader.news(SUBJECT, "0", 0).join().cursor()).isEqualTo("1");
     }
   }
 
@@ -450,15 +549,24 @@ class HistoryTest {
     return heard;
   }
 
-  private History assertListsThemAll(Client reader) {
-    List<String> older = new ArrayList<>();
-    History page = new History(List.of(), "", true, 0);
-    for (int pages = 0; page.more() && pages < all.size(); pages++) {
-      page = reader.history(SUBJECT, page.cursor(), 4).join();
-      older.addAll(cursorsOf(page));
+  private List<History> pagesBefore(Client reader, String cursor) {
+    List<History> pages = new ArrayList<>(List.of(reader.history(SUBJECT, cursor, 4).join()));
+    while (pages.getLast().more() && pages.size() < all.size()) {
+      pages.add(reader.history(SUBJECT, pages.getLast().cursor(), 4).join());
     }
-    assertThat(older).isEqualTo(all.reversed());
-    return page;
+    return pages;
+  }
+
+  private History assertListsThemAll(Client reader) {
+    List<History> pages = pagesBefore(reader, "");
+    assertThat(pages).flatMap(HistoryTest::cursorsOf).isEqualTo(all.reversed());
+    return pages.getLast();
+  }
+
+  private static ErrorCode problemOf(CompletableFuture<History> page) {
+    Throwable thrown = page.handle((_, failure) -> failure).join();
+    assertThat(thrown).as("the read's failure").isNotNull();
+    return ApiException.problemOf(thrown).code();
   }
 
   private void assertEachReaderGetsThemAll() {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.protocol.Amount;
@@ -39,6 +40,9 @@ final class MockLedger {
   volatile long skewMs;
 
   volatile int usualLimit = History.ITEMS_MAX;
+
+  /** A page of cuts ends early if they are large. */
+  volatile int cutsMax = Cuts.HEIGHTS_MAX;
 
   /** One cut for each count of payments. */
   MockLedger(MockNetwork network, int... counts) {
@@ -80,7 +84,11 @@ final class MockLedger {
           }
           if (path.equals("/v1/cuts")) {
             int from = Integer.parseInt(parameter(uri, "from").orElseThrow());
-            return Optional.of(cut(from).encode(new Encoder()).toArray());
+            int limit = Integer.parseInt(parameter(uri, "limit").orElseThrow());
+            int top = Math.min(checkpoints.size(), from + Math.min(limit, cutsMax)) - 1;
+            return Optional.of(from)
+                .filter(_ -> from <= top)
+                .map(_ -> cuts(from, top).encode(new Encoder()).toArray());
           }
           return Optional.of(uri)
               .filter(_ -> path.endsWith("/history"))
@@ -112,6 +120,9 @@ final class MockLedger {
   }
 
   private static boolean startsBelow(URI uri, int low) {
+    if (uri.getPath().equals("/v1/cuts")) {
+      return Integer.parseInt(parameter(uri, "from").orElseThrow()) < low;
+    }
     String cursor = uri.getQuery() == null ? "0.0" : parameter(uri, "cursor").orElse("0.0");
     Leg leg = uri.toString().contains("order=") ? Leg.after(cursor) : Leg.before(cursor);
     Place edge = leg.isForward() ? Place.endOf(low - 1) : new Place(low, 0);
@@ -122,15 +133,19 @@ final class MockLedger {
     return Place.parse(cursor).height();
   }
 
-  private Cuts cut(int height) {
-    CertifiedCheckpoint own = checkpoints.get(height);
-    List<Checkpoint> chain = List.of(checkpoints.get(height - 1).checkpoint(), own.checkpoint());
-    List<Receipt> receipts =
-        items.stream()
-            .map(it -> it.receipt().receipt())
-            .filter(it -> it.height() == height)
-            .toList();
-    return new Cuts(List.of(receipts), new CertifiedCheckpoint(chain, own.votes()));
+  private Cuts cuts(int from, int top) {
+    List<Checkpoint> chain =
+        checkpoints.subList(from - 1, top + 1).stream().map(it -> it.checkpoint()).toList();
+    List<List<Receipt>> receipts =
+        IntStream.rangeClosed(from, top).mapToObj(this::receiptsAt).toList();
+    return new Cuts(receipts, new CertifiedCheckpoint(chain, checkpoints.get(top).votes()));
+  }
+
+  private List<Receipt> receiptsAt(int height) {
+    return items.stream()
+        .map(it -> it.receipt().receipt())
+        .filter(it -> it.height() == height)
+        .toList();
   }
 
   private History page(URI uri, int height) {

@@ -35,7 +35,7 @@ class PageTallyTest {
   }
 
   @Test
-  void aPageHasAllThatAnHonestValidatorKeepsAndMovesIfOneKeepsWhatFollows() {
+  void aPageThatNeedsNoProofIsWholeAndMovesIfAnHonestValidatorKeepsWhatFollows() {
     for (int round = 0; round < 20_000; round++) {
       List<Integer> lows = random.ints(3, 1, TOP).sorted().boxed().toList();
       Leg leg = new Leg(anyPlace(TOP - 1), random.nextBoolean());
@@ -56,50 +56,21 @@ class PageTallyTest {
         }
       }
 
-      // What only a silent validator keeps, no one can know of.
-      int low = heard == 4 ? lows.getFirst() : lows.get(1);
       String story = "round " + round + ": " + leg + " with " + lows;
-      Optional<History> page = tally.verdict(true);
+      Optional<History> page = tally.verdict(true).filter(_ -> !tally.needsProof());
       Place reach = page.map(it -> Place.parse(it.cursor())).orElse(leg.from());
       assertThat(page.map(History::items).orElse(List.of()))
           .as(story)
           .isSubsetOf(past(leg))
           .doesNotHaveDuplicates()
-          .containsAll(
-              past(leg).stream()
-                  .filter(it -> placeOf(it).height() >= low)
-                  .filter(it -> !leg.isPast(placeOf(it), reach))
-                  .toList());
+          .containsAll(past(leg).stream().filter(it -> !leg.isPast(placeOf(it), reach)).toList());
       assertThat(reach.height()).as(story).isLessThanOrEqualTo(TOP);
       if (heard == 4 && keepsWhatFollows(leg, lows.getFirst()) && !past(leg).isEmpty()) {
-        assertThat(leg.isPast(reach, leg.from())).as(story).isTrue();
+        assertThat(tally.needsProof() || leg.isPast(reach, leg.from())).as(story).isTrue();
       }
       if (!leg.isForward() && page.isPresent() && !page.get().more()) {
         assertThat(reach.height()).as(story).isLessThanOrEqualTo(lows.get(2));
       }
-    }
-  }
-
-  /** The archive has three gaps, and nothing for this reader but in its last run of heights. */
-  @Test
-  void aLiarLeadsNoReaderPastAnArchiveThatPausesBeforeEachGap() {
-    PageTally tally = new PageTally(Leg.after("0"), () -> 2, LIMIT);
-    for (int end = 10; end <= 60; end += 10) {
-      if (end % 20 == 0) {
-        tally.hearOfLack(KEYS.get(0), Optional.of(Place.endOf(end)));
-      } else {
-        tally.hear(KEYS.get(0), emptyTo(end, true));
-      }
-      tally = goOn(tally, emptyTo(999, false), end);
-    }
-  }
-
-  @Test
-  void aLiarWhoAlwaysPausesHoldsAReaderBackOnlyAFewTimes() {
-    PageTally tally = new PageTally(Leg.after("0"), () -> 2, LIMIT);
-    for (int end = 1; end <= PageTally.PAUSES_MAX + 1; end++) {
-      tally.hear(KEYS.get(0), emptyTo(999, false));
-      tally = goOn(tally, emptyTo(end, true), end <= PageTally.PAUSES_MAX ? end : 500);
     }
   }
 
@@ -109,15 +80,6 @@ class PageTallyTest {
     tally.hear(KEYS.get(0), emptyTo(7, true));
     tally.hear(KEYS.get(3), emptyTo(7, false));
     assertThat(tally.verdict(false).orElseThrow().more()).isTrue();
-  }
-
-  /** Two have pruned up to height 500, and the liar has the last word. */
-  private static PageTally goOn(PageTally tally, History lie, int expectedEnd) {
-    KEYS.subList(1, 3).forEach(key -> tally.hearOfLack(key, Optional.of(Place.endOf(500))));
-    tally.hear(KEYS.get(3), lie);
-    History page = tally.verdict(true).orElseThrow();
-    assertThat(page.cursor()).isEqualTo(String.valueOf(expectedEnd));
-    return tally.after(page).orElseThrow();
   }
 
   private static History emptyTo(int height, boolean more) {

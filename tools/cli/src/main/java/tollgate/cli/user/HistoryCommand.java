@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +53,15 @@ final class HistoryCommand implements Action {
   private History gather(Session session, Subject subject, Console console) {
     List<History.Item> items = new ArrayList<>();
     History page = new History(items, cursor, true, 0);
+    long patienceMs = session.client().options().patienceMs();
+    long foundNanos = System.nanoTime();
     while (page.more() && items.size() < limit) {
+      if (System.nanoTime() - foundNanos > TimeUnit.MILLISECONDS.toNanos(patienceMs)) {
+        console.progress(
+            "the search stopped at --timeout. Heights that few validators keep are read whole,"
+                + " unless --validator names an archive that you trust");
+        break;
+      }
       String from = page.cursor();
       int wanted = Math.min(limit - items.size(), History.ITEMS_MAX);
       try {
@@ -65,6 +74,7 @@ final class HistoryCommand implements Action {
         break;
       }
       items.addAll(page.items());
+      foundNanos = page.items().isEmpty() ? foundNanos : System.nanoTime();
     }
     return new History(items, page.cursor(), page.more(), page.retainedFromHeight());
   }

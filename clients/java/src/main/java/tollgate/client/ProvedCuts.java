@@ -1,0 +1,106 @@
+package tollgate.client;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import tollgate.codec.Hash;
+import tollgate.codec.Recent;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Topics;
+import tollgate.schema.Cuts;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+
+/**
+ * Reads whole cuts for all of a client's readers, one request at a time to each validator, and
+ * remembers the last. So many followers who catch up together cost an archive little more than one.
+ */
+final class ProvedCuts {
+  /** About 20 MB. */
+  private static final long KEYS_MAX = 150_000;
+
+  private static final long TURN_NANOS_MAX = TimeUnit.SECONDS.toNanos(5);
+
+  /** Where in one cut each subject's receipts are. */
+  record Contents(Map<Hash, List<Place>> byId, Map<Hash, List<Place>> byTopic) {
+    static Contents of(List<Receipt> receipts) {
+      Contents contents = new Contents(new HashMap<>(), new HashMap<>());
+      for (int index = 0; index < receipts.size(); index++) {
+        Receipt receipt = receipts.get(index);
+        Place place = new Place(receipt.height(), index);
+        add(contents.byId, receipt.id(), place);
+        Topics.of(receipt).stream().distinct().forEach(it -> add(contents.byTopic, it, place));
+      }
+      return contents;
+    }
+
+    List<Place> about(Subject subject) {
+      return (subject.isDeployment() ? byId : byTopic).getOrDefault(subject.topic(), List.of());
+    }
+
+    private static void add(Map<Hash, List<Place>> places, Hash key, Place place) {
+      places.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(place);
+    }
+  }
+
+  private final Recent<Long, Contents> recent =
+      new Recent<>(KEYS_MAX, it -> 1L + it.byId().size() + it.byTopic().size());
+  private final Map<ValidatorApi, CompletableFuture<?>> lastInLine = new HashMap<>();
+  private final Executor checker;
+
+  ProvedCuts(Executor checker) {
+    this.checker = checker;
+  }
+
+  /** Those of a height, and of as many that follow it as come at once, up to {@code limit}. */
+  synchronized CompletableFuture<List<Contents>> from(
+      ValidatorApi validator, long first, int limit) {
+    List<Contents> known = known(first, limit);
+    if (!known.isEmpty()) {
+      return CompletableFuture.supplyAsync(() -> known, checker);
+    }
+    long sinceNanos = System.nanoTime();
+    CompletableFuture<List<Contents>> own =
+        lastInLine
+            .getOrDefault(validator, CompletableFuture.completedFuture(true))
+            .thenComposeAsync(_ -> inTurn(validator, first, limit, sinceNanos), checker);
+    lastInLine.put(validator, own.handle((_, _) -> true));
+    return own;
+  }
+
+  private CompletableFuture<List<Contents>> inTurn(
+      ValidatorApi validator, long first, int limit, long sinceNanos) {
+    List<Contents> known = known(first, limit);
+    if (!known.isEmpty()) {
+      return CompletableFuture.completedFuture(known);
+    }
+    if (System.nanoTime() - sinceNanos > TURN_NANOS_MAX) {
+      String message = "too many of this client's reads wait for cuts from " + validator.base();
+      throw new ApiException(new Problem(ErrorCode.BUSY, message));
+    }
+    return validator
+        .cuts(first, limit)
+        .thenApply(cuts -> noted(validator.believe(cuts, !cuts.receipts().isEmpty()), first));
+  }
+
+  private List<Contents> known(long first, int limit) {
+    return LongStream.range(first, first + limit)
+        .mapToObj(recent::get)
+        .takeWhile(Objects::nonNull)
+        .toList();
+  }
+
+  private List<Contents> noted(Cuts cuts, long first) {
+    List<Contents> all = cuts.receipts().stream().map(Contents::of).toList();
+    for (int i = 0; i < all.size(); i++) {
+      recent.put(first + i, all.get(i));
+    }
+    return all;
+  }
+}

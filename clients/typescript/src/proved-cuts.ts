@@ -1,0 +1,107 @@
+import { Decoder, demand, type Hash } from "./codec.js";
+import type { Committee } from "./committee.js";
+import { keysOf } from "./events.js";
+import type { Pages } from "./history.js";
+import type { Place } from "./place.js";
+import { ApiError } from "./problem.js";
+import { leafOf, rootAfter, VERSION } from "./proofs.js";
+import { decodeReceipt } from "./receipt.js";
+import { inTurn } from "./turns.js";
+
+/** About 30 MB. */
+const KEYS_MAX = 150_000;
+const TURN_MS_MAX = 5_000;
+const RECEIPTS_IN_A_STEP = 200;
+
+/** Where in one cut each subject's receipts are, by the subject's key. */
+export type Contents = ReadonlyMap<string, readonly Place[]>;
+
+/**
+ * Reads whole cuts for all of a client's readers, one request at a time to each validator, and
+ * remembers the last. So many followers who catch up together cost an archive little more than one.
+ */
+export class ProvedCuts {
+  readonly #recent = new Map<number, Contents>();
+  #keys = 0;
+
+  /** Those of a height, and of as many that follow it as come at once, up to `limit`. */
+  async from(pages: Pages, first: number, limit: number): Promise<Contents[]> {
+    if (this.#recent.has(first)) return this.#known(first, limit);
+    const { committee, peer, signal, offTheClock } = pages;
+    if (!(await peer.cutReads.take(AbortSignal.timeout(TURN_MS_MAX)))) {
+      const message = `too many of this client's reads wait for cuts from ${peer.validator.api}`;
+      throw new ApiError("busy", message);
+    }
+    try {
+      if (this.#recent.has(first)) return this.#known(first, limit);
+      const bytes = await peer.fetch({ path: `/v1/cuts?from=${first}&limit=${limit}` }, signal);
+      const steps = verify(new Decoder(bytes), committee, first, limit);
+      return await offTheClock(async () => {
+        for (;;) {
+          const step = await inTurn(() => steps.next());
+          if (step.done) return this.#noted(step.value, first);
+          signal.throwIfAborted();
+        }
+      });
+    } finally {
+      peer.cutReads.leave();
+    }
+  }
+
+  #known(first: number, limit: number): Contents[] {
+    const known = [];
+    for (let next; known.length < limit && (next = this.#recent.get(first + known.length));) {
+      known.push(next);
+    }
+    return known;
+  }
+
+  #noted(all: Contents[], first: number): Contents[] {
+    for (const [i, contents] of all.entries()) {
+      if (!this.#recent.has(first + i)) this.#keys += 1 + contents.size;
+      this.#recent.set(first + i, contents);
+    }
+    for (const [height, { size }] of this.#recent) {
+      if (this.#keys <= KEYS_MAX) break;
+      this.#recent.delete(height);
+      this.#keys -= 1 + size;
+    }
+    return all;
+  }
+}
+
+/** Throws unless these are all the receipts of some heights in a row. It yields to other work. */
+function* verify(from: Decoder, committee: Committee, first: number, limit: number) {
+  from.version(VERSION, "the list of cuts");
+  const count = from.nat();
+  demand(count > 0 && count <= limit, "there are too few or too many cuts");
+  const cuts = [];
+  let read = 0;
+  while (cuts.length < count) {
+    const leaves: Hash[] = [];
+    const contents = new Map<string, Place[]>();
+    for (const size = from.nat(); leaves.length < size;) {
+      const [receipt, bytes] = from.withBytes(decodeReceipt);
+      const place = [receipt.height, leaves.push(leafOf(bytes)) - 1] as const;
+      for (const key of new Set(keysOf(receipt))) {
+        if (!contents.get(key)?.push(place)) contents.set(key, [place]);
+      }
+      if (++read % RECEIPTS_IN_A_STEP === 0) yield;
+    }
+    cuts.push({ leaves, contents });
+  }
+  const [start, ...above] = committee.readCertifiedChain(from);
+  demand(from.isAtEnd && start.height === first - 1, "the cuts are of other heights");
+  let below = start;
+  for (const [i, { leaves }] of cuts.entries()) {
+    const own = above[i];
+    // The count comes first, so that a liar's cut is no dearer to add up than a true one.
+    demand(
+      own?.receiptCount === below.receiptCount + leaves.length &&
+        own.receiptsRoot === rootAfter(below.receiptsRoot, leaves),
+      "the cut is not its checkpoint's",
+    );
+    below = own;
+  }
+  return cuts.map(({ contents }) => contents);
+}
