@@ -77,5 +77,5 @@ export class Testimony {
 function wordOf({ code, reason, message }: ApiError) {
   const isForNow =
     reason === "malformed" || (reason === "bad-program" && message.includes("has version"));
-  return isForNow ? undefined : FINAL_WORDS.find((word) => word === code);
+  return code === "invalid" && isForNow ? undefined : FINAL_WORDS.find((word) => word === code);
 }

@@ -683,6 +683,19 @@ test("what later rules may take is not invalid, and what is open has not expired
   }
 });
 
+test("no reason lets one validator say that a payment will not run", async (t) => {
+  const shut = onlyAt(/batches/, hangingUp);
+  for (const code of ["pruned", "expired"]) {
+    const liar = onlyAt(/batches/, saying(410, code, "malformed"));
+    const { client } = await clientOf(net.network, t, [liar, shut, shut, shut], {
+      patienceMs: 1_000,
+    });
+    const fate = await client.submit(payment());
+    assert.ok(fate.kind === "unknown");
+    assert.notEqual(fate.problem.code, code);
+  }
+});
+
 test("a file with a signature that does not hold is refused", () => {
   const forged = payment().toBytes();
   const nonceAt = 44;
