@@ -155,6 +155,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [One liar made a follower of a quiet purse miss a payment](liar-holds-quiet-stream-until-pruned.md) | `users/liar-holds-quiet-stream-until-pruned` | [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who plays the archive" |
 | [One liar set the height of a page of state below the least that was asked for](liar-lowers-state-height.md) | `apps/liar-sets-state-height` | [`OneValidatorsWordTest.norLowerItPastTheLeastThatWasAskedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar could make a reader miss receipts that few validators keep](liar-passes-a-crowded-archive.md) | none | [`HistoryTest.aLiarLeadsNoReaderPastAnArchiveThatIsCrowded`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveDoesNotHideThatReceiptsArePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [One liar made TypeScript say that a payment would not run, and it then ran](liar-says-it-will-not-run.md) | `exchange4/liar-says-it-will-not-run` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "no reason lets one validator say that a payment will not run" |
 | [One liar could keep a run from seeming to end](liar-shows-old-running.md) | none | [`HistoryTest.oneLiarDoesNotKeepARunFromEnding`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run" |
 | [A liar leads a reader past an archive whose page is empty](liar-skips-paused-archive.md) | `apps/lead-empty-page` | [`HistoryTest.norWhatFollowsAnArchivesEmptyPage`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar's repeated receipts held up every deposit of a TypeScript backend](liar-stops-followers-clocks.md) | `exchange4/liar-stops-followers-clocks` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
@@ -163,6 +164,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Followers of `/v1/live` take the API's whole thread](live-streams.md) | `guards/live-streams-saturate-api` | [`HeavyRequestsTest.followersOfCutsShareEachEvent`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [`load` fails if no validator answers in its first three seconds](load-gives-up-at-start.md) | none; seen once in CI | [`OpeningsTest`](../../tools/load/src/test/java/tollgate/load/drive/OpeningsTest.java) |
 | [A stranger's long keys block everyone's short ones](long-keys-block-short-ones.md) | `contracts/long-keys-block-confirmations` | [`RightPartyTest.norDoReceivesThatAskForWhatHasNoKey`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [On a slow link, TypeScript never finished a long page](long-page-on-a-slow-link.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "a page whose cursors take long to check on a slow link is cut short, and not lost" |
 | [In a long pool, interest is paid from another saver's tokens](long-pool-pays-from-savers.md) | `money/long-pool-pays-interest-from-savers` | [`PoolTest.interestComesOnlyFromWhatALongPoolOwesToNoOne`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
 | [Long searches let several calls find one entry missing](long-searches-pay-twice.md) | `break-machine3/old-searches-cut-in`, `break-machine3/upgrade-search-pays-twice` | [`LongSearchTest.aBurstOfLongSearchesAddsAMissingEntryOnce`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`LongSearchTest.aSearchThatOutlastsItsProgramFindsNothingMissing`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
 | [A call that pins an ended deployment with a long window waits 30 s, and gets the wrong refusal](long-window-pin-never-ends.md) | `ledger/long-window-pin-never-ends` | [`LongWindowTest.aCallThatPinsOneWhichHasEndedIsRefusedAtOnce`](../../ledger/state/src/test/java/tollgate/state/LongWindowTest.java) |
@@ -258,6 +260,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Two direct debits beside state were refused](two-debits-refused.md) | `money/two-debits-refused` | [`BusinessTest`, "so do a price and a fee"](../../tools/cli/src/test/resources/business.txt) |
 | [Two payers' stacks in one join pass for one party's](two-payers-are-a-pool.md) | `break-heap/join-of-two-payers-is-no-pool` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [TypeScript gave up honest pages while it verified them](typescript-gives-up-pages.md) | `break-clients/full-page-never-verifies`, `break-clients/busy-follower-skips-archive` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [One validator's large answers could fill a TypeScript process](typescript-holds-large-answers.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "only a few of one validator's large answers are held at a time" |
 | [Validators that had just come back kept a dead leader, or unseated a sound one](unfit-keeps-a-dead-leader.md) | none | [`HealingTest.thoseWhoHaveJustRestartedHelpToReplaceADeadLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), [`HealingTest.oneThatIsCutOffObjectsToNoLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some nodes of a program cost no ticks, or far too few, so one run makes everyone wait](unmetered-nodes.md) | `proofs/empty-new-is-free`, `proofs/overweight-quote-undercharged` | [`TicksTest`](../../calculus/machine/src/test/java/tollgate/machine/TicksTest.java) |
 | [An upgrade whose imports named no source let a stranger pass as the deployer](upgrade-calls-as-deployer.md) | `contracts/upgrade-calls-first-version-as-deployer`, `break-prover/built-upgrade-speaks-as-deployer` | [`MeaningTest.anImportIsTheFirstVersionsUnlessItsSourceIsAnother`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.andUnlessItIsPinnedToAnotherDeployment`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |

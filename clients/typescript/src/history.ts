@@ -13,6 +13,7 @@ import { inTurn } from "./turns.js";
 export const PAGE_ITEMS_MAX = 200;
 const VERSION = 1;
 const REQUESTS_AT_ONCE = 8;
+const COUNTING_MS_MAX = 3_000;
 
 /** Receipts about a purse or a name, newest first. */
 export interface History {
@@ -67,11 +68,17 @@ export class Pages {
     const isAtEnd = !leg.isForward && page.items.length === 0 && !page.more;
     demand(!leg.isPast(last, parseCursor(page.cursor)) || isAtEnd, "the cursor goes back");
     const counts = await this.#countsFor(page.items);
-    for (const { cursor, receipt, checkpoint, turns } of page.items) {
-      const place = [receipt.height, indexAt(turns, counts.get(checkpoint.height))] as const;
+    const items: News[] = [];
+    for (const { cursor, receipt, turns } of page.items) {
+      const count = counts.get(receipt.height);
+      if (turns[0] && count === undefined) {
+        return { ...page, items, cursor: items.at(-1)?.cursor ?? leg.cursor, more: true };
+      }
+      const place = [receipt.height, indexAt(turns, count)] as const;
       demand(cursor === formatCursor(place), "the cursor is not the receipt's");
+      items.push({ receipt, cursor });
     }
-    return { ...page, items: page.items.map(({ receipt, cursor }) => ({ receipt, cursor })) };
+    return { ...page, items };
   }
 
   /**
@@ -88,7 +95,13 @@ export class Pages {
     const from = cursor === "" ? "" : `&cursor=${cursor}`;
     const order = isForward ? "&order=oldest" : "";
     const path = `${pathOf(this.subject)}/history?limit=${limit}&waitMs=${waitMs}${order}${from}`;
-    const page = new Decoder(await this.peer.fetch({ path }, this.signal));
+    // The wait for room is on the clock, so a validator whose answers are dear is passed over.
+    return this.peer.withRoom(this.signal, async (room) =>
+      this.#checked(new Decoder(await this.peer.fetch({ path }, this.signal, room)), limit, check),
+    );
+  }
+
+  async #checked(page: Decoder, limit: number, check?: (item: Item) => void) {
     page.version(VERSION, "the history");
     const count = page.nat();
     demand(count <= Math.min(limit, PAGE_ITEMS_MAX), "the page is longer than was asked for");
@@ -124,12 +137,16 @@ export class Pages {
     return { cursor: shown.cursor, receipt: { ...receipt, proof }, ...place };
   }
 
-  /** How many receipts each cut has, for those in which a path starts to the right. */
+  /**
+   * How many receipts each cut has, for those in which a path starts to the right. On a slow link,
+   * only for the first ones: a page that took longer than a request may would never come.
+   */
   async #countsFor(items: readonly Item[]): Promise<Map<number, number>> {
     const needed = items.filter(({ turns }) => turns[0]).map(({ checkpoint }) => checkpoint);
     const left = [...new Map(needed.map((each) => [each.height, each])).values()];
     const counts = new Map<number, number>();
-    while (left.length > 0) {
+    const endMs = performance.now() + COUNTING_MS_MAX;
+    while (left.length > 0 && (counts.size === 0 || performance.now() < endMs)) {
       const round = left.splice(0, REQUESTS_AT_ONCE).map(async (own) => {
         const below = await this.#checkpointBelow(own.height);
         demand(below.hash === own.parent, "the checkpoint is not the one before");

@@ -9,6 +9,8 @@ import { Shared } from "./shared.js";
 
 const BINARY = "application/octet-stream";
 const ANSWER_BYTES_MAX = 32 * 1024 * 1024;
+export const SMALL_BYTES_MAX = 256 * 1024;
+const LARGE_ANSWERS_MAX = 2;
 const SUSPECT_MS = 5_000;
 const LATELY_MS = 30_000;
 const LIAR_MS = 60_000;
@@ -18,6 +20,9 @@ export interface Request {
   readonly accept?: string;
   readonly body?: Uint8Array;
 }
+
+/** Waits until an answer may grow large. Each validator has only a few such in memory at a time. */
+type Room = () => Promise<void>;
 
 /** One validator: its HTTP API, and whether it has lately let the client down. */
 export class Peer {
@@ -29,6 +34,7 @@ export class Peer {
   readonly cutReads = new Seats(1);
   /** A request failed for want of an answer, and none has come since. */
   isUnreachable = false;
+  readonly #largeAnswers = new Seats(LARGE_ANSWERS_MAX);
   #avoidedUntilMs = 0;
   #silentUntilMs = 0;
   #heardMs = -Infinity;
@@ -75,8 +81,23 @@ export class Peer {
     return parseJson(await this.fetch({ path: "/v1/status", accept: "application/json" }, signal));
   }
 
-  async fetch(request: Request, signal: AbortSignal): Promise<Uint8Array> {
-    return collect(await this.open(request, signal));
+  /** @param room one's own, if the answer is not done with as soon as it has come */
+  async fetch(request: Request, signal: AbortSignal, room?: Room): Promise<Uint8Array> {
+    return this.#collect(await this.open(request, signal), signal, room);
+  }
+
+  /** Runs a task that fetches one answer, and holds the room of a large one until it ends. */
+  async withRoom<T>(signal: AbortSignal, task: (room: Room) => Promise<T>): Promise<T> {
+    const seat = { isTaken: false };
+    try {
+      return await task(async () => {
+        if (seat.isTaken) return;
+        if (!(await this.#largeAnswers.take(signal))) throw signal.reason;
+        seat.isTaken = true;
+      });
+    } finally {
+      if (seat.isTaken) this.#largeAnswers.leave();
+    }
   }
 
   /** The body of a successful answer as it comes. Any other answer throws {@link ApiError}. */
@@ -94,9 +115,18 @@ export class Peer {
     });
     this.isUnreachable = false;
     demand(response.body !== null, "the answer has no body");
-    if (response.status !== 200) throw problemIn(response.status, await collect(response.body));
+    if (response.status !== 200)
+      throw problemIn(response.status, await this.#collect(response.body, signal));
     this.#answeredMs = performance.now();
     return response.body;
+  }
+
+  async #collect(
+    body: AsyncIterable<Uint8Array>,
+    signal: AbortSignal,
+    room?: Room,
+  ): Promise<Uint8Array> {
+    return room ? collect(body, room) : this.withRoom(signal, (own) => collect(body, own));
   }
 }
 
@@ -104,12 +134,13 @@ export function parseJson(bytes: Uint8Array): Json {
   return Json.parse(new TextDecoder().decode(bytes));
 }
 
-async function collect(body: AsyncIterable<Uint8Array>): Promise<Uint8Array> {
+async function collect(body: AsyncIterable<Uint8Array>, room: Room): Promise<Uint8Array> {
   const chunks = [];
   let bytes = 0;
   for await (const chunk of body) {
     bytes += chunk.length;
     demand(bytes <= ANSWER_BYTES_MAX, "the answer is too long");
+    if (bytes > SMALL_BYTES_MAX) await room();
     chunks.push(chunk);
   }
   return new Uint8Array(Buffer.concat(chunks));

@@ -1,11 +1,11 @@
-import { Decoder, demand, type Hash } from "./codec.js";
+import { Decoder, demand } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { keysOf } from "./events.js";
 import type { Pages } from "./history.js";
 import type { Place } from "./place.js";
 import { ApiError } from "./problem.js";
 import { leafOf, rootAfter, VERSION } from "./proofs.js";
-import { decodeReceipt } from "./receipt.js";
+import { decodeReceipt, skimReceipt } from "./receipt.js";
 import { inTurn } from "./turns.js";
 
 /** About 30 MB. */
@@ -75,33 +75,38 @@ function* verify(from: Decoder, committee: Committee, first: number, limit: numb
   from.version(VERSION, "the list of cuts");
   const count = from.nat();
   demand(count > 0 && count <= limit, "there are too few or too many cuts");
+  let steps = 0;
   const cuts = [];
-  let read = 0;
   while (cuts.length < count) {
-    const leaves: Hash[] = [];
-    const contents = new Map<string, Place[]>();
-    for (const size = from.nat(); leaves.length < size;) {
-      const [receipt, bytes] = from.withBytes(decodeReceipt);
-      const place = [receipt.height, leaves.push(leafOf(bytes)) - 1] as const;
-      for (const key of new Set(keysOf(receipt))) {
-        if (!contents.get(key)?.push(place)) contents.set(key, [place]);
-      }
-      if (++read % RECEIPTS_IN_A_STEP === 0) yield;
+    const receipts = [];
+    for (const size = from.nat(); receipts.length < size;) {
+      receipts.push(skimReceipt(from));
+      if (++steps % RECEIPTS_IN_A_STEP === 0) yield;
     }
-    cuts.push({ leaves, contents });
+    cuts.push(receipts);
   }
   const [start, ...above] = committee.readCertifiedChain(from);
   demand(from.isAtEnd && start.height === first - 1, "the cuts are of other heights");
+  const all: Contents[] = [];
   let below = start;
-  for (const [i, { leaves }] of cuts.entries()) {
-    const own = above[i];
+  for (const receipts of cuts) {
+    const own = above[all.length];
     // The count comes first, so that a liar's cut is no dearer to add up than a true one.
     demand(
-      own?.receiptCount === below.receiptCount + leaves.length &&
-        own.receiptsRoot === rootAfter(below.receiptsRoot, leaves),
+      own?.receiptCount === below.receiptCount + receipts.length &&
+        own.receiptsRoot === rootAfter(below.receiptsRoot, receipts.map(leafOf)),
       "the cut is not its checkpoint's",
     );
+    const contents = new Map<string, Place[]>();
+    for (const [index, bytes] of receipts.entries()) {
+      const place = [own.height, index] as const;
+      for (const key of new Set(keysOf(Decoder.whole(bytes, decodeReceipt)))) {
+        if (!contents.get(key)?.push(place)) contents.set(key, [place]);
+      }
+      if (++steps % RECEIPTS_IN_A_STEP === 0) yield;
+    }
+    all.push(contents);
     below = own;
   }
-  return cuts.map(({ contents }) => contents);
+  return all;
 }

@@ -1,6 +1,8 @@
 // What an answer costs a client stays in proportion, whether it is a busy purse's or a liar's.
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { hex } from "@scure/base";
 import { answersIn } from "../src/batch.js";
@@ -11,8 +13,9 @@ import { Committee, verifyReceipt } from "../src/index.js";
 import { inquire } from "../src/inquiry.js";
 import { Json } from "../src/json.js";
 import { statement } from "../src/network.js";
-import { Peer } from "../src/peer.js";
+import { Peer, SMALL_BYTES_MAX } from "../src/peer.js";
 import { Leg } from "../src/place.js";
+import { leafOf, rootAfter } from "../src/proofs.js";
 import { Roster } from "../src/roster.js";
 import { readState } from "../src/state.js";
 import { Agreement } from "../src/tally.js";
@@ -110,6 +113,75 @@ test("a page of old or repeated receipts is refused at the first, and not after 
     await assert.rejects(read(page, committee, after), /out of order|twice|not the receipt's/);
     assert.ok(checks.mock.callCount() <= 2);
   }
+});
+
+/** Each cut has two receipts. The second is on the page, so its cursor takes the checkpoint below. */
+function checkpointAt(height: number): Uint8Array {
+  const parent = height === 0 ? ZERO : hashOfCheckpoint(checkpointAt(height - 1));
+  const root = rootAfter(ZERO, [ZERO, leafOf(receiptOf(0, height))]);
+  const head = new Encoder().u8(1).nat(height).hash(parent).hash(ZERO).nat(1).hash(ZERO);
+  return head
+    .hash(root)
+    .nat(2 * height)
+    .hash(ZERO)
+    .raw(new Uint8Array(4))
+    .toBytes();
+}
+
+test("a page whose cursors take long to check on a slow link is cut short, and not lost", async (t) => {
+  const out = new Encoder().u8(1).nat(12);
+  for (let height = 1; height <= 12; height++) {
+    const checkpoint = checkpointAt(height);
+    out.text(`${height}.1`).u8(1).raw(receiptOf(0, height));
+    out.list([ZERO, ZERO], (sibling) => out.bool(true).hash(sibling));
+    out
+      .nat(1)
+      .raw(checkpoint)
+      .raw(votesFor(height, checkpoint, [0, 1, 2]));
+  }
+  const page = out.text("12").bool(false).nat(0).toBytes();
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const readWith = async (delayMs: number) => {
+    const peer = new Peer(at(network.validators, 0));
+    peer.fetch = ({ path }) => {
+      const [, height] = /checkpoints\/(\d+)/.exec(path) ?? [];
+      nowMs += delayMs;
+      return Promise.resolve(height ? Uint8Array.of(1, ...checkpointAt(Number(height))) : page);
+    };
+    const { signal } = new AbortController();
+    const pages = new Pages(PURSE, new Committee(network), peer, signal, (work) => work());
+    const { items, cursor, more } = await pages.placed(new Leg("0", true), 200, 0);
+    return [items.length, cursor, more];
+  };
+  assert.deepEqual(await readWith(0), [12, "12", false]);
+  assert.deepEqual(await readWith(1_000), [8, "8.1", true]);
+});
+
+test("only a few of one validator's large answers are held at a time", async (t) => {
+  const [piece, pieces] = [new Uint8Array(SMALL_BYTES_MAX / 4), 64];
+  const peer = new Peer(at(network.validators, 0));
+  let taken = 0;
+  t.mock.method(peer, "open", () =>
+    Promise.resolve(
+      (async function* () {
+        for (let i = 0; i < pieces; i++, taken++) yield await Promise.resolve(piece);
+      })(),
+    ),
+  );
+  const checking = new EventEmitter();
+  const done = once(checking, "done");
+  const { signal } = new AbortController();
+  const reads = Array.from({ length: 10 }, () => {
+    const pages = new Pages(PURSE, new Committee(network), peer, signal, (work) => done.then(work));
+    return assert.rejects(pages.unplaced(new Leg("0", true), 200));
+  });
+  piece.set([1, 1]);
+  await setImmediate();
+  assert.equal(taken, 2 * pieces + 8 * 4);
+  checking.emit("done");
+  await Promise.all(reads);
+  assert.equal(taken, 10 * pieces);
 });
 
 test("no line of a receipt is read before the receipt is proved", async (t) => {
