@@ -1,5 +1,6 @@
 package tollgate.kernel;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,36 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Proc extends Node {
   /** Does nothing, for nothing. */
   Proc NIL = new Par(List.of());
+
+  /** The expressions that a process evaluates itself, in order. */
+  static List<Expr> operandsOf(Proc proc) {
+    return switch (proc) {
+      case Send send -> {
+        List<Expr> all = new ArrayList<>(List.of(send.channel()));
+        all.addAll(send.arguments());
+        if (send.timeMs() != null) {
+          all.add(send.timeMs());
+        }
+        yield all;
+      }
+      case Receive receive -> {
+        List<Expr> all = new ArrayList<>();
+        receive.binds().forEach(bind -> all.add(bind.channel()));
+        if (receive.deadline() != null) {
+          all.add(receive.deadline().timeMs());
+        }
+        yield all;
+      }
+      case If branch -> List.of(branch.condition());
+      case Match match -> List.of(match.target());
+      case Eval eval -> List.of(eval.code());
+      case Split split -> List.of(split.stack(), split.amount());
+      case Deposit deposit -> List.of(deposit.stack(), deposit.address());
+      case Emit emit -> List.of(emit.audience(), emit.value());
+      case Fund fund -> List.of(new Expr.Var(fund.stack()));
+      case Par _, New _, Try _, Retire _ -> List.of();
+    };
+  }
 
   /** Runs each part in turn, within this activation. */
   record Par(List<Proc> parts) implements Proc {}

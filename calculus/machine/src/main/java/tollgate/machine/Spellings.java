@@ -1,6 +1,5 @@
 package tollgate.machine;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
-import java.util.stream.Stream;
 import tollgate.kernel.Body;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Header;
@@ -81,7 +79,7 @@ final class Spellings {
 
   /** The names are the index in each slot that has a known one. */
   private void walk(Proc proc, Map<Integer, Long> names, Path path) {
-    operandsOf(proc).forEach(operand -> walk(operand, names, path));
+    Proc.operandsOf(proc).forEach(operand -> walk(operand, names, path));
     switch (proc) {
       case Proc.Par par -> par.parts().forEach(part -> walk(part, names, path));
       case Proc.New fresh when path == Path.SURELY ->
@@ -133,33 +131,6 @@ final class Spellings {
           walk(quote.body().proc(), capturedBy(quote.body(), names), Path.LATER);
       case Expr.Var _, Expr.Const _ -> {}
     }
-  }
-
-  private static List<Expr> operandsOf(Proc proc) {
-    return switch (proc) {
-      case Proc.Send send ->
-          Stream.of(
-                  Stream.of(send.channel()),
-                  send.arguments().stream(),
-                  Stream.ofNullable(send.timeMs()))
-              .flatMap(each -> each)
-              .toList();
-      case Proc.Receive receive -> {
-        List<Expr> operands = new ArrayList<>();
-        receive.binds().forEach(bind -> operands.add(bind.channel()));
-        if (receive.deadline() != null) {
-          operands.add(receive.deadline().timeMs());
-        }
-        yield operands;
-      }
-      case Proc.If branch -> List.of(branch.condition());
-      case Proc.Match match -> List.of(match.target());
-      case Proc.Eval eval -> List.of(eval.code());
-      case Proc.Split split -> List.of(split.stack(), split.amount());
-      case Proc.Deposit deposit -> List.of(deposit.stack(), deposit.address());
-      case Proc.Emit emit -> List.of(emit.audience(), emit.value());
-      case Proc.Par _, Proc.New _, Proc.Fund _, Proc.Try _, Proc.Retire _ -> List.of();
-    };
   }
 
   private void note(String word, Proc.Send send, Map<Integer, Long> names) {

@@ -20,36 +20,6 @@ import tollgate.kernel.Proc;
 public final class Terms {
   private Terms() {}
 
-  /** The expressions that a process evaluates itself, in order. */
-  public static List<Expr> operands(Proc proc) {
-    return switch (proc) {
-      case Proc.Send send -> {
-        List<Expr> all = new ArrayList<>(List.of(send.channel()));
-        all.addAll(send.arguments());
-        if (send.timeMs() != null) {
-          all.add(send.timeMs());
-        }
-        yield all;
-      }
-      case Proc.Receive receive -> {
-        List<Expr> all = new ArrayList<>();
-        receive.binds().forEach(bind -> all.add(bind.channel()));
-        if (receive.deadline() != null) {
-          all.add(receive.deadline().timeMs());
-        }
-        yield all;
-      }
-      case Proc.If branch -> List.of(branch.condition());
-      case Proc.Match match -> List.of(match.target());
-      case Proc.Eval eval -> List.of(eval.code());
-      case Proc.Split split -> List.of(split.stack(), split.amount());
-      case Proc.Deposit deposit -> List.of(deposit.stack(), deposit.address());
-      case Proc.Emit emit -> List.of(emit.audience(), emit.value());
-      case Proc.Fund fund -> List.of(new Expr.Var(fund.stack()));
-      case Proc.Par _, Proc.New _, Proc.Try _, Proc.Retire _ -> List.of();
-    };
-  }
-
   /** The processes directly inside one, whether they run in its activation or later. */
   public static List<Proc> children(Proc proc) {
     return switch (proc) {
@@ -106,7 +76,7 @@ public final class Terms {
     };
   }
 
-  /** A process with others in place of its {@link #operands}. */
+  /** A process with others in place of its {@link Proc#operandsOf}. */
   public static Proc withOperands(Proc proc, List<Expr> all) {
     return switch (proc) {
       case Proc.Send it ->
@@ -154,7 +124,7 @@ public final class Terms {
    * @param change is given each process as it was, and as it is with its insides rewritten
    */
   public static Proc rewrite(Proc proc, BinaryOperator<Proc> change) {
-    List<Expr> operands = operands(proc).stream().map(it -> rewrite(it, change)).toList();
+    List<Expr> operands = Proc.operandsOf(proc).stream().map(it -> rewrite(it, change)).toList();
     List<Proc> children = children(proc).stream().map(it -> rewrite(it, change)).toList();
     return change.apply(proc, withChildren(withOperands(proc, operands), children));
   }
@@ -179,7 +149,7 @@ public final class Terms {
   /** The parts of a process's own operands, in the order in which they are worked out. */
   public static List<Expr> parts(Proc proc) {
     List<Expr> parts = new ArrayList<>();
-    operands(proc).forEach(it -> forEachPart(it, parts::add));
+    Proc.operandsOf(proc).forEach(it -> forEachPart(it, parts::add));
     return parts;
   }
 
@@ -251,7 +221,7 @@ public final class Terms {
   /** Visits a process and every process inside it, those in quotes too, the outermost first. */
   public static void forEachProc(Proc proc, Consumer<Proc> visitor) {
     visitor.accept(proc);
-    for (Expr operand : operands(proc)) {
+    for (Expr operand : Proc.operandsOf(proc)) {
       forEachPart(
           operand,
           part -> {
@@ -344,7 +314,7 @@ public final class Terms {
 
   /** Whether a process, or one inside it, does more with a stack than count it. */
   public static boolean mayMove(Proc proc, int stack) {
-    return moves(operands(proc), stack)
+    return moves(Proc.operandsOf(proc), stack)
         || children(proc).stream().anyMatch(it -> mayMove(it, stack));
   }
 

@@ -162,7 +162,7 @@ final class Chances {
             .filter(it -> it instanceof Proc.Deposit || it instanceof Proc.Split)
             .anyMatch(
                 it ->
-                    isOfTheStateAlone(Terms.operands(it).getFirst(), proc)
+                    isOfTheStateAlone(Proc.operandsOf(it).getFirst(), proc)
                         && takesFromAMessage(it));
   }
 
@@ -174,7 +174,7 @@ final class Chances {
   }
 
   private boolean takesFromAMessage(Proc payout) {
-    Expr stack = flow.nesting().resolve(Terms.operands(payout).getFirst());
+    Expr stack = flow.nesting().resolve(Proc.operandsOf(payout).getFirst());
     return !Allowances.isDraw(payout)
         && flow.nesting().takers(payout).stream()
             .flatMap(it -> it.binds().stream())

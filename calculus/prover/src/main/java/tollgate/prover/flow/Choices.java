@@ -112,7 +112,7 @@ final class Choices {
   }
 
   private boolean mayAskForEnough(Proc proc, Set<Integer> payments, Predicate<Expr> countsIt) {
-    boolean movesIt = payments.stream().anyMatch(it -> Terms.moves(Terms.operands(proc), it));
+    boolean movesIt = payments.stream().anyMatch(it -> Terms.moves(Proc.operandsOf(proc), it));
     return switch (proc) {
       case Proc.Split split -> movesIt && !nesting.mentions(split.amount(), countsIt);
       case Proc.If test -> nesting.mentions(test.condition(), countsIt, it -> !isAgainstZero(it));
@@ -145,7 +145,7 @@ final class Choices {
     boolean movesOthers =
         Terms.uses(proc).stream()
             .filter(it -> routes.isStack(it) && !payments.contains(it))
-            .anyMatch(it -> Terms.moves(Terms.operands(proc), it));
+            .anyMatch(it -> Terms.moves(Proc.operandsOf(proc), it));
     return proc instanceof Proc.Send send
         ? isAPrivateCall(send) || (movesOthers && routes.of(send).listeners.isEmpty())
         : movesOthers || proc instanceof Proc.Retire || proc instanceof Proc.Eval;

@@ -154,7 +154,7 @@ public final class Flow {
 
   private void visit(int place) {
     Proc proc = procs.get(place);
-    Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::evaluate));
+    Proc.operandsOf(proc).forEach(operand -> Terms.forEachPart(operand, this::evaluate));
     if (proc instanceof Proc.Match match) {
       match.cases().forEach(each -> matching.bind(each.pattern(), values(match.target())));
     } else if (proc instanceof Proc.Send send) {
@@ -196,7 +196,7 @@ public final class Flow {
     Value.Code code = codes.computeIfAbsent(quote, Value.Code::new);
     Terms.forEachProc(
         quote.body().proc(),
-        proc -> Terms.operands(proc).forEach(it -> store.add(code.contents, values(it))));
+        proc -> Proc.operandsOf(proc).forEach(it -> store.add(code.contents, values(it))));
     for (Value value : List.copyOf(code.contents)) {
       if (value instanceof Value.Code inner) {
         store.add(code.contents, inner.contents);

@@ -83,7 +83,7 @@ final class Hazards {
     found.clear();
     certain.clear();
     needs.clear();
-    Terms.operands(proc).forEach(operand -> Terms.forEachPart(operand, this::primitive));
+    Proc.operandsOf(proc).forEach(operand -> Terms.forEachPart(operand, this::primitive));
     switch (proc) {
       case Proc.Send send -> send(send);
       case Proc.Receive receive -> {

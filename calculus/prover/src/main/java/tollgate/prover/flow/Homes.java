@@ -98,7 +98,7 @@ final class Homes {
   }
 
   private void walk(Proc proc) {
-    for (Expr operand : Terms.operands(proc)) {
+    for (Expr operand : Proc.operandsOf(proc)) {
       Terms.forEachPart(
           operand,
           part -> {

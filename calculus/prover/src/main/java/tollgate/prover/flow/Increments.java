@@ -157,7 +157,7 @@ final class Increments {
         }
         return binder instanceof Proc.Receive receive
             ? asAField(site, receive)
-            : Optional.of(sumOf(new Site(Terms.operands(binder).getFirst(), binder)));
+            : Optional.of(sumOf(new Site(Proc.operandsOf(binder).getFirst(), binder)));
       }
       if (Terms.patterns(binder).stream().anyMatch(it -> Terms.binders(it).contains(variable))) {
         return asAnItem(site);
@@ -218,7 +218,9 @@ final class Increments {
   /** The variables that a process hands a stack's tokens on to. */
   private Stream<Integer> heirsOf(int stack, Proc proc) {
     if (!(proc instanceof Proc.Send send)) {
-      return Terms.moves(Terms.operands(proc), stack) ? Terms.bound(proc).stream() : Stream.empty();
+      return Terms.moves(Proc.operandsOf(proc), stack)
+          ? Terms.bound(proc).stream()
+          : Stream.empty();
     }
     return IntStream.range(0, send.arguments().size())
         .filter(i -> Terms.moves(List.of(send.arguments().get(i)), stack))

@@ -91,7 +91,7 @@ final class Openings {
       children.set(children.indexOf(mover), onEachPath(mover, stack, moving, leaving));
       return Terms.withChildren(proc, children);
     }
-    if (Terms.moves(Terms.operands(proc), stack)
+    if (Terms.moves(Proc.operandsOf(proc), stack)
         || proc instanceof Proc.Receive
         || proc instanceof Proc.Fund) {
       return moving.apply(proc);

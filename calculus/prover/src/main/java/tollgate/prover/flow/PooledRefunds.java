@@ -64,7 +64,7 @@ public final class PooledRefunds {
   }
 
   private void checkMoved(Homes.Holder holder, Proc proc) {
-    if (Terms.isUnreachable(proc) || Terms.moves(Terms.operands(proc), holder.variable())) {
+    if (Terms.isUnreachable(proc) || Terms.moves(Proc.operandsOf(proc), holder.variable())) {
       return;
     }
     String name = flow.draft.variables().name(holder.variable());

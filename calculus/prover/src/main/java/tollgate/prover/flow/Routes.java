@@ -163,7 +163,7 @@ public final class Routes {
   private Set<Proc> quotedProcs() {
     Set<Proc> quoted = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Proc proc : flow.procs) {
-      for (Expr operand : Terms.operands(proc)) {
+      for (Expr operand : Proc.operandsOf(proc)) {
         Terms.forEachPart(
             operand,
             part -> {

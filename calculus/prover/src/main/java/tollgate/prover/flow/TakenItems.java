@@ -56,7 +56,7 @@ public final class TakenItems {
   }
 
   private void walk(int variable, Proc proc, boolean isListed) {
-    if (Terms.moves(Terms.operands(proc), variable)) {
+    if (Terms.moves(Proc.operandsOf(proc), variable)) {
       passOn(variable, proc, isListed);
       return;
     }

@@ -114,7 +114,7 @@ public final class Allowances {
     List<Integer> used = new ArrayList<>();
     for (Proc statement : statements) {
 
-      for (Expr operand : Terms.operands(statement)) {
+      for (Expr operand : Proc.operandsOf(statement)) {
         Terms.forEachPart(operand, part -> noteDraw(part, used));
       }
     }

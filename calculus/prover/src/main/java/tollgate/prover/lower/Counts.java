@@ -57,7 +57,7 @@ final class Counts {
       children.add(place(child, isLater ? Map.of() : counts));
     }
     List<Expr> operands =
-        Terms.operands(proc).stream().map(it -> named(it, counts, outer)).toList();
+        Proc.operandsOf(proc).stream().map(it -> named(it, counts, outer)).toList();
     Proc result = Terms.withChildren(Terms.withOperands(proc, operands), children);
     for (Expr.Apply count : opened.reversed()) {
       int variable = Objects.requireNonNull(counts.get(count.operands().getFirst()));
@@ -99,7 +99,7 @@ final class Counts {
             it -> {
               if (it instanceof Proc.If
                   || (it instanceof Proc.Match match && match.cases().size() > 1)) {
-                requireUntested(count, withoutCounts(Terms.operands(it).getFirst()), Map.of());
+                requireUntested(count, withoutCounts(Proc.operandsOf(it).getFirst()), Map.of());
               }
             });
         return mayBeTaken;

@@ -103,7 +103,7 @@ final class Billing {
     }
 
     private void add(Proc proc) {
-      List<Estimate> operands = Terms.operands(proc).stream().map(this::evaluate).toList();
+      List<Estimate> operands = Proc.operandsOf(proc).stream().map(this::evaluate).toList();
       switch (proc) {
         case Proc.Par par -> par.parts().forEach(this::add);
         case Proc.New fresh -> {
