@@ -15,4 +15,4 @@ A receive that was on its way while its program retired is cleared too, where it
 
 **Rejected.** Counting patience from when the call in the way began. A short call could then wait 10 s for each of a stranger's long ones.
 
-**Cost.** A look into that index for each such `else`, and entries in it for tasks that outlast a slice. [One case is left](old-calls-cut-in.md).
+**Cost.** A look into that index for each such `else`, and entries in it for tasks that outlast a slice. [A wider rule](old-calls-cut-in.md) covers entries that it cannot see.

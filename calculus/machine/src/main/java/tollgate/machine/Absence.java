@@ -42,6 +42,17 @@ final class Absence {
         && firing.continuation().site().testsAbsence();
   }
 
+  /**
+   * Whether the {@code else} of a receive that has found nothing is part of the same call. If the
+   * receive were parked until the next cut, other calls would find the entries in its hand missing.
+   */
+  static boolean isAnsweredAtOnce(Continuation receive, CutContext cut) {
+    return cut.has(IS_CHECKED)
+        && receive.site().answersAtOnce()
+        && receive.deadlineMs() <= cut.timeMs()
+        && receive.ports().stream().allMatch(it -> it.open() == null && it.published() == null);
+  }
+
   /** Whether it sends on a name and receives there, as code does that sends an empty entry. */
   static boolean isAskedBy(Activation activation) {
     Set<Port.Id> sentTo = new HashSet<>();
@@ -72,12 +83,25 @@ final class Absence {
     Absence absence = new Absence(firing.continuation(), cut);
     cut.state().agenda().fileTasks();
     long endTicks = cut.meter().ticks() + Arrival.SEARCH_TICKS_MAX;
+    // It was parked until its deadline's run began, or else its search has just ended.
+    long since = Math.max(run.serial(), firing.continuation().serial());
     try {
-      // It was parked until its deadline's run began.
-      return cut.attempt(endTicks, LOAD_TICKS_MAX, () -> absence.hasEndedSince(run.serial()));
+      return cut.attempt(endTicks, LOAD_TICKS_MAX, () -> absence.hasEndedSince(since));
     } catch (Fault tooMuchHasCome) {
       return firing.continuation().site().asksForNow();
     }
+  }
+
+  /**
+   * Whether it is an {@code else} that is not {@linkplain #isInDoubt in doubt} for any message, but
+   * has passed a call that could lead to one. That call may have passed the entry on to a private
+   * contract, or have the state that its holder waits for.
+   */
+  static boolean hasPassedACall(Task.Firing firing, CutContext cut) {
+    return cut.has(IS_CHECKED)
+        && firing.messages().isEmpty()
+        && firing.continuation().site().testsEntry()
+        && cut.state().agenda().midway().hasAnyFor(firing.continuation());
   }
 
   private boolean hasEndedSince(long serial) {

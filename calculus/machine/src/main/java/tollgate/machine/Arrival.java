@@ -215,7 +215,7 @@ final class Arrival {
     return serving != null
         && !name.published()
         && serving.deployer().equals(name.owner().deployer())
-        && Taken.mayBeAVersion(serving);
+        && serving.code().flow().mayBeAVersion();
   }
 
   private Outcome print(Message message) {
@@ -362,7 +362,12 @@ final class Arrival {
   private Outcome park(Continuation continuation) {
     Outcome outcome = fireWhileMatched(continuation, null);
     if (outcome == Outcome.PASSED && !isTaken) {
-      state.add(continuation);
+      if (Absence.isAnsweredAtOnce(continuation, cut)) {
+        cut.queues()
+            .add(run, continuation.author().serial(), new Task.Firing(continuation, List.of()));
+      } else {
+        state.add(continuation);
+      }
     }
     return outcome;
   }

@@ -12,7 +12,7 @@ import tollgate.machine.state.Timetable.Alarm;
  * What goes first in an author's code. Calls and deadlines go by {@linkplain Run#rank rank}, each
  * call whole, however late they are served. The exception is a long run, which could otherwise hold
  * the others up for as long as its tokens last: short runs pass it between its calls, and nothing
- * waits for it for longer than {@link #PATIENCE_MS}.
+ * waits for it for longer than {@link #PATIENCE_MS}, unless its program needs {@link WholeCalls}.
  */
 final class Precedence {
   static final long PATIENCE_MS = 10_000;
@@ -32,6 +32,14 @@ final class Precedence {
    * if a timer comes first: see {@link #alarmBefore}.
    */
   @Nullable Task next(Run run) {
+    Task next = nextInOrder(run);
+    Task before = next == null ? null : WholeCalls.callBefore(next, cut);
+    boolean waitsForRoom =
+        before != null && before.author() == Task.NO_AUTHOR && agenda.runOf(before).isShortOfRoom();
+    return before == null || waitsForRoom ? next : before;
+  }
+
+  private @Nullable Task nextInOrder(Run run) {
     Task oldest = agenda.oldestTask(run);
     long author = oldest.author();
     if (author == Task.NO_AUTHOR || (run.tasks() == 1 && oldest.isUnderWay())) {

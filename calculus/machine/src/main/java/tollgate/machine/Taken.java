@@ -56,21 +56,9 @@ record Taken(Continuation continuation, List<Message> state, List<Message> calls
     }
     boolean isOfPublisher = message.sender().deployer().equals(receiver.deployer());
     return name.owner().serial() == receiver.serial()
-        ? isOfPublisher && !name.published() && isUpgradable(receiver)
+        ? isOfPublisher && !name.published() && receiver.code().flow().isUpgradable()
         : (isOfPublisher || message.sender().author() == name.owner().serial())
-            && mayBeAVersion(receiver);
-  }
-
-  /** An upgrade imports the name that it takes over. */
-  static boolean mayBeAVersion(Author author) {
-    return isUpgradable(author)
-        || author.code().program().program().header().imports().stream()
-            .anyMatch(imported -> imported.type().isUpgradable());
-  }
-
-  private static boolean isUpgradable(Author author) {
-    return author.code().program().program().header().publications().stream()
-        .anyMatch(publication -> publication.type().isUpgradable());
+            && receiver.code().flow().mayBeAVersion();
   }
 
   /** Whether the state can go back alone: a contract's without its calls, or a receive's. */

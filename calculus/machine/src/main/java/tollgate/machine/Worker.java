@@ -195,6 +195,22 @@ final class Worker {
         Continuation again = firing.continuation().until(cut.timeMs() + Absence.RETRY_MS);
         rendezvous.resume(Task.Delivery.of(again), run);
       }
+      case Task.Firing firing when Absence.hasPassedACall(firing, cut) -> {
+        // It does not search again: that would be a call for other tests to wait for.
+        state.remove(task);
+        slice.advance();
+        state.add(
+            firing.continuation().until(cut.timeMs() + Absence.RETRY_MS).as(state.takeSerial()));
+      }
+      case Task.Firing firing
+          when WholeCalls.callBefore(task, cut) != null && firing.beginsACall() -> {
+        // That call waits for room, so this one looks again when its own turn for room comes.
+        slice.advance();
+        if (Strangers.mayWait(task, firing.continuation().author(), run, cut)) {
+          moveOutOfTheWay(task, run);
+          credit.await(run, 1);
+        }
+      }
       case Task.Start _, Task.Firing _ -> activate(task, run);
       case Task.Delivery delivery -> {
         state.remove(task);

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 
@@ -215,7 +214,6 @@ class LongSearchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/old-calls-cut-in.md", withExceptions = AssertionError.class)
   void soItDoesIfACallWaitsForOtherStateWhileItHasTheEntry() {
     assertThat(entriesAddedInABurst(3, false, "for (<- turn) { turn!() | rows!(key) }"))
         .isEqualTo(3);
@@ -260,7 +258,7 @@ class LongSearchTest {
     run(signer, loop(PILE, imports, call));
   }
 
-  private static String loop(int turns, String imports, String body) {
+  static String loop(int turns, String imports, String body) {
     return "%s\nnew loop in { loop!(%d) | contract loop(@i) = { if (i > 0) { %s | loop!(i - 1) } } }"
         .formatted(imports, turns, body);
   }

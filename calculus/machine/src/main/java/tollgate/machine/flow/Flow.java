@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Header;
 import tollgate.kernel.Node;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
@@ -23,9 +24,16 @@ public final class Flow {
   final Set<Expr> outerCallers = Collections.newSetFromMap(new IdentityHashMap<>(0));
   final IdentityHashMap<Proc.Send, Site> recursions = new IdentityHashMap<>(0);
   final List<Site> askingPrivately = new ArrayList<>(0);
+  final IdentityHashMap<Node, Site> starts = new IdentityHashMap<>(0);
+  final Set<Integer> supplyingAt = new HashSet<>(0);
+  final Set<Integer> timersAt = new HashSet<>(0);
   final LateJoins lateJoins;
   final Set<Node> rootLoops;
+  private final boolean isUpgradable;
+  private final boolean importsUpgradable;
   int callerReads;
+  boolean hasWidestSend;
+  boolean needsWholeCalls;
   boolean quotesRetirement;
   boolean joinsStacks;
   boolean splitsStacks;
@@ -33,6 +41,9 @@ public final class Flow {
   private Flow(Program program, Set<Node> rootLoops) {
     this.lateJoins = new LateJoins(program.source());
     this.rootLoops = rootLoops;
+    Header header = program.header();
+    this.isUpgradable = header.publications().stream().anyMatch(it -> it.type().isUpgradable());
+    this.importsUpgradable = header.imports().stream().anyMatch(it -> it.type().isUpgradable());
   }
 
   public static Flow of(Program program) {
@@ -71,6 +82,47 @@ public final class Flow {
 
   public Site site(Proc.Receive receive) {
     return Objects.requireNonNull(sites.get(receive), "not a receive of this program");
+  }
+
+  /** Whether a quote or a funding slot is one of the {@link Suppliers}. */
+  public boolean maySupply(Node start) {
+    Site site = starts.get(start);
+    return site != null && site.maySupply;
+  }
+
+  /** The same for the send at a place in the source. */
+  public boolean maySupplyAt(int position) {
+    return supplyingAt.contains(position);
+  }
+
+  /** Whether the send at a place in the source is a timer. */
+  public boolean isTimerAt(int position) {
+    return timersAt.contains(position);
+  }
+
+  /** Whether it publishes a name that a later version can take over. */
+  public boolean isUpgradable() {
+    return isUpgradable;
+  }
+
+  /** Whether it may be a version: an upgrade imports the name that it takes over. */
+  public boolean mayBeAVersion() {
+    return isUpgradable || importsUpgradable;
+  }
+
+  /** Whether it also sends a message as wide as the one that names a successor. */
+  public boolean isUpgrade() {
+    return importsUpgradable && hasWidestSend;
+  }
+
+  /** Whether it is a first version or an upgrade. */
+  public boolean sharesNames() {
+    return isUpgradable || isUpgrade();
+  }
+
+  /** Whether it is one that {@link Overlaps} finds. */
+  public boolean needsWholeCalls() {
+    return needsWholeCalls;
   }
 
   /** Who chose the name that a send goes to. */

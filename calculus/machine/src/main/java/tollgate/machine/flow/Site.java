@@ -17,6 +17,13 @@ public final class Site {
   final List<Variable> channels = new ArrayList<>(1);
   final List<Expr> expectedCallers = new ArrayList<>(0);
   final BitSet refilled = new BitSet(0);
+  final BitSet peeks = new BitSet(0);
+
+  /** The binds that compare a part of a message with a variable. */
+  final BitSet keyed = new BitSet(0);
+
+  /** For each bind, the variable that its first field must equal, if there is one. */
+  final List<@Nullable Variable> keys = new ArrayList<>(1);
 
   /** Where it sends on the names of its own binds. */
   final List<Integer> refilledAt = new ArrayList<>(0);
@@ -33,6 +40,12 @@ public final class Site {
   boolean hasFields;
   boolean asksForNow;
   boolean fillsInElse;
+  boolean putsBack;
+  boolean maySupply;
+  boolean takesEmptyEntry;
+  boolean holdsEntry;
+  boolean answersAtOnce;
+  boolean isQuote;
   int at;
 
   /**
@@ -44,7 +57,7 @@ public final class Site {
   /** Whether 0.3.0 would have passed it over for {@code caller()}, and it reads none itself. */
   boolean isLateJoin;
 
-  /** If it is the {@code else} of a receive with one bind, that receive. */
+  /** If it is the {@code else} of a receive, that receive. */
   @Nullable Site elseOf;
 
   private final @Nullable Site outer;
@@ -113,6 +126,26 @@ public final class Site {
     return asksForNow || fillsInElse;
   }
 
+  /** Whether its deadline is {@code now()}, or both of its branches send on its one name. */
+  public boolean testsEntry() {
+    return asksForNow || (fillsInElse && putsBack);
+  }
+
+  /** Whether it or its {@code else} is one of the {@link Suppliers}. */
+  public boolean maySupply() {
+    return maySupply;
+  }
+
+  /** Whether it waits until {@code now()} with an entry in hand: see {@link Overlaps}. */
+  public boolean holdsEntry() {
+    return holdsEntry;
+  }
+
+  /** Whether it is a look-up in a program that has such a receive. */
+  public boolean answersAtOnce() {
+    return answersAtOnce;
+  }
+
   /** The slots of the captured names whose messages it has in hand, and may put back. */
   public IntStream owedSlots() {
     return IntStream.range(0, owed.isEmpty() ? 0 : captures.size())
@@ -173,6 +206,11 @@ public final class Site {
 
   Site outer() {
     return Objects.requireNonNull(outer, "the root is inside nothing");
+  }
+
+  /** The body around it, where an {@code else} counts as inside its receive. */
+  Site enclosing() {
+    return elseOf != null ? elseOf : outer();
   }
 
   /** Whether it sends on the name of one of its own binds, as code does that puts state back. */

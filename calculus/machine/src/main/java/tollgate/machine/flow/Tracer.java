@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Body;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
 import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
@@ -14,6 +15,7 @@ import tollgate.kernel.Program;
 /** Walks one body with a frame of {@link Variable}s. The kernel's limit bounds the recursion. */
 final class Tracer {
   private final Flow flow;
+  private final Wiring wiring;
   private final Site site;
   private final List<Variable> frame;
 
@@ -25,8 +27,12 @@ final class Tracer {
 
   private int callerUses;
 
-  private Tracer(Flow flow, @Nullable Site outer, List<Variable> captures) {
+  /** How many terms that choose a path stand around the one that is being walked. */
+  private int branches;
+
+  private Tracer(Flow flow, Wiring wiring, @Nullable Site outer, List<Variable> captures) {
     this.flow = flow;
+    this.wiring = wiring;
     this.site = new Site(outer, captures);
     this.frame = new ArrayList<>(captures);
   }
@@ -41,7 +47,10 @@ final class Tracer {
     header
         .subList(end - program.header().publications().size(), end)
         .forEach(name -> name.isPublished = true);
-    new Tracer(flow, null, header).walk(program.body());
+    Wiring wiring = new Wiring();
+    new Tracer(flow, wiring, null, header).walk(program.body());
+    Overlaps.mark(wiring, flow);
+    Suppliers.mark(wiring, flow);
   }
 
   /** Walks a term, and returns whether every path through it retires. */
@@ -50,6 +59,8 @@ final class Tracer {
     walked.add(proc);
     statement = proc;
     callerUses = 0;
+    int choices = chooses(proc) ? 1 : 0;
+    branches += choices;
     boolean retires =
         switch (proc) {
           case Proc.Par par -> walkAll(par.parts()) > 0;
@@ -77,12 +88,22 @@ final class Tracer {
             yield false;
           }
         };
+    branches -= choices;
     if (retires) {
       List<Proc> inside = walked.subList(first, walked.size());
       flow.boundToRetire.addAll(inside);
       inside.clear();
     }
     return retires;
+  }
+
+  /** A {@code let} is a match with one case. */
+  private static boolean chooses(Proc proc) {
+    return switch (proc) {
+      case Proc.If _, Proc.Try _, Proc.Split _, Proc.Fund _ -> true;
+      case Proc.Match match -> match.cases().size() > 1;
+      default -> false;
+    };
   }
 
   /** Returns how many of them retire. */
@@ -130,9 +151,14 @@ final class Tracer {
     switch (proc) {
       case Proc.Send send -> send(send);
       case Proc.Receive receive -> receive(receive);
-      case Proc.Eval eval -> value(eval.code());
+      case Proc.Eval eval -> {
+        value(eval.code());
+        wiring.sends().add(new Wiring.Send(site, wiring.unknown(), null, eval.at(), false));
+      }
       case Proc.Fund fund -> {
-        finish(enter(fund.body()), fund.body().proc());
+        Tracer inner = enter(fund.body());
+        flow.starts.put(fund, inner.site);
+        finish(inner, fund.body().proc());
         walk(fund.otherwise());
       }
       case Proc.Deposit deposit -> {
@@ -150,7 +176,7 @@ final class Tracer {
   private void send(Proc.Send send) {
     Variable channel = evaluate(send.channel());
     flow.channels.put(send, channel);
-    if (site.elseOf != null && site.elseOf.channels.getFirst().equals(channel)) {
+    if (site.elseOf != null && site.elseOf.channels.equals(List.of(channel))) {
       site.elseOf.fillsInElse = true;
       channel.noteFilledByElse(send.at());
     }
@@ -160,22 +186,31 @@ final class Tracer {
         site.refilledAt.add(send.at());
       }
     }
-    for (Site holder = site;
-        channel.takers > 0 && !holder.channels.contains(channel) && holder.owe(channel); ) {
+    Site holder = site;
+    while (channel.takers > 0 && !holder.channels.contains(channel) && holder.owe(channel)) {
       holder = holder.outer();
     }
+    holder.putsBack |= holder.channels.contains(channel);
     if (channel.isPublished && site.called != null && site.called.channels.contains(channel)) {
       flow.recursions.put(send, site.called);
     }
     int arity = send.arguments().size();
+    flow.hasWidestSend |= arity == Limits.ARITY_MAX;
     if (channel.lock != null) {
       channel.lock.noteSend(site, arity, send.timeMs() != null);
     }
+    Variable key = null;
     for (int i = 0; i < arity; i++) {
-      value(send.arguments().get(i)).flowsInto(channel.field(arity, i));
+      Variable field = value(send.arguments().get(i));
+      field.flowsInto(channel.field(arity, i));
+      key = i == 0 ? field : key;
+    }
+    if (!channel.isConsole()) {
+      wiring.sends().add(new Wiring.Send(site, channel, key, send.at(), branches == 0));
     }
     if (send.timeMs() != null) {
       value(send.timeMs());
+      flow.timersAt.add(send.at());
     }
   }
 
@@ -186,6 +221,7 @@ final class Tracer {
     inner.site.at = receive.at();
     for (Proc.Bind bind : receive.binds()) {
       Variable channel = evaluate(bind.channel());
+      inner.noteKey(bind);
       inner.site.channels.add(channel);
       int arity = bind.patterns().size();
       inner.site.hasFields |= arity > 0;
@@ -202,12 +238,35 @@ final class Tracer {
       inner.site.asksForNow =
           value(deadline.timeMs()).definition instanceof Expr.Apply time && time.op() == Op.NOW;
       Tracer otherwise = enter(receive.body());
-      otherwise.site.elseOf = receive.binds().size() == 1 ? inner.site : null;
+      otherwise.site.elseOf = inner.site;
       inner.site.mayRetire |= finish(otherwise, deadline.otherwise());
       if (inner.site.fillsInElse) {
         inner.site.refilledAt.forEach(inner.site.channels.getFirst()::noteFilledByElse);
       }
     }
+  }
+
+  /** Call it before the bind's channel is added. */
+  private void noteKey(Proc.Bind bind) {
+    int index = site.channels.size();
+    List<Pattern> fields = bind.patterns();
+    site.peeks.set(index, bind.peek());
+    site.keyed.set(index, fields.stream().anyMatch(Tracer::comparesWithVariable));
+    site.keys.add(
+        !fields.isEmpty() && fields.getFirst() instanceof Pattern.Same same
+            ? frame.get(same.slot())
+            : null);
+  }
+
+  private static boolean comparesWithVariable(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Same _ -> true;
+      case Pattern.And both ->
+          comparesWithVariable(both.left()) || comparesWithVariable(both.right());
+      case Pattern.Compound compound ->
+          compound.items().stream().anyMatch(Tracer::comparesWithVariable);
+      default -> false;
+    };
   }
 
   /** Notes whether a receive is one whose sender {@code caller()} names. */
@@ -227,7 +286,10 @@ final class Tracer {
   }
 
   private Tracer enter(Body body) {
-    return new Tracer(flow, site, body.captures().stream().map(frame::get).toList());
+    Tracer inner =
+        new Tracer(flow, wiring, site, body.captures().stream().map(frame::get).toList());
+    wiring.bodies().add(inner.site);
+    return inner;
   }
 
   /** Walks a body inside this one, and returns whether it may retire. */
@@ -284,6 +346,8 @@ final class Tracer {
       case Expr.Quote quote -> {
         Tracer inner = enter(quote.body());
         inner.site.called = null;
+        inner.site.isQuote = true;
+        flow.starts.put(quote, inner.site);
         for (Variable captured : inner.site.captures) {
           // A pattern can take the captures of a quoted send out again.
           captured.passOn();

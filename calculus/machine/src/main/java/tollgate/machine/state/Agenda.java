@@ -202,6 +202,12 @@ public final class Agenda {
     return queues.carries(port, test);
   }
 
+  /** It files all tasks first. */
+  public Midway midway() {
+    queues.fileAll();
+    return queues.midway();
+  }
+
   /** Has the searches that stopped on an owner's names before a serial start again. */
   public void rewindSearches(long owner, long serial) {
     queues.rewindSearches(owner, serial);

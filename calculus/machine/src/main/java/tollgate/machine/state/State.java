@@ -385,7 +385,10 @@ public final class State {
     tally.heldTokens += isAdded ? term.tokens() : -term.tokens();
     switch (term) {
       case Message message -> space.file(message, isAdded);
-      case Continuation continuation -> space.file(continuation, isAdded);
+      case Continuation continuation -> {
+        space.file(continuation, isAdded);
+        agenda.queues().midway().file(continuation, isAdded);
+      }
       case Term.Timer timer -> space.timetable().file(timer, isAdded);
       case Term.Published published -> directory.file(published, isAdded);
       case Term.Retired retired -> directory.file(retired, isAdded);

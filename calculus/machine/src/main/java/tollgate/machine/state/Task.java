@@ -2,10 +2,12 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Node;
 import tollgate.machine.value.Author;
+import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Weight;
@@ -55,6 +57,25 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
 
   public Turn turn() {
     return Turn.of(serial);
+  }
+
+  /** The deployment in whose queue it waits, if it has that one's code or is bound for its name. */
+  public @Nullable Author host() {
+    Stream<Author> involved =
+        switch (work) {
+          case Start start -> Stream.of(start.author());
+          case Firing firing -> Stream.of(firing.continuation().author());
+          case Delivery delivery -> delivery.terms().stream().flatMap(Task::involvedIn);
+          case Payment _, Chore _ -> Stream.empty();
+        };
+    return involved.filter(it -> it.serial() == author).findFirst().orElse(null);
+  }
+
+  private static Stream<Author> involvedIn(Term term) {
+    Stream<Author> owners = Stream.ofNullable(term.ports().getFirst().anchor()).map(Name::owner);
+    return term instanceof Continuation receive
+        ? Stream.concat(Stream.of(receive.author()), owners)
+        : owners;
   }
 
   public sealed interface Work {
@@ -113,6 +134,22 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
    * Messages that it did not take, and a contract, are still parked, and hold no tokens here.
    */
   public record Firing(Continuation continuation, List<Message> messages) implements Work {
+    /**
+     * Whether it is a contract's first body for another's call or for a timer, with no state in
+     * hand. A first version passes its calls on to a contract of a later deployment.
+     */
+    public boolean beginsACall() {
+      List<Message> taken = taken();
+      if (!continuation.receive().persistent() || taken.size() != 1) {
+        return false;
+      }
+      Message.Sender sender = taken.getFirst().sender();
+      Author own = continuation.author();
+      return sender.author() == own.serial()
+          ? own.code().flow().isTimerAt(sender.at())
+          : continuation.site().isPublished() || sender.author() < own.serial();
+    }
+
     /** The messages that it removed from their channels. */
     public List<Message> taken() {
       List<Message> taken = new ArrayList<>(messages.size());

@@ -36,6 +36,7 @@ final class TaskQueues {
   private final Terms terms;
   private final Tally tally;
   private final LongFunction<@Nullable Run> runs;
+  private final Midway midway;
   private final boolean tracesWork;
 
   /** The authors that a filed task has left in this cut. */
@@ -48,6 +49,7 @@ final class TaskQueues {
     this.terms = terms;
     this.tally = tally;
     this.runs = runs;
+    this.midway = new Midway(edition, pager, terms);
   }
 
   Task oldest(Run run) {
@@ -116,6 +118,10 @@ final class TaskQueues {
       }
     }
     return false;
+  }
+
+  Midway midway() {
+    return midway;
   }
 
   void rewindSearches(long owner, long serial) {
@@ -249,6 +255,7 @@ final class TaskQueues {
   }
 
   private void trace(Task task, boolean isAdded) {
+    midway.file(task, runOf(task), isAdded);
     for (Name name : Cargo.of(task).names()) {
       TableKey key = Part.CARRIED.at(name.run(), name.index(), task.serial(), task.run());
       pager.table(name.owner().serial()).file(key, 0, isAdded);
