@@ -30,6 +30,7 @@ final class Backlogs {
   private final long[] markedMicros;
   private final long[] askedMicros;
   private final long[] thinUntilMicros;
+  private final long[] arrivedUntilMicros;
   private final long[] unansweredSinceMicros;
 
   Backlogs(Loop loop, int size, BiConsumer<Integer, Ask> asker) {
@@ -42,6 +43,7 @@ final class Backlogs {
     unansweredSinceMicros = new long[size];
     thinUntilMicros = new long[size];
     Arrays.fill(thinUntilMicros, Peers.LONG_AGO);
+    arrivedUntilMicros = thinUntilMicros.clone();
     Arrays.fill(unansweredSinceMicros, NONE);
   }
 
@@ -60,6 +62,7 @@ final class Backlogs {
     if (nonce <= FIRST_NONCE && nonce >= nonceAt(askedMicros[peer])) {
       long sentMicros = startMicros + FIRST_NONCE - nonce;
       unansweredSinceMicros[peer] = sentMicros >= markedMicros[peer] ? NONE : sentMicros;
+      arrivedUntilMicros[peer] = sentMicros;
       long tookMicros = Math.min(THIN_MICROS_MAX, loop.nowMicros() - sentMicros);
       if (tookMicros > PROMPT_MICROS) {
         thinUntilMicros[peer] = Math.max(thinUntilMicros[peer], loop.nowMicros() + tookMicros);
@@ -79,6 +82,12 @@ final class Backlogs {
   /** The same, or it was so until lately, and what has just come has had no time to take effect. */
   boolean wasBackedUp(int peer) {
     return isBackedUp(peer) || loop.nowMicros() < thinUntilMicros[peer];
+  }
+
+  /** Whether what we sent at a moment is still held up, by a marker that is unanswered. */
+  boolean isUnderWay(int peer, long sentMicros) {
+    return sentMicros > arrivedUntilMicros[peer]
+        && (isBackedUp(peer) || (wasBackedUp(peer) && sentMicros <= markedMicros[peer]));
   }
 
   private void ask(int peer) {

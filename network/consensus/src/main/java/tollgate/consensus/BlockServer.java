@@ -2,8 +2,10 @@ package tollgate.consensus;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -22,6 +24,7 @@ final class BlockServer {
   private static final int BLOCK_IDS_MAX = 16_384;
   private static final int BLOCK_BYTES_MAX = 3 << 20;
   private static final int READERS_MAX = 8;
+  private static final int REMEMBERED_MAX = 256;
 
   private record Shelved(Archive.Place place, Set<Block.Id> blocks) {}
 
@@ -30,6 +33,9 @@ final class BlockServer {
   private final BlockStore blocks;
   private final Archive archive;
   private final BitSet readers = new BitSet();
+
+  /** When each peer was last sent large blocks. It asks again while a thin link carries them. */
+  private final Map<Integer, Map<Block.Id, Long>> servedMicros = new HashMap<>();
 
   BlockServer(Context context, Chain chain, BlockStore blocks, Archive archive) {
     this.context = context;
@@ -73,16 +79,20 @@ final class BlockServer {
   void onWantBlocks(int peer, WantBlocks want) {
     Parcel inMemory = new Parcel();
     List<Shelved> shelved = new ArrayList<>();
+    Map<Block.Id, Long> underWay = servedTo(peer);
+    underWay.values().removeIf(sentMicros -> !context.peers().isUnderWay(peer, sentMicros));
     for (Wanted wanted : want.wanted()) {
+      List<Block.Id> ids =
+          wanted.blocks().stream().filter(it -> !underWay.containsKey(it)).toList();
       Optional<Archive.Place> place = archive.atHeight(wanted.height());
-      if (place.isPresent()) {
-        shelved.add(new Shelved(place.get(), new HashSet<>(wanted.blocks())));
-      } else {
-        wanted.blocks().forEach(id -> Optional.ofNullable(blocks.get(id)).ifPresent(inMemory::add));
+      if (place.isEmpty()) {
+        ids.forEach(id -> Optional.ofNullable(blocks.get(id)).ifPresent(inMemory::add));
+      } else if (!ids.isEmpty()) {
+        shelved.add(new Shelved(place.get(), new HashSet<>(ids)));
       }
     }
     if (!inMemory.blocks.isEmpty()) {
-      context.peers().reply(peer, new Blocks(Hop.LAST, inMemory.blocks));
+      reply(peer, new Blocks(Hop.LAST, inMemory.blocks));
     }
     if (want.wanted().stream().anyMatch(wanted -> wanted.height() < lowestHeight())) {
       context.peers().reply(peer, new Cuts(List.of(), lowestHeight()));
@@ -90,6 +100,22 @@ final class BlockServer {
     if (!shelved.isEmpty()) {
       readFor(peer, () -> read(shelved));
     }
+  }
+
+  private void reply(int peer, Message message) {
+    if (message instanceof Blocks(_, List<Block> sent)) {
+      Map<Block.Id, Long> served = servedTo(peer);
+      sent.stream()
+          .map(Block::id)
+          .filter(Peers::isBulky)
+          .limit(REMEMBERED_MAX - served.size())
+          .forEach(id -> served.put(id, context.nowMicros()));
+    }
+    context.peers().reply(peer, message);
+  }
+
+  private Map<Block.Id, Long> servedTo(int peer) {
+    return servedMicros.computeIfAbsent(peer, _ -> new HashMap<>());
   }
 
   private Message read(List<Shelved> shelved) {
@@ -125,7 +151,7 @@ final class BlockServer {
             },
             answer -> {
               readers.clear(peer);
-              answer.ifPresent(message -> context.peers().reply(peer, message));
+              answer.ifPresent(message -> reply(peer, message));
             });
   }
 

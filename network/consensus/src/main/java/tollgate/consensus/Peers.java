@@ -60,6 +60,10 @@ final class Peers {
     replyBytesPerSecond = Math.max(1 << 20, ALL_REPLY_BYTES_PER_SECOND / size);
   }
 
+  static boolean isBulky(Block.Id block) {
+    return block.payloadBytes() >= BULKY_BYTES;
+  }
+
   int self() {
     return self;
   }
@@ -85,6 +89,19 @@ final class Peers {
 
   void sendAgainToAll(Message message) {
     sendAgain(everyone, message);
+  }
+
+  /** Sends the lean form to those behind a backlog, who can ask for the rest. */
+  void sendToAll(Message full, Message lean) {
+    byte[] fullFrame = full.toFrame();
+    byte[] leanFrame = lean.toFrame();
+    for (int peer : everyone) {
+      send(new int[] {peer}, backlogs.wasBackedUp(peer) ? leanFrame : fullFrame);
+    }
+  }
+
+  boolean isUnderWay(int peer, long sentMicros) {
+    return backlogs.isUnderWay(peer, sentMicros);
   }
 
   void onAnswer(int peer, Message.Answer answer) {

@@ -91,12 +91,23 @@ final class Proposer {
   void send(Proposal proposal, Roster roster) {
     boolean isFirst = proposal.cut().height() == context.committee().start().height() + 1;
     if (!context.usesRelays() || isFirst || !proposal.certificates().isEmpty()) {
-      context.peers().sendToAll(proposal);
+      sendToAll(proposal);
       return;
     }
     context.peers().send(roster.onDuty(Duty.PROPOSAL), proposal.toForward());
     forward(context.self(), proposal, roster);
     relayed.add(new Sent(proposal, context.nowMicros()));
+  }
+
+  /** On thin links a voter lacks large blocks because they are still on their way. */
+  private void sendToAll(Proposal full) {
+    List<Block> small = full.blocks().stream().filter(it -> !Peers.isBulky(it.id())).toList();
+    if (small.size() == full.blocks().size()) {
+      context.peers().sendToAll(full);
+    } else {
+      Proposal lean = new Proposal(full.cut(), full.signature(), full.certificates(), small, false);
+      context.peers().sendToAll(full, lean);
+    }
   }
 
   /**

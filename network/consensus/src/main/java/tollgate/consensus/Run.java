@@ -25,6 +25,7 @@ final class Run implements Recovery.Progress {
   private final Context context;
   private final Application application;
   private final boolean resumesAfterFork;
+  private final VoteLog voteLog;
   private final Archive archive;
   private final Certificates certificates;
   private final Chain chain;
@@ -46,7 +47,7 @@ final class Run implements Recovery.Progress {
     this.context = context;
     this.application = application;
     List<Entry> entries = new ArrayList<>();
-    VoteLog voteLog = new VoteLog(context, host.disk(), entries);
+    voteLog = new VoteLog(context, host.disk(), entries);
     archive = new Archive(host.disk(), voteLog::markLost);
     certificates = new Certificates(context.terms());
     chain = new Chain(certificates, anchor);
@@ -266,6 +267,7 @@ final class Run implements Recovery.Progress {
     }
     agreement.onTick();
     lanes.onTick();
+    voteLog.retimeIfSlow();
     clockWatch.onTick(recovery.mayVote());
     if (lanes.gaps().isHistoryGone(isAfterDisaster)
         && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {

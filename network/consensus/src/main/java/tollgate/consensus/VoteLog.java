@@ -41,6 +41,7 @@ final class VoteLog {
   private static final long SEGMENT_BYTES = 4 << 20;
   private static final int RESERVE_BYTES = 256 << 10;
   private static final int VERSION = 1;
+  private static final long RETIMING_MICROS = 1_000_000;
 
   /** No entry before the position concerns a view above this one. */
   private record Mark(long view, long position) {}
@@ -52,6 +53,7 @@ final class VoteLog {
   private final boolean wasEmpty;
   private List<Runnable> waiting = new ArrayList<>();
   private boolean isSyncing;
+  private long syncedMicros;
   private long highestView;
   private long reservedPosition;
 
@@ -147,6 +149,19 @@ final class VoteLog {
     }
   }
 
+  /**
+   * Slow syncs stretch timeouts, and in a stall no vote would show that they are quick again. The
+   * entry means nothing, but a sync with nothing to write is quick on any disk.
+   */
+  void retimeIfSlow() {
+    if (context.pace().syncMicros() > RoundTrips.USUAL_MICROS / 2
+        && !isSyncing
+        && context.microsSince(syncedMicros) > RETIMING_MICROS) {
+      append(new Entry.Formatted());
+      whenSynced(() -> {});
+    }
+  }
+
   /** Forgets views below one whose finalization and cut are both durable. */
   void dropBelow(long view) {
     long position = 0;
@@ -169,6 +184,7 @@ final class VoteLog {
             () -> {
               context.counters().time("sync", context.microsSince(startMicros));
               context.pace().onSync(context.microsSince(startMicros));
+              syncedMicros = context.nowMicros();
               served.forEach(Runnable::run);
               isSyncing = !waiting.isEmpty();
               if (isSyncing) {

@@ -45,6 +45,24 @@ final class PacemakerTest {
     assertThat(skipVotes(cluster)).isEqualTo(skips);
   }
 
+  /** No vote is cast under a paused leader, so none shows that the disks are quick again. */
+  @Test
+  void aLeaderThatWasPausedWhileDisksWereSlowIsReplacedSoonAfterTheyAreQuick() {
+    Cluster cluster = new Cluster(1, 4, Tuning.STANDARD);
+    cluster.awaitReady();
+    cluster.members.forEach(it -> it.loop.setJobMicros(_ -> 5 * Cluster.SECOND));
+    cluster.load(1, 100);
+    Cluster.Member leader = cluster.leader();
+    leader.loop.pause();
+    cluster.world.runFor(11 * Cluster.SECOND);
+    cluster.members.forEach(it -> it.loop.setJobMicros(_ -> 500));
+    Cluster.Member other = cluster.get((leader.index + 1) % 4);
+    assertThat(leaderAt(other)).isEqualTo(leader.index);
+
+    cluster.world.runFor(10 * Cluster.SECOND);
+    assertThat(leaderAt(other)).isNotEqualTo(leader.index);
+  }
+
   @Test
   void aVoterWhoseOwnLinkToTheLeaderIsDownVotesOn() {
     Cluster cluster = busy(40, 200);

@@ -6,6 +6,8 @@ import static tollgate.consensus.Cluster.SECOND;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of what is still on its way must not fill the links. Times here are simulated. */
 final class ThinLinksTest {
@@ -16,14 +18,36 @@ final class ThinLinksTest {
   @ParameterizedTest
   @CsvSource({"4, 0", "4, 1", "4, 2", "7, 0"})
   void aBurstIsServedInTwiceTheTimeThatSendingItTakes(int size, int firstDoor) {
+    assertServedInTwiceTheTime(size, firstDoor, 500_000, 2_000);
+  }
+
+  /** In these, voters ask the leader for blocks that are on their way, and then ask again. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 14, 16})
+  void soIsOneThatMakesVotersFetch(int firstDoor) {
+    assertServedInTwiceTheTime(4, firstDoor, 500_000, 2_000 + 2_000 * (firstDoor / 4));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/thinner-links-carry-copies.md",
+      withExceptions = AssertionError.class)
+  void soIsOneOnThinnerLinks() {
+    for (int firstDoor = 0; firstDoor < 8; firstDoor++) {
+      assertServedInTwiceTheTime(4, firstDoor, 300_000, 2_000);
+    }
+  }
+
+  private static void assertServedInTwiceTheTime(
+      int size, int firstDoor, int uplinkBytes, long gapMicros) {
     Cluster cluster = new Cluster(firstDoor + 1, size, Tuning.STANDARD);
     cluster.awaitReady();
     cluster.load(10, 2);
-    cluster.uplinkBytes = 500_000;
+    cluster.uplinkBytes = uplinkBytes;
     int door = cluster.leader().index + firstDoor;
     for (int i = 0; i < PAYLOADS; i++) {
       cluster.get((door + i % 2) % size).submit(PAYLOAD_BYTES);
-      cluster.world.runFor(2_000);
+      cluster.world.runFor(gapMicros);
     }
     cluster.load(2, 10);
     cluster.assertAllServed();
