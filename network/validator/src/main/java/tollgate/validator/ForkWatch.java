@@ -80,7 +80,7 @@ final class ForkWatch {
    */
   void unlessForked(Votes last, Runnable follow) {
     long height = last.ballot().number();
-    history.ask(
+    history.askApart(
         lookups ->
             lookups
                 .checkpoint(Math.max(height + 1, lookups.span().low()))
@@ -224,7 +224,7 @@ final class ForkWatch {
   }
 
   private void lookUp(long height, Consumer<Ours> onFound) {
-    history.ask(
+    history.askApart(
         lookups -> lookups.checkpoint(height),
         answer -> {
           if (answer instanceof Answer.Given<Optional<CertifiedCheckpoint>>(var found)) {

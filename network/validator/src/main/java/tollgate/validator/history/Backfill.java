@@ -93,6 +93,7 @@ public final class Backfill {
   private List<Leaver> leavers = List.of();
   private int leadServer;
   private Encoder received = new Encoder();
+  private long askedMicros;
   private long nextRoundMicros = Long.MIN_VALUE;
   private long nextProbeMicros = Long.MIN_VALUE;
   private long nextLeaverProbeMicros = Long.MIN_VALUE;
@@ -169,12 +170,28 @@ public final class Backfill {
       store(batch, () -> bytes, () -> onLie(peer, batch));
     } else if (slice.length() <= BATCH_BYTES_MAX
         && slice.bytes().length() == HistoryServer.SLICE_BYTES_MAX) {
-      fetcher.onProgress(batch);
-      peers.send(peer, new Message.HistoryRequest(batch.top(), size));
+      onPart(peer, batch, size);
     } else {
       fetcher.onAnswer(batch, 0);
       onLie(peer, batch);
     }
+  }
+
+  /** Parts cannot be checked, so their sender gives way in time, unless no one else is left. */
+  private void onPart(int peer, Batch batch, int size) {
+    if (batch.aim() == Aim.TOP && isTurnOver(peer, denialsOf(batch.top()))) {
+      fetcher.onAnswer(batch, 0);
+      denialsOf(batch.top()).onOverrun(peer);
+      askIfIdle();
+    } else {
+      fetcher.onProgress(batch);
+      peers.send(peer, new Message.HistoryRequest(batch.top(), size));
+    }
+  }
+
+  private boolean isTurnOver(int peer, Denials denials) {
+    return loop.nowMicros() - askedMicros > denials.turnTimeouts() * timeoutMicros
+        && denials.unasked(peers.linked()).stream().anyMatch(other -> other != peer);
   }
 
   private void onDenial(Denials denials, int peer, long top, Denial denial) {
@@ -443,6 +460,7 @@ public final class Backfill {
     @Override
     public void ask(int server, List<Batch> one) {
       received = new Encoder();
+      askedMicros = loop.nowMicros();
       peers.send(server, new Message.HistoryRequest(one.getFirst().top(), 0));
     }
 

@@ -30,6 +30,7 @@ final class Denials {
   private final NavigableMap<Integer, Long> leads = new TreeMap<>();
   private final int[] failures;
   private final int[] lateAnswers;
+  private int overruns;
 
   Denials(Committee committee, boolean needsAll) {
     this.committee = committee;
@@ -52,6 +53,17 @@ final class Denials {
   void onFailure(int peer) {
     asked.set(peer);
     failures[peer]++;
+  }
+
+  /** It was still sending when its turn ended. That is no failure, since it may only be slow. */
+  void onOverrun(int peer) {
+    asked.set(peer);
+    overruns++;
+  }
+
+  /** How many timeouts a turn lasts. It doubles, since the record may be large and links thin. */
+  long turnTimeouts() {
+    return 2L << Math.min(overruns, 2 * DOUBLINGS_MAX);
   }
 
   /** It lacks the height, but names one in the same gap. That is no denial of the gap. */

@@ -22,6 +22,7 @@ import tollgate.validator.pace.Errands;
 public final class History {
   private static final System.Logger LOG = System.getLogger(History.class.getName());
   private static final long QUESTION_MICROS_PER_SECOND = 600_000;
+  private static final long CHECK_MICROS_PER_SECOND = 200_000;
   private static final long CHEAP_BYTES_MAX = 128 << 10;
   private static final long MEASURE_MICROS = 1_000_000;
   private static final long SCRUB_GAP_MICROS = 3_600_000_000L;
@@ -37,6 +38,7 @@ public final class History {
   private final Shelf shelf;
   private final Lookups lookups;
   private final Errands questions;
+  private final Errands checks;
   private final RandomGenerator scrubOrder;
   private final Rereading rereading;
   private Kept kept = new Kept(Coverage.NONE, 0, 0);
@@ -60,6 +62,7 @@ public final class History {
     this.rereading = new Rereading(loop, done -> change(shelf::readAgain, done));
     this.lookups = new Lookups(shelf);
     this.questions = new Errands(loop, Loop.Worker.BULK, QUESTION_MICROS_PER_SECOND);
+    this.checks = new Errands(loop, Loop.Worker.BULK, CHECK_MICROS_PER_SECOND);
   }
 
   public void open() {
@@ -133,12 +136,15 @@ public final class History {
 
   /** Adds newly certified records, of which the last has votes. */
   public void extend(List<CutRecord> records) {
-    add(records, /* isRationed= */ true, () -> {});
+    add(records, /* isRationed= */ true, () -> {}, () -> {});
   }
 
-  /** Adds checked records from a peer. */
+  /**
+   * Adds checked records from a peer. No replay would bring them back, and once we are ready that
+   * peer may be wiped, so they are durable before they count as kept.
+   */
   void fill(List<CutRecord> records, Runnable done) {
-    add(records, /* isRationed= */ !ration.hasSpareSpace(), done);
+    add(records, /* isRationed= */ !ration.hasSpareSpace(), shelf::sync, done);
   }
 
   /** Makes durable all that was added before the call. */
@@ -148,6 +154,11 @@ public final class History {
 
   public <T> void ask(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
     ask(questions::add, kept.losses(), question, answer);
+  }
+
+  /** For the validator's own checks, which no crowd of clients may keep out. */
+  public <T> void askApart(Function<Lookups, T> question, Consumer<Answer<T>> answer) {
+    ask(checks::add, kept.losses(), question, answer);
   }
 
   /** For clients. A question that turns out to be dear starts again, behind others of its kind. */
@@ -237,13 +248,14 @@ public final class History {
         });
   }
 
-  private void add(List<CutRecord> records, boolean isRationed, Runnable done) {
+  private void add(List<CutRecord> records, boolean isRationed, Runnable finish, Runnable done) {
     record Added(Kept kept, long grownBytes, long freeBytes) {}
     loop.work(
         Loop.Worker.BULK,
         () -> {
           long bytesBefore = shelf.coverage().bytes();
           records.forEach(shelf::add);
+          finish.run();
           return new Added(look(), shelf.coverage().bytes() - bytesBefore, disk.freeBytes());
         },
         added -> {

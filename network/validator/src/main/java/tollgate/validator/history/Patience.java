@@ -81,11 +81,7 @@ final class Patience {
   /** Nothing more is sought. */
   void onDone() {
     servers.clear();
-    if (earlierServers.anyMatch(_ -> true)) {
-      // What they gave must be durable first, and the worker takes jobs in order.
-      history.sync(() -> {});
-      earlierServers.removeIf(_ -> true);
-    }
+    earlierServers.removeIf(_ -> true);
     forgone.removeIf(
         range -> history.coverage().spans().stream().noneMatch(it -> holds(range, it.low() - 1)));
   }

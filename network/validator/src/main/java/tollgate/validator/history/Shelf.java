@@ -77,6 +77,8 @@ final class Shelf {
     catalogs.open(byLowHeight.values().stream().filter(Volume::isSealed).toList());
     damaged.forEach(wreck -> salvage(wreck, retention.isArchive()));
     spare.forEach(wreck -> salvage(wreck, /* isKept= */ false));
+    // A process that was killed may have left names unsynced.
+    disk.syncNames();
   }
 
   Coverage coverage() {

@@ -70,6 +70,26 @@ class BackfillTest {
   }
 
   @Test
+  void whatWasFetchedOutlivesAPowerCutOnceNothingIsSought() {
+    joinAll(records, 90, 0);
+    histories.getFirst().sync(() -> {});
+    runUntilDone(5);
+
+    assertThat(afterAPowerCut().isWhole()).isTrue();
+  }
+
+  @Test
+  void soDoesWhatAKilledProcessLeftUnsynced() {
+    join(0, records.all);
+    world.runFor(1_000_000);
+    loops.getFirst().kill();
+    join(0, disks.getFirst(), History::open);
+    runSeconds(1);
+
+    assertThat(afterAPowerCut().newest().high()).isEqualTo(99);
+  }
+
+  @Test
   void itEndsWhereThePeersHistoryEnds() {
     fill(99, 40);
     assertThat(histories.getFirst().span().low()).isEqualTo(40);
@@ -335,6 +355,45 @@ class BackfillTest {
   }
 
   @Test
+  void aLiarThatDripsAnEndlessBatchGivesWayToTheOthers() {
+    joinAll(records, 99, 0);
+    FakeLoop loop = new FakeLoop(world);
+    Bytes junk = Bytes.wrap(new byte[HistoryServer.SLICE_BYTES_MAX]);
+    links.attach(
+        1,
+        loop,
+        (peer, frame) -> {
+          var asked = (Message.HistoryRequest) Decoder.whole(frame, Message::decode);
+          Message slice =
+              new Message.HistorySlice(asked.top(), asked.offset(), Backfill.BATCH_BYTES_MAX, junk);
+          loop.after(1_900_000, () -> links.networkOf(1).send(peer, slice.toFrame()));
+        });
+
+    runSeconds(3);
+    assertThat(backfills.getFirst().isDone()).as("the liar is asked first").isFalse();
+    runUntilDone(4);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SETTLED", "SEEKING"})
+  void aLargeRecordStillComesFromASlowSoleHolderThatHasGivenWay(Lack theirs) {
+    retention = Retention.STANDARD;
+    lack = theirs;
+    Effects huge =
+        new Effects(List.of("x".repeat(12 << 20)), List.of(), List.of(), List.of(), List.of());
+    records.add(List.of(Records.receipt(Records.id(100, 0), Receipt.Status.EXECUTED, 100, huge)));
+    records.add(List.of());
+    records.add(List.of());
+    for (int member = 0; member < 4; member++) {
+      join(member, records.all.subList(member == 1 ? 0 : 101, 103));
+    }
+    links.setConditions((from, _, _) -> from == 1 ? 1_500_000 : 1_000);
+    runUntilDone(60);
+
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  @Test
   void aLongGapTakesFewerRoundTripsThanAQuarterOfItsBatches() {
     int batches = 60;
     int top = batches * HistoryServer.BATCH_RECORDS_MAX;
@@ -446,6 +505,14 @@ class BackfillTest {
       }
     }
     return Optional.of(run);
+  }
+
+  private Coverage afterAPowerCut() {
+    loops.forEach(FakeLoop::kill);
+    disks.getFirst().losePower(world.random());
+    join(0, disks.getFirst(), History::open);
+    world.runFor(1_000_000);
+    return histories.getLast().coverage();
   }
 
   private void restartMemberZero() {

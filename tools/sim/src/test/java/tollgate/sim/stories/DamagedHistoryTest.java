@@ -90,6 +90,22 @@ class DamagedHistoryTest {
   }
 
   @Test
+  void aDiskThatGoesOnFailingReadsHaltsItsValidatorAndLosesNothing() {
+    rig.payFor(5);
+    for (int second = 0; second < 900 && rig.member(0).isUp(); second++) {
+      rig.member(0).disk().setUnreadable("history", true);
+      rig.at(0).receipts().checkpoint(rig.at(0).status().height(), _ -> {});
+      rig.world.runFor(SECOND);
+    }
+    assertThat(rig.member(0).isUp()).as("up, with %d", rig.files(0, "unread-").size()).isFalse();
+
+    rig.member(0).disk().setUnreadable("history", false);
+    rig.start(0);
+    rig.assertHasAllSaved(0);
+    assertThat(rig.files(0, "unread-")).isEmpty();
+  }
+
+  @Test
   void aHeightThatRotsOnEveryValidatorInTurnIsMendedThoughNoOneReadsIt() {
     rig.payFor(15);
     for (int member = 0; member < 4; member++) {

@@ -23,13 +23,18 @@ import tollgate.crypto.Ballot;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.host.Disk;
+import tollgate.host.Loop;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
 import tollgate.protocol.Supply;
 import tollgate.validator.Phase;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
+import tollgate.validator.pace.Errands;
+import tollgate.validator.peers.Message.CertificateReply;
 import tollgate.validator.peers.Message.CertificateRequest;
 
 /** Three old disks of seven, which is past the limit. */
@@ -109,6 +114,25 @@ class ForkTest {
       rig.start(0);
       rig.world.runFor(SECOND);
     }
+  }
+
+  @Test
+  void aCrowdOfReadersHidesNoFork() {
+    rig.payFor(3);
+    Ballot other = new Ballot(Ballot.Kind.CHECKPOINT, rig.at(0).status().height(), Hash.ZERO);
+    rig.payFor(20);
+    rig.start(0);
+    rig.awaitReady(0);
+    rig.member(0).loop().setJobMicros(it -> it == Loop.Worker.BULK ? 20_000 : 500);
+    List<Object> answers = new ArrayList<>();
+    for (int reader = 0; reader <= Errands.QUEUED_MAX; reader++) {
+      rig.at(0).receipts().checkpoint(1, answers::add);
+    }
+    assertThat(answers).contains(new Answer.Withheld<>(Unavailable.BUSY));
+
+    rig.at(0).onFrame(1, new CertificateReply(signedByAll(other)).toFrame());
+    rig.world.runFor(SECOND);
+    assertThat(rig.at(0).phase()).isEqualTo(Phase.FORKED);
   }
 
   /** Its own comparisons are all that can show the fork to the shorter branch. */

@@ -102,6 +102,23 @@ class SlowClockTest {
     assertTimeGoesOn(rig);
   }
 
+  /** To pass this is to fail {@link #norDoTwoFastClocksAfterAllHaveStopped}. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-clock-after-a-blackout.md",
+      withExceptions = AssertionError.class)
+  void aSlowClockHoldsNothingBackAfterAPowerCutEverywhere() {
+    Rig rig = new Rig(1);
+    rig.payFor(2);
+    rig.members().forEach(it -> rig.member(it).losePower());
+    rig.world.runFor(HOUR);
+    rig.member(2).setClockSkewMicros(-HOUR);
+    IntStream.range(0, 3).forEach(rig::start);
+    rig.payFor(30);
+
+    assertThat(lagMs(rig, 0)).isBetween(0L, 2_500L);
+  }
+
   @Test
   void allGetReadyThoughALiarShowsARightClockAndNeverVotes() {
     Rig rig = stoppedWithASlowClock();
