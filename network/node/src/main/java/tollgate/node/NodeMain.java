@@ -86,7 +86,7 @@ public final class NodeMain {
         return;
       }
       String advice =
-          cause instanceof UncheckedIOException
+          cause instanceof UncheckedIOException || cause instanceof IOException
               ? "the disk failed or is full. Make room or replace it, then start again"
               : "this is a bug. It is safe to start again";
       Logs.lastWords("SEVERE", Logs.trace(cause));

@@ -71,6 +71,16 @@ class MovedValidatorsTest {
     assertThat(back.validators().getFirst().api()).hasHost("second");
   }
 
+  @Test
+  void anEditOfAFileThatIsBehindItsDataFolderHolds() throws IOException {
+    NetworkFile behind = after(founded, own, "second");
+    EnteredEpoch.write(folder.resolve("data"), after(behind, own, "second"));
+    write(behind.toText().replace("second", "moved"));
+
+    assertThat(files().network().handovers()).hasSize(2);
+    assertThat(files().seat().api()).isEqualTo(MOVED);
+  }
+
   private NetworkFile write(String text) throws IOException {
     return NetworkFile.read(Files.writeString(folder.resolve(NetworkFile.NAME), text));
   }

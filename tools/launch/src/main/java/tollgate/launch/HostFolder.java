@@ -21,6 +21,7 @@ import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.config.ValidatorKeyFile;
+import tollgate.node.genesis.FirstBalances;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
@@ -88,6 +89,7 @@ public final class HostFolder {
       all.add(NodeFiles.read(firstConfig(name, data), network));
       all.getLast().checkNeverRun();
     }
+    FirstBalances.read(folder.resolve(NetworkFile.NAME), network.funding());
     for (NodeFiles files : all) {
       files.format();
     }

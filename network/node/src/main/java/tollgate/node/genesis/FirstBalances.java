@@ -34,6 +34,10 @@ public final class FirstBalances {
     Collection<Amount> listed = List.of();
     if (funding.balancesHash().isPresent()) {
       Path file = networkFile.resolveSibling(NAME);
+      if (!Files.exists(file)) {
+        throw new SetupException(
+            "wrong-balances", file + " is missing. Copy it from any validator");
+      }
       if (!hashOf(file).equals(funding.balancesHash().get())) {
         throw new SetupException(
             "wrong-balances",

@@ -30,11 +30,13 @@ public final class CopyWatch {
 
   private final Path store;
   private final FileDisk disk;
+  private final FileDisk folder;
   private final Path verdict;
 
   CopyWatch(Path folder) {
     this.store = folder.resolve("store");
     this.disk = new FileDisk(store);
+    this.folder = new FileDisk(folder);
     this.verdict = folder.resolve("copied");
   }
 
@@ -45,6 +47,8 @@ public final class CopyWatch {
         ? hasCopiedLogs()
         : births.stream().anyMatch(name -> !name.equals(nameFor(name)))) {
       TextFile.replace(verdict, "This folder was copied, and may lack its key's last votes.\n");
+      noteBirth();
+    } else if (births.isEmpty() && logs().isEmpty()) {
       noteBirth();
     }
     if (!Files.exists(verdict)) {
@@ -62,7 +66,9 @@ public final class CopyWatch {
   public void onTrusted() {
     noteBirth();
     try {
-      Files.deleteIfExists(verdict);
+      if (Files.deleteIfExists(verdict)) {
+        folder.syncNames();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -87,12 +93,7 @@ public final class CopyWatch {
    * born.
    */
   private boolean hasCopiedLogs() {
-    List<BasicFileAttributes> logs =
-        disk.names().stream()
-            .filter(name -> name.matches("(.*-)?(votes|cuts)-v1-[0-9]+"))
-            .map(this::attributesOf)
-            .filter(log -> log.size() > FORMATTED_BYTES_MAX)
-            .toList();
+    List<BasicFileAttributes> logs = logs();
     return !logs.isEmpty()
         && logs.stream()
             .allMatch(
@@ -100,6 +101,14 @@ public final class CopyWatch {
                     log.lastModifiedTime()
                         .toInstant()
                         .isBefore(log.creationTime().toInstant().plus(COPYING_TIME_MAX)));
+  }
+
+  private List<BasicFileAttributes> logs() {
+    return disk.names().stream()
+        .filter(name -> name.matches("(.*-)?(votes|cuts)-v1-[0-9]+"))
+        .map(this::attributesOf)
+        .filter(log -> log.size() > FORMATTED_BYTES_MAX)
+        .toList();
   }
 
   private String nameFor(String file) {

@@ -78,6 +78,13 @@ class DataFolderTest {
     assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
   }
 
+  @Test
+  void aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce() throws Exception {
+    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
+    shell("seq 99 > data/store/votes-v1-0");
+    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
+  }
+
   private boolean isCopyAtAStart(boolean votes) throws IOException {
     try (DataFolder opened = DataFolder.open(folder.resolve("data"), Hash.ZERO, KEY)) {
       boolean isCopy = opened.copyWatch().isCopy();

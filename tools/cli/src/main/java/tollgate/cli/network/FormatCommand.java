@@ -11,6 +11,7 @@ import tollgate.cli.Console;
 import tollgate.crypto.Committee;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
+import tollgate.node.genesis.FirstBalances;
 
 @Command(name = "format", description = FormatCommand.DESCRIPTION)
 final class FormatCommand implements Action {
@@ -25,6 +26,7 @@ final class FormatCommand implements Action {
     NodeFiles files = NodeFiles.read(NodeConfig.read(config));
     // Whoever made the genesis could list a key that cancels the others, and then certify alone.
     Committee.checkKeys(files.network().members());
+    FirstBalances.read(files.config().network(), files.network().funding());
     files.format();
     return report(console, List.of(files.config().data()));
   }

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -186,7 +185,7 @@ final class CommitteeCommand {
       NetworkFile network = follow();
       if (network.currentEpoch() < next.epoch()) {
         change.check(network.newCommittee());
-        checkUndoesNoMove(file, next, network);
+        new FoundersMoves(file, next, network).checkByAsking(session);
         network = propose(change, network);
       }
       while (network.currentEpoch() < next.epoch()) {
@@ -232,7 +231,7 @@ final class CommitteeCommand {
     public int run(Console console) throws IOException {
       CommitteeChange change = ChangeFile.read(file);
       NodeFiles files = NodeFiles.read(NodeConfig.read(config));
-      checkUndoesNoMove(file, change.next(), files.network());
+      new FoundersMoves(file, change.next(), files.network()).checkAt(files.index());
       RecoveryOrder.give(files, change);
       long epoch = change.next().epoch();
       console.result(
@@ -249,30 +248,6 @@ final class CommitteeCommand {
     network.checkRoomFor(change.next());
     change.next().seats().forEach(seat -> Addresses.parse(seat.peer()));
     return committee;
-  }
-
-  /** An edit of a founder's entry leaves no trace that the first handover could respect. */
-  private static void checkUndoesNoMove(Path file, Lineup next, NetworkFile network)
-      throws IOException {
-    Optional<List<PublicKey>> cards = ChangeFile.cardsIn(file);
-    if (cards.isEmpty()
-        || !network.handovers().isEmpty()
-        || next.epoch() != network.currentEpoch() + 1) {
-      return;
-    }
-    for (Seat seat : NetworkFile.seatsOf(next)) {
-      PublicKey identity = seat.member().identity();
-      OptionalInt index = network.indexOf(identity);
-      // A submitter may reach the APIs by a route of its own, so only peer addresses show a move.
-      if (index.isPresent()
-          && !cards.get().contains(identity)
-          && !network.validators().get(index.getAsInt()).peer().equals(seat.peer())) {
-        throw Failure.of(
-            "moved-since",
-            "validator %d has other addresses in the network file than when this change was proposed, which would put it back at %s. Propose it again"
-                .formatted(index.getAsInt(), seat.peer()));
-      }
-    }
   }
 
   private static void describe(

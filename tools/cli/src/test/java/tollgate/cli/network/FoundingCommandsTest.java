@@ -41,6 +41,9 @@ class FoundingCommandsTest {
         .containsExactly(new Amount(Hash.fromHex(PURSE), 1_500_000));
 
     Object[] format = {"format", "--config", own.resolve("config.json"), "--json"};
+    Path away = Files.move(own.resolve(FirstBalances.NAME), dir.resolve("away"));
+    assertThat(Call.of(format).errorCode()).isEqualTo("wrong-balances");
+    Files.move(away, own.resolve(FirstBalances.NAME));
     assertThat(Call.of(format).exitCode()).isZero();
     assertThat(Call.of(format).errorCode()).isEqualTo("already-formatted");
     assertThat(genesis(own, own.resolve("card.json")).errorCode()).isEqualTo("exists");

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,6 +103,14 @@ class MissedHandoverTest {
               .add("Content-Type", isChange ? MediaType.JSON : MediaType.BINARY);
           exchange.sendResponseHeaders(isChange ? 400 : 200, body.length);
           exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    api.createContext(
+        "/v1/network",
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Type", MediaType.JSON);
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(founding.getBytes(StandardCharsets.UTF_8));
           exchange.close();
         });
     api.start();

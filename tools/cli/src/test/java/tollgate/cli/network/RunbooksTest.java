@@ -85,6 +85,24 @@ class RunbooksTest {
   }
 
   @Test
+  void soIsOneThatWouldUndoTheMoveOfAnApiAlone() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(2, 8, false));
+    devnet.up(_ -> {});
+    Path change = approved(2, "--survivors", "0,1");
+    devnet.validator(1).kill();
+    Path file = dir.resolve(NetworkFile.NAME);
+    String moved = "http://127.0.0.1:" + FoundingCommandsTest.freePortPair();
+    Files.writeString(
+        file, Files.readString(file).replace(devnet.validator(1).api().toString(), moved));
+    Object[] submit = {"committee", "submit", change, "--network", dir, "--json"};
+
+    assertThat(Call.of(submit).errorCode()).as("while it is down").isEqualTo("moved-since");
+    assertThat(recover(change, devnet, 1).errorCode()).isEqualTo("moved-since");
+    Devnet.open(dir).up(_ -> {});
+    assertThat(Call.of(submit).errorCode()).isEqualTo("moved-since");
+  }
+
+  @Test
   void recoverTakesNeitherALostDiskNorAnOldOneForASurvivor() throws Exception {
     Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
     devnet.saveDisk(2);

@@ -1,0 +1,95 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import tollgate.cli.Failure;
+import tollgate.client.http.Call;
+import tollgate.crypto.PublicKey;
+import tollgate.protocol.Lineup;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.NetworkFile.Seat;
+
+/**
+ * Refuses a first change that would undo a move. An edit of a founder's entry leaves no trace that
+ * the handover could respect.
+ *
+ * <p>Another address for an API may be only this file's route to it, as through a proxy. What tells
+ * the two apart is the validator's own file, by which it listens.
+ */
+final class FoundersMoves {
+  private final List<Seat> founders;
+
+  /** By number, the seats in the change of those who stay, and whose cards were not given. */
+  private final Map<Integer, Seat> kept = new TreeMap<>();
+
+  FoundersMoves(Path changeFile, Lineup next, NetworkFile network) throws IOException {
+    founders = network.founders();
+    Optional<List<PublicKey>> cards = ChangeFile.cardsIn(changeFile);
+    if (cards.isPresent()
+        && network.handovers().isEmpty()
+        && next.epoch() == network.currentEpoch() + 1) {
+      NetworkFile.seatsOf(next).stream()
+          .filter(seat -> !cards.get().contains(seat.member().identity()))
+          .forEach(
+              seat -> network.indexOf(seat.member().identity()).ifPresent(i -> kept.put(i, seat)));
+    }
+  }
+
+  /** For a validator's own file. */
+  void checkAt(int own) {
+    checkPeers();
+    checkApi(own, founders.get(own).api());
+  }
+
+  /** One that does not say where it listens is taken to have moved. */
+  void checkByAsking(Session session) {
+    checkPeers();
+    Map<Integer, CompletableFuture<URI>> answers = new TreeMap<>();
+    kept.forEach(
+        (index, seat) -> {
+          if (!seat.api().equals(founders.get(index).api())) {
+            answers.put(index, ownApiOf(index, session));
+          }
+        });
+    answers.forEach((index, own) -> checkApi(index, own.join()));
+  }
+
+  private CompletableFuture<URI> ownApiOf(int index, Session session) {
+    return Session.within(
+            session.timeoutMs(), session.client().validator(index).json(Call.get("/v1/network")))
+        .thenApply(json -> NetworkFile.fromJson(json).founders().get(index).api())
+        .exceptionally(_ -> founders.get(index).api());
+  }
+
+  private void checkPeers() {
+    kept.forEach(
+        (index, seat) -> {
+          if (!seat.peer().equals(founders.get(index).peer())) {
+            throw moved(index, seat.peer(), "Propose it again");
+          }
+        });
+  }
+
+  private void checkApi(int index, URI own) {
+    Seat proposed = kept.get(index);
+    if (proposed != null && !proposed.api().equals(own)) {
+      throw moved(
+          index,
+          proposed.api(),
+          "If it has moved, propose it again. If it is down and this is only your route to it, list it as the change does");
+    }
+  }
+
+  private static Failure moved(int index, Object old, String advice) {
+    return Failure.of(
+        "moved-since",
+        "validator %d has other addresses in the network file than when this change was proposed, which would put it back at %s. %s"
+            .formatted(index, old, advice));
+  }
+}
