@@ -8,7 +8,6 @@ An open bug's test is expected to fail, and fails the build once it passes.
 
 | Bug | Ids | Test |
 |---|---|---|
-| [A founder's move of its API alone is undone by the first change of committee](api-move-undone.md) | none | none yet |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
@@ -20,6 +19,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
+| [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`OpenBugsTest.aTotalOfTokensThatGoRoundIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [No whole run of the tests was made on 2 cores](two-cores-untested.md) | N69 | none yet |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
@@ -35,7 +35,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
-| [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42 | [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
+| [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [The tools of release 0.3.0 give wrong verdicts on later data](tools-of-0.3.0.md) | N19 | none: the fault is in released builds |
 
@@ -46,6 +46,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Admitted deployments get no receipt, and those who wait are not told](admitted-deployments-vanish.md) | `guards/full-program-table-loses-admitted`, the first lead under "Door" | [`AdmittedTest.everyCallOfANewProgramRunsThoughTheLedgerHasNoRoomToKeepIt`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`AdmittedTest.aCrowdOfWaitersForOldReceiptsIsServedToTheLast`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java), [`CrowdedOutTest.itsSenderIsToldWhenTheLaneGivesUp`](../../tools/sim/src/test/java/tollgate/sim/stories/CrowdedOutTest.java) |
 | [Sound programs that 0.4.0 proved were refused with advice that did not fit them](advice-for-sound-programs.md) | `break-prover3/sound-programs-refused` | [`AdviceTest.aFeeHelperRehomesWhatItAnswersWith`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.anUpgradeRehomesAPartysTopUp`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.aParameterLimitsAListBesideALiteral`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.twoDebitsStandInOneBlock`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java) |
 | [A stranger voided an escrow through an honest third program](answers-that-strangers-chose.md) | `checker/relayed-answer`, `money/splintered-bid-voids-close` | [`ThirdPartiesTest.noAnswerVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noEntryOfTheRegistryVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noPaymentWithManyHomesVoidsTheCloseThatPassesItOn`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java) |
+| [A founder's move of its API alone was undone by the first change of committee](api-move-undone.md) | none | [`RunbooksTest.soIsOneThatWouldUndoTheMoveOfAnApiAlone`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Rotating the only archive's key loses all old history](archive-key-rotation.md) | `upkeep/archive-key-rotation-strands-history`, `break-saved/leaver-that-missed-handover-strands-history` | [`BackfillTest.whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [An archive says ready without a leaver's history, after a restart or if it was once an ordinary member](archive-stops-waiting.md) | `ops/restart-forgets-leaver`, `ops/promoted-archive-gives-up` | [`BackfillTest.aLeaverThatHasServedAnArchiveIsWaitedForAfterARestart`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Quotes in a text argument were moved before it was signed](arg-quotes-moved.md) | `users/arg-quotes-moved` | [`SignedAsShownTest.quotesStayWhereTheyWereTyped`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
@@ -66,6 +67,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [One heavy term stops the collector for everyone](collector-stuck.md) | `proofs/collector-stuck` | [`CollectorTest.aTermThatTakesACutsWholeShareToLoadStopsNoOne`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Events to chosen addresses freeze the API of every validator that has a follower](colliding-topics.md) | `guards/colliding-topics-stall-api` | [`SubjectTest`](../../network/validator/src/test/java/tollgate/validator/history/SubjectTest.java) |
+| [A power cut brought back the mark of a copied folder](copied-returns-after-power-cut.md) | `record4/copied-returns-after-power-cut` | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [`count` of an item depends on the order of `|`](count-beside-payment.md) | `break-programs/count-beside-payment-is-zero` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [`count` of a stack in a collection is taken too early](count-of-item-too-early.md) | `programs/count-of-collected-stack` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [One crash as a recovery ends leaves the network halted](crash-at-end-of-recovery.md) | `upkeep/crash-at-end-of-recovery-halts` | [`HandoverCrashTest.aLostDiskThatCrashesAsARecoveryEndsVotesInTheNextEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
@@ -111,6 +113,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [After a fork, the chosen branch cannot go on if the other reached higher views](fork-runbook-never-resumes.md) | `operator/fork-runbook-never-resumes` | [`ForkTest.theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A branch that is over 100 heights shorter never sees the fork](fork-unseen-by-the-shorter.md) | `operator/fork-unseen-runbook-halts` | [`ForkTest.oneThatHearsOfAFarLongerBranchKeepsComparingCertificates`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [Formatting keys that have voted starts a second history](format-starts-second-history.md) | `upkeep/format-starts-second-history` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.aVoteInAnyEpochOfThisNetworkShows`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
+| [`format` passed without the list of balances](format-without-balances.md) | none | [`FoundingCommandsTest.genesisNeedsOnlyCardsAndEachOperatorFormatsOnce`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Validators that had left were witnesses again once one said `pruned`](former-validators-bear-out.md) | none | [`HandoverTest.norCanTheyBearOutAnAnswerOnceALiarCallsItPruned`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "those who have left bear out nothing" |
 | [A full ledger refuses a payment to a purse whose tokens are all held](full-ledger-refuses-open-purse.md) | `ledger/full-ledger-refuses-existing-purse` | [`DepositTest.aFullLedgerPaysAPurseWhoseTokensAreAllHeld`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
 | [Validators give up a gap while its only holder is away, and certified receipts are then lost](gap-given-up.md) | `operator/gap-given-up-receipts-lost`, `record/gap-given-up-while-holder-is-down` | [`BackfillTest.peersThatAreFillingOrReplayingDoNotSpeakForOneThatIsAway`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.whatAQuorumHasPrunedIsGivenUpAndAskedForAgainWhenAPeerReturns`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
@@ -149,6 +152,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [After a reboot, `host start` leaves out an archive that its successor still needs](left-archive-stays-down.md) | `break-saved/host-skips-moved-leaver` | [`FoundingCommandsTest.aHostStartsAnArchiveThatHasLeft`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [One liar and two slow validators make a history seem empty, or replay an old payment](liar-and-slow-link-empty-history.md) | `break-clients/liar-and-slow-link-empty-history` | [`HistoryTest.oneLiarAndTwoSlowValidatorsDoNotEndAHistory`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A liar could choose the height of an agreed page of state](liar-chooses-height-of-state.md) | none | [`OneValidatorsWordTest.aLiarDoesNotRaiseTheHeightOfAPageOfState`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "nor is a contract's state" |
+| [A liar could hold one batch of old receipts for two minutes](liar-drips-a-batch.md) | none | [`BackfillTest.aLiarThatDripsAnEndlessBatchGivesWayToTheOthers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.aLargeRecordStillComesFromASlowSoleHolderThatHasGivenWay`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [One liar hid all that only the archive keeps](liar-ends-archive-history.md) | `users/liar-ends-archive-history` | [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`HistoryTest.oneLiarHidesNothingThatTheOneArchiveHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar hides nothing that the one archive has" and the next |
 | [One liar froze a TypeScript process, with a long page or with fast streams](liar-freezes-typescript.md) | `apps/long-page-freezes-typescript`, `apps/bell-flood-starves-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar made a follower of a quiet purse miss a payment](liar-holds-quiet-stream-until-pruned.md) | `users/liar-holds-quiet-stream-until-pruned` | [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who plays the archive" |
@@ -210,7 +214,9 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Asking where a purse's tokens are brought a shelved run back, and made the validator drift](read-unshelves-run.md) | none | [`HoldingsTest`](../../calculus/machine/src/test/java/tollgate/machine/HoldingsTest.java) |
 | [A caller who only reads is left holding the deposit for another's state](reader-pays-for-state.md) | `ledger/reader-pays-for-state` | [`DepositTest.aReaderWhoseRunSpansCutsLeavesTheStateItsDepositors`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
 | [A reader who takes several messages and puts them back moves their deposits](reader-pays-for-wide-state.md) | `ledger/reader-pays-for-state` (its last remark), `break-machine/wide-reader-waits-for-room` | [`HeldUpTest.aReaderWhoTakesFortyMessagesAtOnceLeavesThemTheirDepositors`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.eachRowThatIsPutBackKeepsItsOwnDepositorOverManyCuts`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.aReaderOfManyRowsThatAddsNothingDoesNotWaitForRoom`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
+| [A crowd of readers could hide a fork](readers-hide-a-fork.md) | none | [`ForkTest.aCrowdOfReadersHidesNoFork`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A contract's state, a dry run and a purse's holdings were one validator's word](reads-without-proof.md) | N20 | [`OneValidatorsWordTest.aContractsStateIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A validator said ready before the receipts that it had fetched were on its disk](ready-before-history-is-synced.md) | `record4/ready-before-history-is-synced` | [`BackfillTest.whatWasFetchedOutlivesAPowerCutOnceNothingIsSought`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.soDoesWhatAKilledProcessLeftUnsynced`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [A validator says `ready` with damaged state, and after a fetch never looks](ready-with-damaged-state.md) | `storage/scrub-abandoned-after-fetch`, B, N25 | [`StateOnDiskTest.aSlowDiskIsNotCalledReadyWithDamageInItWhetherItReplaysOrFetches`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [`committee recover` takes a wiped or restored disk for a survivor, and the recovery hangs](recover-accepts-lost-disk.md) | `upkeep/recover-accepts-wiped-survivor`, `break-saved/recover-accepts-restarted-wiped-survivor` | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
@@ -235,6 +241,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Over links of a second or more, a wiped validator never comes back](slow-links-never-fetch.md) | `core/slow-link-never-restores` | [`SlowFetchTest.aWipedValidatorComesBackOverLinksOfSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java), [`BackfillTest.aGapIsFilledOverTheSlowestLinks`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Links of 2 s each way gave no receipts, though 10 s is allowed](slow-links-stall.md) | `timing/N43-slow-links`, N43 | [`SlowLinksTest.receiptsComeWithinTwentyJourneysAndKeepComing`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |
 | [Old receipts that only a slow peer or leaver has are never fetched](slow-sole-holder.md) | none | [`BackfillTest.aGapIsFilledFromASlowSoleHolderWhileOthersDenyInTime`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.anArchiveWaitsForALeaverBehindTheSlowestLinks`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [Disks that had been slow kept timeouts stretched](slow-syncs-remembered.md) | none | [`PacemakerTest.aLeaderThatWasPausedWhileDisksWereSlowIsReplacedSoonAfterTheyAreQuick`](../../network/consensus/src/test/java/tollgate/consensus/PacemakerTest.java) |
 | [With a small history budget, a validator fetches and prunes one height without end](small-budget-never-ready.md) | `upkeep/small-budget-never-ready` | [`BackfillTest.aHeightThatIsPrunedAsSoonAsItIsFetchedIsNotFetchedAgain`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Sound programs that 0.4.0 proved were refused, with advice that did not work](sound-programs-refused.md) | `contracts/sound-programs-refused` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A URL in the source makes an escrow pay a stranger](source-text-decides-caller.md) | `programs/url-in-source-pays-stranger`, N9 | [`SourceTest.aUrlInTheSourceChangesNothing`](../../calculus/machine/src/test/java/tollgate/machine/SourceTest.java), [`RightPartyTest.noProgramStartsWhoseMeaningRestsOnItsSource`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -264,6 +271,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [One validator's large answers could fill a TypeScript process](typescript-holds-large-answers.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "only a few of one validator's large answers are held at a time" |
 | [Validators that had just come back kept a dead leader, or unseated a sound one](unfit-keeps-a-dead-leader.md) | none | [`HealingTest.thoseWhoHaveJustRestartedHelpToReplaceADeadLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), [`HealingTest.oneThatIsCutOffObjectsToNoLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some nodes of a program cost no ticks, or far too few, so one run makes everyone wait](unmetered-nodes.md) | `proofs/empty-new-is-free`, `proofs/overweight-quote-undercharged` | [`TicksTest`](../../calculus/machine/src/test/java/tollgate/machine/TicksTest.java) |
+| [While all reads of history failed, its files piled up without end](unread-files-pile-up.md) | none | [`DamagedHistoryTest.aDiskThatGoesOnFailingReadsHaltsItsValidatorAndLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [An upgrade whose imports named no source let a stranger pass as the deployer](upgrade-calls-as-deployer.md) | `contracts/upgrade-calls-first-version-as-deployer`, `break-prover/built-upgrade-speaks-as-deployer` | [`MeaningTest.anImportIsTheFirstVersionsUnlessItsSourceIsAnother`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.andUnlessItIsPinnedToAnotherDeployment`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [An upgrade's own tokens could be locked for good](upgrade-locks-its-own-state.md) | `checker/upgrade-locks-own-state` | [`MeaningTest.anUpgradeMayLockOnlyWhatTheNextOneGets`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [After an upgrade, one bad call empties the contract](upgrade-loses-the-pot.md) | `programs/upgrade-loses-the-pot` | [`RightPartyTest.aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`MeaningTest.anUpgradeIsCheckedForFaultsWithTheSortsOfTheFirstVersion`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -297,3 +305,4 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A few tokens stay in receives of programs that retired under rules 3](receives-left-by-rules-3.md) | N16 | [`OtherRulesTest.aReceiveThatOutlivedItsProgramUnderRules3IsServedAfterTheSwitchesAsBefore`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
 | [Two first messages on one name might pass for one, and a pool's piece go home](two-first-messages.md) | `money/two-first-messages` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [One TypeScript process falls behind at the peak](typescript-falls-behind.md) | N44 | none, since it is a matter of one process's CPU |
+| [Two leads on archives and addresses were no bugs](waits-that-are-meant.md) | none | [`SettledGapTest.oneThatIsMadeAnArchiveWaitsForAMemberThatIsAway`](../../tools/sim/src/test/java/tollgate/sim/stories/SettledGapTest.java), [`MovedValidatorsTest.anEditOfAFileThatIsBehindItsDataFolderHolds`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java), [`MovedValidatorsTest.anEditEndsWithTheFirstChangeThatListsItsValidatorOtherwise`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |

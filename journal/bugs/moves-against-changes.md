@@ -16,4 +16,4 @@ An edit also ends with the first handover that lists its validator otherwise.
 
 **Cost.** Such a change must be proposed and approved again. One that release 0.4.0 proposed or approved is not checked.
 
-**A first version refused too much.** It also compared the APIs' addresses, and so refused a submitter who reaches them through a proxy, which `MissedHandoverTest` caught. A founder's move of its API alone is therefore still undone: edit `addresses` afterwards.
+**A first version refused too much.** It also compared the APIs' addresses, and so refused a submitter who reaches them through a proxy, which `MissedHandoverTest` caught. [A move of the API alone](api-move-undone.md) is now told from a proxy by asking.

@@ -11,5 +11,6 @@ The ledger's time stays behind by the length of the stop, as [after a power cut 
 
 **Cause.** A validator carries time on its monotonic clock, and forgets it when its process ends. The machine's uptime ran on.
 
-**Not tried.** A node could store the machine's boot id, and the difference between the time that it carries and the uptime, and pass that to `inheritTime` at its next start.
-It must not be used where the same boot id comes with another monotonic clock, as in a container with a time namespace: a carried time that is ahead would let fewer fast clocks than a quorum move time.
+**Considered, and not built.** A node could store the machine's boot id, and the difference between the time that it carries and the uptime, and pass that to `inheritTime` at its next start.
+But one boot id does not mean one clock. Containers with a time namespace or an uptime of their own share their host's, and so do machines that were cloned from one image of memory, which no process can see.
+A data folder that moved between those would carry a time that is ahead, and fewer fast clocks than a quorum could then fire deadlines early, for good. The stall ends as soon as the clock is set.

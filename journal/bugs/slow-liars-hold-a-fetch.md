@@ -12,5 +12,5 @@ Liars offer a true live snapshot that no one else has, and drip it at four chunk
 
 **Fix.** It is given up in any case. The next keeps its chunks, and needs more servers than can lie. Patience grows by 4 s with each failure, so a slow link to one honest server still gets through.
 
-**What liars can still do.** Serve at the least pace, a chunk in 60 ms. With 2 million purses the validator then served after 19 simulated seconds. A liar can also hold one batch of old receipts for two minutes, which delays `ready`, and not serving.
+**What liars can still do.** Serve at the least pace, a chunk in 60 ms. With 2 million purses the validator then served after 19 simulated seconds. [Old receipts](liar-drips-a-batch.md) have a limit of their own.
 A wait of ten minutes after a drift on an idle network, seen on 0.3.0, did not show again with a liar who asks peers to pin different seconds.
