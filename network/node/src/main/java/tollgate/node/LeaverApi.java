@@ -36,15 +36,17 @@ import tollgate.validator.history.Leaver;
 final class LeaverApi implements Leaver {
   private static final System.Logger LOG = System.getLogger(LeaverApi.class.getName());
 
-  /** Those who left before so many handovers are taken to be gone. */
-  private static final int HANDOVERS_MAX = 8;
+  private static final int RECENT_HANDOVERS = 8;
+
+  /** An archive may have hours to copy, while each operator in turn changes its key. */
+  private static final int ARCHIVES_HANDOVERS_MAX = 1_000;
 
   private static final int WINDOW_HEIGHTS_MAX = 512;
   private static final int WINDOW_BYTES_MAX = 8 << 20;
   private static final Duration WINDOW_TIME_MAX = Duration.ofSeconds(30);
 
   /** Where one is, and the last height that it can have. */
-  record Place(NetworkFile.Seat seat, long lastHeight) {}
+  record Place(NetworkFile.Seat seat, long lastHeight, boolean isRecent) {}
 
   private final Loop loop;
   private final Place place;
@@ -56,15 +58,18 @@ final class LeaverApi implements Leaver {
   }
 
   /** The latest to leave come first. */
-  static List<Place> placesIn(NetworkFile network) {
+  static List<Place> placesIn(NetworkFile network, boolean isArchive) {
     List<Handover> handovers = network.handovers();
     List<URI> present = network.validators().stream().map(NetworkFile.Seat::api).toList();
     Set<PublicKey> seen = new HashSet<>(network.members().stream().map(Member::identity).toList());
     Map<URI, Place> places = new LinkedHashMap<>();
-    for (int i = handovers.size() - 1; i >= Math.max(0, handovers.size() - HANDOVERS_MAX); i--) {
+    int count = isArchive ? ARCHIVES_HANDOVERS_MAX : RECENT_HANDOVERS;
+    for (int i = handovers.size() - 1; i >= Math.max(0, handovers.size() - count); i--) {
+      boolean isRecent = i >= handovers.size() - RECENT_HANDOVERS;
       for (NetworkFile.Seat seat : network.withHandovers(handovers.subList(0, i)).validators()) {
         if (seen.add(seat.member().identity()) && !present.contains(seat.api())) {
-          places.putIfAbsent(seat.api(), new Place(seat, handovers.get(i).last().height()));
+          places.putIfAbsent(
+              seat.api(), new Place(seat, handovers.get(i).last().height(), isRecent));
         }
       }
     }
@@ -74,6 +79,11 @@ final class LeaverApi implements Leaver {
   @Override
   public String name() {
     return place.seat().member().identity().toString();
+  }
+
+  @Override
+  public boolean isRecent() {
+    return place.isRecent();
   }
 
   @Override

@@ -38,6 +38,7 @@ import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.genesis.Founding;
 import tollgate.node.host.DataFolder;
+import tollgate.node.host.SetupException;
 import tollgate.node.host.ThreadLoop;
 import tollgate.node.host.UnpackedLibraries;
 import tollgate.node.link.DelayedNetwork;
@@ -140,7 +141,7 @@ final class Node {
         () -> {
           validator.expectVoteIn(mark.read());
           validator.inheritFrom(
-              LeaverApi.placesIn(network).stream()
+              LeaverApi.placesIn(network, config.retention().isArchive()).stream()
                   .<Leaver>map(it -> new LeaverApi(loop, it))
                   .toList());
           recovery.ifPresent(validator.succession()::recover);
@@ -263,7 +264,11 @@ final class Node {
             new ApiServer.Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class),
             listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
             OpenFiles.fit(Limits.DEFAULT, OpenFiles.limit(), files.network().validators().size()));
-    return ApiServer.start(options, files.network(), validator, loop.eventLoop());
+    try {
+      return ApiServer.start(options, files.network(), validator, loop.eventLoop());
+    } catch (IOException e) {
+      throw new SetupException("cannot-listen", e.toString());
+    }
   }
 
   /** The links, under whatever faults the config asks for. */

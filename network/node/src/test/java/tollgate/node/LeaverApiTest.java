@@ -56,7 +56,7 @@ class LeaverApiTest {
           new NetworkFile.Seat(
               new ValidatorKey(new SigningKey(new byte[32])).toMember("here"), "a:1", api);
       var records =
-          new LeaverApi(null, new LeaverApi.Place(seat, 5_000))
+          new LeaverApi(null, new LeaverApi.Place(seat, 5_000, true))
               .attempt(new Gap(from, to), Duration.ofSeconds(60))
               .orElseThrow();
 

@@ -57,7 +57,9 @@ class MovedValidatorsTest {
     NetworkFile left = write(after(edited, successor, "third").toText());
     NetworkFile later = write(after(left, successor, "fourth").toText());
 
-    assertThat(LeaverApi.placesIn(later)).extracting(it -> it.seat().api()).contains(MOVED);
+    assertThat(LeaverApi.placesIn(later, /* isArchive= */ false))
+        .extracting(it -> it.seat().api())
+        .contains(MOVED);
     assertThat(files().seat().api()).isEqualTo(MOVED);
   }
 
@@ -79,6 +81,20 @@ class MovedValidatorsTest {
 
     assertThat(files().network().handovers()).hasSize(2);
     assertThat(files().seat().api()).isEqualTo(MOVED);
+  }
+
+  @Test
+  void anArchiveStillKnowsALeaverAfterManyChanges() throws IOException {
+    Member successor = ValidatorKeyFile.create(folder.resolve("new.key")).toMember("here");
+    NetworkFile network = founded;
+    for (int change = 0; change < 20; change++) {
+      network = after(network, successor, "second");
+    }
+
+    assertThat(LeaverApi.placesIn(network, /* isArchive= */ true))
+        .extracting(it -> it.seat().member())
+        .containsExactly(own);
+    assertThat(LeaverApi.placesIn(network, /* isArchive= */ false)).isEmpty();
   }
 
   private NetworkFile write(String text) throws IOException {

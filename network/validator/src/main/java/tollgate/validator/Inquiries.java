@@ -180,10 +180,15 @@ final class Inquiries {
     return unless.isPresent() ? new Answer.Withheld<>(unless.get()) : new Answer.Given<>(value);
   }
 
-  /** One that has left will never catch up, and its successors may need the heights that it has. */
+  /**
+   * One that has left will never catch up, and its successors may need the heights that it has.
+   * With none at all, its disk may only be unmounted, so it denies nothing.
+   */
   private Phase phaseForHeights() {
     Phase now = phase.get();
-    return now != Phase.FORKED && hasLeft.getAsBoolean() ? Phase.STALE : now;
+    return now != Phase.FORKED && hasLeft.getAsBoolean() && !history.span().isEmpty()
+        ? Phase.STALE
+        : now;
   }
 
   private <T> void ask(

@@ -243,7 +243,11 @@ public final class Backfill {
 
   private void askInTurn(Span span, Batch batch) {
     Denials denials = denialsOf(batch.top());
-    int leaver = leaversWhere(it -> !denials.hasAskedLeaver(it)).findFirst().orElse(-1);
+    int leaver =
+        leaversWhere(it -> !denials.hasAskedLeaver(it))
+            .filter(it -> leavers.get(it).isRecent() || mayHoldTheLastCopy(it, batch.top()))
+            .findFirst()
+            .orElse(-1);
     if (testator >= 0 && !denials.hasAskedLeaver(testator)) {
       askLeaver(testator, batch);
     } else if (!denials.unasked(peers.linked()).isEmpty()) {
@@ -338,15 +342,17 @@ public final class Backfill {
   private void askLeaver(int leaver, Batch batch) {
     isBusy = true;
     long top = batch.top();
-    boolean isPatient =
-        !batch.isProbe()
-            && (patience.needsAll(top) || patience.hasBeenServedBy(leavers.get(leaver).name()));
+    boolean isPatient = !batch.isProbe() && mayHoldTheLastCopy(leaver, top);
     leavers
         .get(leaver)
         .fetch(
             new Gap(Math.min(top, history.lowestWantedUnder(top)), top),
             Duration.of(isPatient ? TIMEOUT_MICROS_MAX : timeoutMicros, ChronoUnit.MICROS),
             answer -> onLeaver(leaver, batch, answer));
+  }
+
+  private boolean mayHoldTheLastCopy(int leaver, long top) {
+    return patience.needsAll(top) || patience.hasBeenServedBy(leavers.get(leaver).name());
   }
 
   /** One that lies is taken to have denied, so that it is neither asked again nor waited for. */

@@ -10,6 +10,9 @@ public interface Leaver {
   /** Fit for a file's name, and the same in every epoch. */
   String name();
 
+  /** One that left many handovers ago is most likely gone. */
+  boolean isRecent();
+
   /**
    * Asks for unchecked records, from the highest that it has in a gap down, and answers once, on
    * the loop. The list is empty if it has none of those, and absent if it did not say.

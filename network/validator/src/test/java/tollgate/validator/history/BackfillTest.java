@@ -42,6 +42,7 @@ class BackfillTest {
   private final List<Backfill> backfills = new ArrayList<>();
   private Retention retention = Retention.ARCHIVE;
   private Lack lack = Lack.SETTLED;
+  private boolean isLeaverRecent = true;
 
   @Test
   void aRecordLargerThanAFrameArrivesInSlices() {
@@ -257,6 +258,23 @@ class BackfillTest {
     runSeconds(2);
     assertThat(histories.getFirst().span().low()).isZero();
     assertThat(disks.getFirst().names()).noneMatch(name -> name.startsWith("awaits"));
+  }
+
+  @Test
+  void oneThatLeftLongAgoIsAskedByAnArchiveUntilTheGapIsGivenUp() {
+    isLeaverRecent = false;
+    joinAll(records, 90, 90);
+    inherit((wanted, _) -> highest(100, wanted, records.all.subList(40, 100)));
+    runUntilDone(5);
+    assertThat(histories.getFirst().span().low()).isEqualTo(40);
+
+    restartMemberZero();
+    inherit(
+        (_, _) -> {
+          assertThat(backfills.getFirst().isDone()).isTrue();
+          return Optional.empty();
+        });
+    runUntilDone(3);
   }
 
   @Test
@@ -482,6 +500,11 @@ class BackfillTest {
           @Override
           public String name() {
             return "old";
+          }
+
+          @Override
+          public boolean isRecent() {
+            return isLeaverRecent;
           }
 
           @Override

@@ -129,6 +129,9 @@ final class CommitteeCommand {
             "moved-by-edit",
             "a card names the addresses that an edit of the network file has replaced, and that edit would stay in force. To move back, undo it in everyone's file");
       }
+      List<Seat> kept =
+          next.stream().filter(it -> !given.contains(it.member().identity())).toList();
+      OwnAddresses.check(kept, network, target.session().client().options());
       TextFile.create(out, ChangeFile.toText(change, Optional.of(given)));
       describe(change, network, committee, console);
     }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import tollgate.cli.Failure;
-import tollgate.client.http.Call;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Lineup;
 import tollgate.schema.NetworkFile;
@@ -62,8 +61,8 @@ final class FoundersMoves {
 
   private CompletableFuture<URI> ownApiOf(int index, Session session) {
     return Session.within(
-            session.timeoutMs(), session.client().validator(index).json(Call.get("/v1/network")))
-        .thenApply(json -> NetworkFile.fromJson(json).founders().get(index).api())
+            session.timeoutMs(), OwnAddresses.fileOf(session.client().validator(index)))
+        .thenApply(file -> file.founders().get(index).api())
         .exceptionally(_ -> founders.get(index).api());
   }
 
@@ -71,7 +70,7 @@ final class FoundersMoves {
     kept.forEach(
         (index, seat) -> {
           if (!seat.peer().equals(founders.get(index).peer())) {
-            throw moved(index, seat.peer(), "Propose it again");
+            throw moved(index, seat.peer(), founders.get(index).peer(), "");
           }
         });
   }
@@ -80,16 +79,15 @@ final class FoundersMoves {
     Seat proposed = kept.get(index);
     if (proposed != null && !proposed.api().equals(own)) {
       throw moved(
-          index,
-          proposed.api(),
-          "If it has moved, propose it again. If it is down and this is only your route to it, list it as the change does");
+          index, proposed.api(), own, ", or is only your route to a validator that is down");
     }
   }
 
-  private static Failure moved(int index, Object old, String advice) {
+  /** Nothing shows which of the two is the newer. */
+  private static Failure moved(int index, Object proposed, Object listed, String orElse) {
     return Failure.of(
         "moved-since",
-        "validator %d has other addresses in the network file than when this change was proposed, which would put it back at %s. %s"
-            .formatted(index, old, advice));
+        "this change would put validator %d at %s, but the network file has it at %s. If the file is right, propose the change again. If its address is out of date%s, edit the file to match the change"
+            .formatted(index, proposed, listed, orElse));
   }
 }

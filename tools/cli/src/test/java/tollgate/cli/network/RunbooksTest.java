@@ -82,6 +82,7 @@ class RunbooksTest {
     assertThat(Call.of("committee", "submit", change, "--network", dir, "--json").errorCode())
         .isEqualTo("moved-since");
     assertThat(recover(change, devnet, 0).errorCode()).isEqualTo("moved-since");
+    assertThat(recover(change, devnet, 0).out()).contains("edit the file to match the change");
   }
 
   @Test
@@ -100,6 +101,24 @@ class RunbooksTest {
     assertThat(recover(change, devnet, 1).errorCode()).isEqualTo("moved-since");
     Devnet.open(dir).up(_ -> {});
     assertThat(Call.of(submit).errorCode()).isEqualTo("moved-since");
+  }
+
+  @Test
+  void aChangeIsNotProposedWithTheProposersOwnRouteToAValidator() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(2, 8, false));
+    devnet.up(_ -> {});
+    String api = devnet.validator(1).api().toString();
+    Path routed = dir.resolve("routed.json");
+    Files.writeString(
+        routed,
+        Files.readString(dir.resolve(NetworkFile.NAME))
+            .replace(api, api.replace("127.0.0.1", "localhost")));
+
+    Path change = dir.resolve("change.json");
+    Call refused =
+        Call.of(
+            "committee", "propose", "--network", routed, "--remove", 0, "--out", change, "--json");
+    assertThat(refused.errorCode()).isEqualTo("listed-elsewhere");
   }
 
   @Test

@@ -126,6 +126,22 @@ final class ChangingCommitteeTest {
         .matches(it -> it instanceof Answer.Given<List<CutRecord>>(var cuts) && cuts.size() == 1);
   }
 
+  /** As when it starts before its disk is mounted. Its successor would take a denial as final. */
+  @Test
+  void norDoesOneThatStartsOnAnEmptyFolder() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.propose(0, rig.change(List.of(0, 1, 2, 4)));
+    rig.awaitEpoch(1);
+    rig.at(3).wipe(0);
+    rig.at(3).start();
+    rig.await("it has left", rig.at(3)::hasSeenTheEnd);
+    List<Answer<List<CutRecord>>> answers = new ArrayList<>();
+    rig.at(3).validator().receipts().cuts(1, 1, answers::add);
+    rig.world.runFor(SECOND);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Withheld.class);
+  }
+
   /** One that stays drops its connections as it moves on. A leaver keeps them. */
   @Test
   void aLeaverTellsAllWhoWaitForWhatNoCutHasTaken() {
