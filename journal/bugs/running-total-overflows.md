@@ -15,6 +15,6 @@ That is derived from how often a value can be used: a message is taken once, so 
 **Wrong guesses.** Counting every step 2³² times refuses each total of payments. Refusing a sum wherever tokens are in hand refuses a subscription's `until + year`, so a call that only pays in is spared.
 A first version refused a bank's `mine - count(due)`, since a `split`'s `else` reuses the part's variable for the whole.
 
-**Cost.** An untested step of over 2³¹ that is not shown to be new is refused, though a program may never get that many calls. Of about 500 sources from the examples, tests and finds, only finds are newly refused. `deploy` works the ranges out up to three times, so that it asks for the supply only if that matters.
+**Cost.** An untested step of over 2³¹ that is not shown to be new is refused, though a program may never get that many calls. Of about 500 sources from the examples, tests and finds, only finds are newly refused. `deploy` asks for the supply only if the largest would overflow. A generated program of 60 contracts whose 300 sums all feed one another took 43 s to prove and check, where it took 10 s.
 
 **What remains.** [Tokens that go round](turnover-overflows.md) can take a total past the supply.

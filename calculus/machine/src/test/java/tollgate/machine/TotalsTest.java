@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.kernel.Data;
 import tollgate.prover.Inspection;
 import tollgate.prover.Proof;
@@ -77,6 +79,29 @@ class TotalsTest {
     }
     assertThat(world.balance("claimant.to")).as(source).isEqualTo(10 * ROUNDS);
     return true;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"990, 10", "1000, 0", "1001, 0"})
+  void aFeeForTheTimeThatIsLeftNeedsOnlyATest(long atMs, long fee) {
+    String source =
+        """
+        new save, take, accounts in { publish save | publish take |
+          contract save(@m: Stack) = { accounts!(caller(), 1000, m) } |
+          contract take(@to: Address) = { let @who <- caller() in for (@=who, @due, @m <- accounts) {
+            if (due >= now()) { split m at due - now() into fee, rest { deposit(fee, payer) | deposit(rest, to) } else { Nil } }
+            else { split m at 500 into part, rest { emit(count(part) * 1000000000000000) | deposit(join(part, rest), to) } else { Nil } } } } }""";
+    World world = new World();
+    var program = Prover.prove(source).orThrow().program();
+    var call = world.prepare("owner", program).instance();
+    assertThat(Inspection.objectionToArguments(call, () -> SUPPLY, 0)).isEmpty();
+    world.deploy("owner", program);
+    world.cut();
+    world.deploy("whale", "import save\nsave!(draw(payer, %d))".formatted(SUPPLY / 2));
+    world.cut();
+    world.deploy("whale", "import take\npurse to\ntake!(to)");
+    world.cutAt(atMs);
+    assertThat(world.balance("whale.to")).isEqualTo(SUPPLY / 2 - fee);
   }
 
   @Test

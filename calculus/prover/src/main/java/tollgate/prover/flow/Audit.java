@@ -75,13 +75,12 @@ public final class Audit {
       Entries entries = new Entries(audit.flow, audit.routes, Route::builtShape, audit.parts::type);
       audit.checkArguments(deployment.inputs(), entries);
       long own = deployment.demand().stream().mapToLong(Instance.Claim::amount).sum();
-      audit.checkRanges(entries, own, nowMs);
-      if (entries.exist() || entries.hasAnswers()) {
-        try {
-          audit.checkRanges(entries, SUPPLY_MAX, nowMs);
-        } catch (Objection _) {
-          audit.checkRanges(entries, supply.getAsLong(), nowMs);
-        }
+      try {
+        audit.checkRanges(
+            entries, entries.exist() || entries.hasAnswers() ? SUPPLY_MAX : own, nowMs);
+      } catch (Objection _) {
+        audit.checkRanges(entries, own, nowMs);
+        audit.checkRanges(entries, supply.getAsLong(), nowMs);
       }
     }
   }

@@ -53,6 +53,10 @@ final class Ranges {
   /** Of each term's result, which may not fit. Nothing is known while it is being worked out. */
   private final IdentityHashMap<Expr, Range> ranges = new IdentityHashMap<>();
 
+  private final IdentityHashMap<Expr, Boolean> ofArgumentsAndTimes = new IdentityHashMap<>();
+
+  private final IdentityHashMap<Expr, Boolean> naturals = new IdentityHashMap<>();
+
   Ranges(Flow flow, Routes routes, long supply, long nowMs) {
     this.flow = flow;
     this.routes = routes;
@@ -124,6 +128,10 @@ final class Ranges {
   }
 
   private boolean isOfArgumentsAndTimes(Site site) {
+    return ofArgumentsAndTimes.computeIfAbsent(site.expr(), _ -> hasNoOtherSource(site));
+  }
+
+  private boolean hasNoOtherSource(Site site) {
     List<Site> terms = origins.beneath(List.of(site), _ -> true);
     return !terms.isEmpty()
         && terms.stream()
@@ -138,6 +146,9 @@ final class Ranges {
   /** What the tests around a value let through. */
   private Range allowedAt(Site site) {
     Range range = Range.INTS;
+    if (site.expr() instanceof Expr.Const) {
+      return range;
+    }
     boolean isPresent = true;
     for (Nesting.Step step : flow.nesting().around(site.proc())) {
       // The time moves on while a receive waits.
@@ -273,7 +284,9 @@ final class Ranges {
   private boolean shrinks(Site term, Op op) {
     return op == Op.REMAINDER
         || (op == Op.DIVIDE && of(term.operand(1)).isNatural())
-        || (op == Op.SUBTRACT && numbers.isNatural(term) && numbers.isNatural(term.operand(1)));
+        || (op == Op.SUBTRACT
+            && isNatural(term)
+            && (of(term.operand(1)).isNatural() || numbers.isNatural(term.operand(1))));
   }
 
   /** Whether any of some terms' results may be put in the state, and so outlast a loop. */
@@ -285,6 +298,10 @@ final class Ranges {
             .flatMap(send -> send.arguments().stream().map(it -> new Site(it, send)))
             .toList();
     return origins.beneath(kept, _ -> true).stream().anyMatch(it -> terms.contains(it.expr()));
+  }
+
+  private boolean isNatural(Site site) {
+    return naturals.computeIfAbsent(site.expr(), _ -> numbers.isNatural(site));
   }
 
   boolean isTotal(Site term) {
@@ -301,7 +318,7 @@ final class Ranges {
       case ADD -> both(site, BigInteger::add);
       case SUBTRACT -> {
         Range range = both(site, BigInteger::subtract);
-        yield range.isNatural() || !numbers.isNatural(site)
+        yield range.isNatural() || !isNatural(site)
             ? range
             : range.within(new Range(BigInteger.ZERO, Range.UNKNOWN.high()));
       }
