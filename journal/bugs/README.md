@@ -205,6 +205,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A read error that passes makes an archive drop whole files of receipts](passing-read-error-loses-history.md) | `break-core/passing-read-error-loses-history` | [`DamagedHistoryTest.readErrorsThatPassLoseNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [The status shows a paused validator as up](paused-peer-shown-as-up.md) | N53 | [`MeshTest.aPausedPeerIsFoundSilentThoughItsLinkStays`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
 | [While one validator was paused, each page from the archive took 10 to 20 s](paused-validator-slows-archive.md) | `apps/paused-validator-throttles-archive` | [`HistoryTest.theArchivesPagesDoNotWaitForAValidatorThatHasAlreadyFailed`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A purse file's `payTo` could name another address](pay-to-is-unchecked.md) | none | [`OfflineCommandsTest.aPurseIsTheSameInAnyOrderOfOwnersAndNoticesAnEdit`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [A stranger at the peer port, or one member, can take a validator's whole loop](peers-burn-the-loop.md) | N46, N47 | [`MeshTest.aMemberGetsNoMoreThanItsShareOfTheLoop`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java), [`ThrottleTest`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java) |
 | [A deployment that has run is `pending` for days once its receipt is pruned](pending-after-pruning.md) | `storage/pruned-long-window-pending` | [`AdmittedTest.aJudgedIdThatHasOutlivedItsReceiptIsNotCalledPending`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [A change that was pending at a disaster wins over the recovery, which then shows nowhere](pending-change-hides-recovery.md) | `upkeep/pending-change-hides-recovery` | [`HandoverCrashTest.aChangeThatWasOnlyProposedAtTheDisasterGivesWayToTheRecovery`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java), [`HandoverCrashTest.afterAChangeThatWasFinalAtTheDisasterTheNextEpochIsRecovered`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
@@ -220,6 +221,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A contract's state, a dry run and a purse's holdings were one validator's word](reads-without-proof.md) | N20 | [`OneValidatorsWordTest.aContractsStateIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A validator said ready before the receipts that it had fetched were on its disk](ready-before-history-is-synced.md) | `record4/ready-before-history-is-synced` | [`BackfillTest.whatWasFetchedOutlivesAPowerCutOnceNothingIsSought`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.soDoesWhatAKilledProcessLeftUnsynced`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [A validator says `ready` with damaged state, and after a fetch never looks](ready-with-damaged-state.md) | `storage/scrub-abandoned-after-fetch`, B, N25 | [`StateOnDiskTest.aSlowDiskIsNotCalledReadyWithDamageInItWhetherItReplaysOrFetches`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
+| [One validator's error could pass for `pruned` by its reason](reason-passes-for-pruned.md) | none | [`HistoryTest.noReasonMakesOneLiarsErrorSayThatTheNewsIsPruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [`committee recover` takes a wiped or restored disk for a survivor, and the recovery hangs](recover-accepts-lost-disk.md) | `upkeep/recover-accepts-wiped-survivor`, `break-saved/recover-accepts-restarted-wiped-survivor` | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |

@@ -22,5 +22,9 @@ And a connection whose answer found no room came straight back as a cheap one. I
 
 **What is left.** Until it has run, a flooder's first request looks like any other, and 2,000 turns take 8 s or more. Taking turns by subject fails too, since one large cut serves any number of subjects.
 The later seconds are probably spent behind pieces, which still go first. Pricing those in full would starve large answers beside any crowd of cheap reads.
+`aSearchOvertakesACrowdThatHasJustCome` shows the first part, and is marked as expected to fail. No test shows the second.
+
+**Thought through, and not built.** To serve the newest first would help only until the flooders reconnect, and would starve honest readers in a plain crowd. Credit for a connection's earlier small pages would not help a newcomer, and a flooder can earn it.
+Turns by address would need to know the proxies in front. So a fix may well exist, but none of these is small and safe.
 
 **Cost.** Under such a flood, `busy` for a large answer can take over a minute to come.

@@ -48,7 +48,7 @@ export class ApiError extends Error {
 
   /** Whether a validator that keeps more history could answer. */
   get needsArchive(): boolean {
-    return this.code === "pruned" || this.reason === "maybe-pruned";
+    return this.code === "pruned" || (this.code === "unknown" && this.reason === "maybe-pruned");
   }
 
   /** Whether this says something about the validator, and nothing about the question. */

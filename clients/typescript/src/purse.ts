@@ -59,7 +59,9 @@ export class Purse {
       json.get("label").text(),
       json.find("program")?.hash(),
     );
-    demand(purse.address === toAddress(json.get("address").text()), "the purse file was changed");
+    for (const said of [json.get("address"), json.find("payTo")]) {
+      demand(!said || purse.address === toAddress(said.text()), "the purse file was changed");
+    }
     return purse;
   }
 

@@ -170,6 +170,8 @@ test("a joint purse is co-signed here and by the command line", async () => {
     "2",
   );
   const wallet = Purse.parse(`\uFEFF${net.read("joint.purse").replaceAll("\n", "\r\n")}`);
+  const redirected = net.read("joint.purse").replace(/tg1\w+/, formatAddress("11".repeat(32)));
+  assert.throws(() => Purse.parse(redirected), /was changed/);
   await net.deploy(transfer, paying(wallet.address, 1000n));
   const call = { ...paying(newPayee()), purses: { wallet } };
 

@@ -15,6 +15,7 @@ import { Json } from "../src/json.js";
 import { statement } from "../src/network.js";
 import { Peer, SMALL_BYTES_MAX } from "../src/peer.js";
 import { Leg } from "../src/place.js";
+import { ApiError } from "../src/problem.js";
 import { leafOf, rootAfter } from "../src/proofs.js";
 import { Roster } from "../src/roster.js";
 import { readState } from "../src/state.js";
@@ -201,6 +202,21 @@ test("a page of state is no deeper or larger than a ledger's", () => {
   assert.throws(() => readState(stateOf(nested(65))), /nested over 64/);
   const wide = Array.from({ length: 600 }, () => Array.from({ length: 600 }, () => null));
   assert.throws(() => readState(stateOf(wide)), /too large/);
+});
+
+test("no reason makes the error of one that has left say that receipts are pruned", async () => {
+  const roster = new Roster(new Committee(network), []);
+  at(roster.peers, 0).standing = "left";
+  const ask = ({ standing }: Peer) =>
+    Promise.reject(
+      new ApiError(
+        standing === "left" ? "internal" : "unreachable",
+        "",
+        standing === "left" ? "maybe-pruned" : undefined,
+      ),
+    );
+  const read = inquire({ ask }, roster, { hedgeMs: 60_000, patienceMs: 200 });
+  await assert.rejects(read, { code: "internal", needsArchive: false });
 });
 
 test("an answer that cannot be tallied fails the read, and not the process", async () => {

@@ -207,6 +207,18 @@ class HistoryTest {
   }
 
   @Test
+  void noReasonMakesOneLiarsErrorSayThatTheNewsIsPruned() {
+    IntStream.range(0, 4).forEach(i -> network.get(i).routes = _ -> Optional.empty());
+    network.get(0).refuseReads(new Problem(ErrorCode.NOT_READY, Problem.MAYBE_PRUNED, "so I say"));
+    IntStream.range(1, 4)
+        .forEach(i -> network.get(i).refuseReads(new Problem(ErrorCode.UNREACHABLE, "down")));
+    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
+      Throwable thrown = hasty.news(SUBJECT, "3", 1).handle((_, failure) -> failure).join();
+      assertThat(ApiException.problemOf(thrown).needsArchive()).isFalse();
+    }
+  }
+
+  @Test
   void oneLiarDoesNotDecideWhatNowIs() {
     for (String now : List.of("0", "999999")) {
       ledger.serve(network.get(0), _ -> new History(List.of(), now, false, 0));

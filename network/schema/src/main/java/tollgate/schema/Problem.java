@@ -44,7 +44,7 @@ public record Problem(ErrorCode code, String reason, String message) {
 
   /** Whether a validator that keeps more history could answer. */
   public boolean needsArchive() {
-    return code == ErrorCode.PRUNED || reason.equals(MAYBE_PRUNED);
+    return code == ErrorCode.PRUNED || (code == ErrorCode.UNKNOWN && reason.equals(MAYBE_PRUNED));
   }
 
   public Object toJson() {

@@ -1,5 +1,6 @@
 package tollgate.cli.user;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -39,8 +40,11 @@ final class PurseFile {
         new Purse(
             json.find("program").map(JsonValue::hash).map(policy::onlyFor).orElse(policy),
             json.get("label").text());
-    if (!purse.address().equals(json.get("address").address())) {
-      throw json.get("address").complaint("does not follow from the rest, so the file was changed");
+    for (JsonValue said :
+        List.of(json.get("address"), json.find("payTo").orElse(json.get("address")))) {
+      if (!purse.address().equals(said.address())) {
+        throw said.complaint("does not follow from the rest, so the file was changed");
+      }
     }
     return purse;
   }

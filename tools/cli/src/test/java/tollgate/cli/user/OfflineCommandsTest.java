@@ -12,6 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.launch.Devnet;
 import tollgate.schema.JsonValue;
 
@@ -92,6 +94,11 @@ class OfflineCommandsTest {
     Files.writeString(
         purse, Files.readString(purse).replace("\"threshold\" : 2", "\"threshold\" : 1"));
     assertThat(Call.of("purse", "show", purse).err()).contains("the file was changed");
+
+    Path other = folder.resolve("b.purse");
+    String thief = TextForm.ADDRESS.format(Hash.ofText("thief"));
+    Files.writeString(other, Files.readString(other).replaceFirst("tg1\\w+", thief));
+    assertThat(Call.of("purse", "show", other).err()).contains("payTo", "the file was changed");
   }
 
   @Test
