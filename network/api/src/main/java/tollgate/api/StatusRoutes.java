@@ -62,9 +62,10 @@ final class StatusRoutes {
    */
   private void status(Exchange exchange) {
     Phase phase = validator.phase();
-    boolean hasCaughtUp = phase == Phase.READY || phase == Phase.STALE;
-    int code = hasCaughtUp ? OK : ErrorCode.NOT_READY.httpStatus();
     ValidatorStatus status = validator.status();
+    boolean hasCaughtUp =
+        phase == Phase.READY || (phase == Phase.STALE && status.checkpoint() != null);
+    int code = hasCaughtUp ? OK : ErrorCode.NOT_READY.httpStatus();
     exchange.reply(
         code, MediaType.JSON, Json.toBytes(summarize(status, status.forOperators(phase))));
   }

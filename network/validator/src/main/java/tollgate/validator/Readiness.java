@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.INFO;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import tollgate.consensus.Consensus;
 import tollgate.host.Loop;
 import tollgate.protocol.Handover;
@@ -27,6 +28,7 @@ final class Readiness {
   private final Keeper keeper;
   private final Freshness freshness;
   private final Succession succession;
+  private final BooleanSupplier hasLeft;
   private boolean isHalted;
   private Phase logged = Phase.STARTING;
 
@@ -37,7 +39,8 @@ final class Readiness {
       Recovery recovery,
       Keeper keeper,
       Freshness freshness,
-      Succession succession) {
+      Succession succession,
+      BooleanSupplier hasLeft) {
     this.diskWatches =
         List.of(
             new DiskWatch(loop, Loop.Worker.SYNC, SYNC_PATIENCE_MICROS),
@@ -48,6 +51,7 @@ final class Readiness {
     this.keeper = keeper;
     this.freshness = freshness;
     this.succession = succession;
+    this.hasLeft = hasLeft;
   }
 
   /** There is no way back from a fork. */
@@ -59,6 +63,7 @@ final class Readiness {
     return isHalted;
   }
 
+  /** One that has left may never replay to the end, and shows its history all the same. */
   Phase phase() {
     if (isHalted) {
       return Phase.FORKED;
@@ -68,9 +73,13 @@ final class Readiness {
     if (handover == null) {
       return phase;
     }
+    long lastHeight = handover.last().height();
+    boolean isAtEnd =
+        hasLeft.getAsBoolean()
+            || freshness.latest().filter(it -> it.checkpoint().height() >= lastHeight).isPresent();
     // A stale validator is believed about what it lacks, so it must have had everything.
     if (phase == Phase.READY
-        || keeper.qualify(Phase.STALE, handover.last().height()) == Phase.STALE) {
+        || (isAtEnd && keeper.qualify(Phase.STALE, lastHeight) == Phase.STALE)) {
       return Phase.STALE;
     }
     return phase.whyClosed().isPresent() ? phase : Phase.CATCHING_UP;

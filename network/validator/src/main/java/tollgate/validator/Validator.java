@@ -127,7 +127,9 @@ public final class Validator implements Network.Receiver {
     door =
         new Door(
             loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
-    readiness = new Readiness(loop, consensus, executor, recovery, keeper, freshness, succession);
+    readiness =
+        new Readiness(
+            loop, consensus, executor, recovery, keeper, freshness, succession, this::hasLeft);
     var inquiries =
         new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::hasLeft);
     receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);

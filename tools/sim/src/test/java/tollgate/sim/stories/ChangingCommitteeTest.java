@@ -289,6 +289,29 @@ final class ChangingCommitteeTest {
   }
 
   @Test
+  void oneThatRestartsAsItsEpochEndsHasNotCaughtUpWhileItReplays() {
+    EpochRig rig = new EpochRig(1, 4);
+    Machine late = rig.at(0);
+    rig.slowMoves(500_000);
+    rig.propose(1, rig.change(List.of(0, 1, 2, 3)));
+    rig.await("the end", late::hasSeenTheEnd);
+    Handover handover = late.validator().succession().handover().orElseThrow();
+    rig.await(
+        "its receipts",
+        () -> late.validator().status().history().high() == handover.last().height());
+    late.loop().kill();
+    late.start();
+    late.validator().succession().onHandover(handover);
+    while (late.epoch() == 0) {
+      if (late.validator().phase() == Phase.STALE) {
+        assertThat(late.validator().status().height()).isEqualTo(handover.last().height());
+      }
+      rig.world.runFor(100);
+    }
+    rig.audit();
+  }
+
+  @Test
   void aWipedDiskDoesNotWinBackItsVoteByChangingEpoch() {
     EpochRig rig = new EpochRig(3, 4);
     rig.propose(1, rig.change(List.of(3, 2, 1, 0)));
