@@ -34,6 +34,7 @@ import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.config.RecoveryOrder;
 import tollgate.node.config.ReferenceRegions;
+import tollgate.node.config.RetentionMark;
 import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.genesis.Founding;
@@ -55,6 +56,7 @@ import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.history.Leaver;
+import tollgate.validator.history.Retention;
 
 /** A running validator, wired to its threads, disk, links and HTTP server. */
 final class Node {
@@ -86,6 +88,7 @@ final class Node {
     config = files.config();
     NetworkFile network = files.network();
     data = files.openData();
+    Retention retention = RetentionMark.settle(config);
     GenesisSource genesis =
         Validator.hasSnapshot(data.disk())
             ? FirstBalances.readLater(config.network(), network.funding())
@@ -115,7 +118,7 @@ final class Node {
             .withTuning(
                 Tuning.STANDARD.withRemoteRegions(
                     committee.isFounding() ? network.remoteRegions() : Set.of()))
-            .withRetention(config.retention())
+            .withRetention(retention)
             .withRulebook(rulebook)
             .withSwitchWaitMs(
                 config

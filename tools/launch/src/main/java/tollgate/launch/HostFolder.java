@@ -20,6 +20,7 @@ import tollgate.crypto.PublicKey;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
+import tollgate.node.config.RetentionMark;
 import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.host.DataFolder;
@@ -43,7 +44,12 @@ public final class HostFolder {
    * @param coresEach how many cores to pin each validator to, or 0 to pin none
    */
   public record Options(
-      Path data, Optional<String> listen, int coresEach, boolean archive, boolean regionDelays) {}
+      Path data,
+      Optional<String> listen,
+      int coresEach,
+      boolean archive,
+      boolean pruneArchive,
+      boolean regionDelays) {}
 
   private static final String KEY_ENDING = ".key";
 
@@ -106,13 +112,20 @@ public final class HostFolder {
               .formatted(members().size(), options.coresEach(), cores.size()));
     }
     Path real = Files.createDirectories(logs).toRealPath();
+    Map<String, NodeConfig> configs = new TreeMap<>();
     for (String name : members()) {
-      NodeConfig kept = keptConfig(real, name).orElse(firstConfig(name, options.data()));
-      ValidatorProcess validator = validator(real, name, kept);
-      if (!validator.isRunning()) {
-        Files.createDirectories(validator.folder());
-        TextFile.replace(validator.configFile(), updated(name, kept, options).toText());
+      Optional<NodeConfig> kept = keptConfig(real, name);
+      if (kept.isEmpty()) {
+        configs.put(name, updated(name, newConfig(real, name, options), options));
+      } else if (validator(real, name, kept.get()).isRunning()) {
+        checkAlreadyHas(name, kept.get(), options);
+      } else {
+        configs.put(name, updated(name, kept.get(), options));
       }
+    }
+    for (Map.Entry<String, NodeConfig> named : configs.entrySet()) {
+      Path own = Files.createDirectories(real.resolve(named.getKey()));
+      TextFile.replace(own.resolve(NodeConfig.NAME), named.getValue().toText());
     }
     Fleet fleet = fleet(logs);
     int firstCore = 0;
@@ -132,17 +145,17 @@ public final class HostFolder {
       throws IOException {
     List<Integer> taken = members().stream().flatMap(it -> portsOf(tenureOf(it).seat())).toList();
     for (String name : tenures.keySet()) {
-      NodeConfig config = keptConfig(logs, name).orElse(null);
+      NodeConfig config = keptConfig(logs, name).orElse(firstConfig(name, options.data()));
       Tenure tenure = tenureOf(name);
       if (tenure.hasLeft()
-          && config != null
-          && config.retention().isArchive()
+          && isArchive(logs, name, options)
           && !(DataFolder.isUnused(config.data())
               && DataFolder.isUnused(firstConfig(name, options.data()).data()))
           && portsOf(tenure.seat()).noneMatch(taken::contains)) {
-        NodeConfig now = updated(name, config, options);
+        NodeConfig now = updated(name, config, options).asArchive();
         ValidatorProcess archive = validator(logs, name, now);
         if (!archive.isRunning()) {
+          Files.createDirectories(archive.folder());
           TextFile.replace(archive.configFile(), now.toText());
           fleet.start(archive, main, List.of());
         }
@@ -199,8 +212,44 @@ public final class HostFolder {
         data.toAbsolutePath().resolve(name).normalize(),
         NodeConfig.Listen.AS_LISTED,
         Retention.STANDARD,
+        false,
         Optional.empty(),
         NodeConfig.Development.OFF);
+  }
+
+  /** For a member with no config: an archive if it was one, or if it joins where one has left. */
+  private NodeConfig newConfig(Path logs, String name, Options options) throws IOException {
+    NodeConfig config = firstConfig(name, options.data());
+    boolean isArchive = RetentionMark.keepsAll(config);
+    if (RetentionMark.isAbsent(config.data()) && !options.archive() && !options.pruneArchive()) {
+      if (DataFolder.historyBytes(config.data()) > 0) {
+        throw new SetupException(
+            "maybe-an-archive",
+            "%s is of an earlier release, and only its config says whether it is an archive's. Put that in %s, or give --archive or --prune-archive, which hold for all on this host"
+                .formatted(config.data(), logs.resolve(name)));
+      }
+      for (String other : tenures.keySet()) {
+        isArchive |= tenureOf(other).hasLeft() && isArchive(logs, other, options);
+      }
+    }
+    return isArchive ? config.asArchive() : config;
+  }
+
+  private boolean isArchive(Path logs, String name, Options options) throws IOException {
+    return RetentionMark.keepsAll(keptConfig(logs, name).orElse(firstConfig(name, options.data())));
+  }
+
+  /** A validator reads its config only as it starts. */
+  private void checkAlreadyHas(String name, NodeConfig kept, Options options) {
+    if ((options.archive() && !RetentionMark.keepsAll(kept))
+        || (options.pruneArchive() && RetentionMark.keepsAll(kept))
+        || (options.regionDelays() && !kept.development().regionDelays())
+        || !updated(name, kept.listen(), options.listen())
+            .equals(updated(name, kept.listen(), Optional.empty()))) {
+      throw new SetupException(
+          "already-running",
+          name + " runs with other settings, so nothing was changed. First run: host stop");
+    }
   }
 
   /** The command says where the files are. All else is the operator's, unless it is given anew. */
@@ -212,12 +261,14 @@ public final class HostFolder {
           "the data of %s is in %s, and %s has none. Correct --data, or move the old folder"
               .formatted(name, kept.data(), files.data()));
     }
+    boolean isEnded = options.pruneArchive() && kept.retention().isArchive();
     return new NodeConfig(
         files.network(),
         files.key(),
         files.data(),
         updated(name, kept.listen(), options.listen()),
-        options.archive() ? Retention.ARCHIVE : kept.retention(),
+        options.archive() ? Retention.ARCHIVE : isEnded ? Retention.STANDARD : kept.retention(),
+        !options.archive() && (options.pruneArchive() || kept.prunesArchive()),
         kept.switchWait(),
         new NodeConfig.Development(
             options.regionDelays() || kept.development().regionDelays(),

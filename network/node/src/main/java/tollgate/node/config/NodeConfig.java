@@ -15,7 +15,9 @@ import tollgate.validator.history.Retention;
 /**
  * One validator's private settings. In the file, paths are relative to the file's own folder.
  *
- * @param retention how much history to keep
+ * @param retention how much history to keep, unless the data folder is {@linkplain RetentionMark an
+ *     archive's}
+ * @param prunesArchive whether that holds even then
  * @param switchWait how long to wait for validators that do not announce the next rules, if not as
  *     long as usual
  */
@@ -25,6 +27,7 @@ public record NodeConfig(
     Path data,
     Listen listen,
     Retention retention,
+    boolean prunesArchive,
     Optional<Duration> switchWait,
     Development development) {
   /** The file's usual name. */
@@ -75,6 +78,7 @@ public record NodeConfig(
         Path.of("data"),
         Listen.AS_LISTED,
         Retention.STANDARD,
+        false,
         Optional.empty(),
         development);
   }
@@ -83,6 +87,11 @@ public record NodeConfig(
     Path absolute = file.toAbsolutePath();
     return JsonValue.read(
         file, json -> fromJson(json, path -> path.textAs(absolute::resolveSibling).normalize()));
+  }
+
+  public NodeConfig asArchive() {
+    return new NodeConfig(
+        network, key, data, listen, Retention.ARCHIVE, false, switchWait, development);
   }
 
   /** The text of the file. */
@@ -113,6 +122,8 @@ public record NodeConfig(
             retention.isArchive() || retention.equals(Retention.STANDARD)
                 ? null
                 : retention.budgetBytes() >> 20,
+            "pruneArchive",
+            prunesArchive ? true : null,
             "switchWaitSeconds",
             switchWait.map(Duration::toSeconds),
             "development",
@@ -124,7 +135,7 @@ public record NodeConfig(
     refuseOthers(
         json,
         "format version network key data listen peerListen apiListen apiTls archive historyMiB "
-            + "switchWaitSeconds development");
+            + "pruneArchive switchWaitSeconds development");
     Listen listen =
         new Listen(
             json.find("listen").map(text -> text.textAs(Addresses::checkHost)),
@@ -137,11 +148,15 @@ public record NodeConfig(
         path.apply(json.get("data")),
         listen,
         readRetention(json),
+        isSet(json, "pruneArchive"),
         json.find("switchWaitSeconds").map(NodeConfig::readSeconds),
         json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF));
   }
 
   private static Retention readRetention(JsonValue json) {
+    if (isSet(json, "archive") && isSet(json, "pruneArchive")) {
+      throw json.get("pruneArchive").complaint("cannot be set together with archive");
+    }
     JsonValue budget = json.find("historyMiB").orElse(null);
     if (budget == null) {
       return isSet(json, "archive") ? Retention.ARCHIVE : Retention.STANDARD;

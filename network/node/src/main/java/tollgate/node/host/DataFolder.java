@@ -61,6 +61,18 @@ public final class DataFolder implements AutoCloseable {
     return !Files.isDirectory(store) || new FileDisk(store).names().isEmpty();
   }
 
+  /** The size of a folder's receipts and checkpoints, with their indexes. */
+  public static long historyBytes(Path path) {
+    Path store = path.resolve("store");
+    return isUnused(path)
+        ? 0
+        : new FileDisk(store)
+            .names().stream()
+                .filter(name -> name.startsWith("history-v"))
+                .mapToLong(name -> store.resolve(name).toFile().length())
+                .sum();
+  }
+
   public Disk disk() {
     return store;
   }

@@ -77,6 +77,9 @@ final class HostCommand {
     @Option(names = "--archive", description = "Keep all history, from now on.")
     boolean archive;
 
+    @Option(names = "--prune-archive", description = "Delete old history, even an archive's.")
+    boolean pruneArchive;
+
     @Option(names = "--region-delays", description = "For tests: imitate the reference delays.")
     boolean regionDelays;
 
@@ -91,11 +94,14 @@ final class HostCommand {
     @Override
     public int run(Console console) throws IOException, InterruptedException {
       Failure.checkRange("--cores", cores, 0, Runtime.getRuntime().availableProcessors());
+      if (archive && pruneArchive) {
+        throw Failure.usage("give --archive or --prune-archive, not both");
+      }
       Fleet fleet =
           new HostFolder(dir)
               .start(
                   logs,
-                  new HostFolder.Options(data, listen, cores, archive, regionDelays),
+                  new HostFolder.Options(data, listen, cores, archive, pruneArchive, regionDelays),
                   lies.main());
       Duration timeout = Duration.ofSeconds(timeoutSeconds);
       if (ready) {

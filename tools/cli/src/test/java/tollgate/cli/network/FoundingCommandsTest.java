@@ -122,7 +122,7 @@ class FoundingCommandsTest {
           host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--ready");
       assertThat(DevnetCommandTest.states(start)).containsExactly("ready");
 
-      addToTheHost("joiner");
+      addToTheHost("joiner", 1);
       assertThat(host("format", "--data", data, "--only", "other").errorCode())
           .isEqualTo("not-a-member");
       assertThat(host("format", "--data", data, "--only", "joiner").exitCode()).isZero();
@@ -191,6 +191,71 @@ class FoundingCommandsTest {
   }
 
   @Test
+  void anArchiveStaysOneWithoutItsConfigUntilItIsToldToPrune() throws IOException {
+    inventory("host,region\nlocalhost,here\n", freePortPair(), 1);
+    Path data = dir.resolve("data");
+    Path mark = data.resolve("validator-0/history-is-archived");
+    host("format", "--data", data);
+    assertThat(runOnce("first", "--archive").retention().isArchive()).isTrue();
+    assertThat(runOnce("second").retention().isArchive()).isTrue();
+
+    Path config = dir.resolve("second/validator-0/config.json");
+    Files.writeString(config, Files.readString(config).replace("true", "false"));
+    runOnce("second");
+    assertThat(config.resolveSibling("node.log")).content().contains("all history is kept");
+
+    assertThat(runOnce("first", "--prune-archive").retention().isArchive()).isFalse();
+    assertThat(mark).doesNotExist();
+    assertThat(runOnce("third").retention().isArchive()).isFalse();
+
+    Files.delete(mark.resolveSibling("history-is-pruned"));
+    assertThat(host("start", "--data", data, "--logs", dir.resolve("fourth")).errorCode())
+        .as("as an earlier release left it")
+        .isEqualTo("maybe-an-archive");
+  }
+
+  @Test
+  void aHostRefusesNewSettingsForThoseThatRunAndMakesAnArchivesSuccessorOne() throws IOException {
+    inventory("host,region\nlocalhost,here\n", freePortPair(), 2);
+    Path data = dir.resolve("data");
+    Path logs = dir.resolve("logs");
+    List<Object> start =
+        List.of("host", "start", "--dir", dir.resolve("net/hosts/localhost"), "--data", data);
+    host("format", "--data", data);
+    try {
+      call(start, "--logs", logs, "--listen", "127.0.0.1");
+      assertThat(call(start, "--logs", logs, "--archive").errorCode()).isEqualTo("already-running");
+      assertThat(call(start, "--logs", logs, "--listen", "127.0.0.2").errorCode())
+          .isEqualTo("already-running");
+      host("stop", "--logs", logs);
+      call(start, "--logs", logs, "--archive", "--ready");
+      assertThat(call(start, "--logs", logs, "--archive").exitCode()).isZero();
+
+      addToTheHost("heir", 2, "--remove", 0);
+      host("format", "--data", data, "--only", "heir");
+      call(start, "--logs", logs, "--listen", "127.0.0.1");
+      assertThat(NodeConfig.read(logs.resolve("heir/config.json")).retention().isArchive())
+          .isTrue();
+    } finally {
+      host("stop", "--logs", logs);
+    }
+  }
+
+  /** Starts and stops the host's validator with the logs folder of this name. */
+  private NodeConfig runOnce(String name, Object... options) throws IOException {
+    Path logs = dir.resolve(name);
+    Object[] usual = {"--data", dir.resolve("data"), "--logs", logs, "--listen", "127.0.0.1"};
+    try {
+      Object[] all =
+          Stream.of(usual, options, new Object[] {"--ready"}).flatMap(Stream::of).toArray();
+      assertThat(host("start", all).exitCode()).isZero();
+    } finally {
+      host("stop", "--logs", logs);
+    }
+    return NodeConfig.read(logs.resolve("validator-0/config.json"));
+  }
+
+  @Test
   void aHostDoesNotTakeAnotherProcessAtItsPortForItsValidator() throws IOException {
     int port = freePortPair();
     inventory("host,region\nlocalhost,here\n", port, 1);
@@ -233,7 +298,7 @@ class FoundingCommandsTest {
     return call(List.of("genesis", "--balances", sheet, "--out", out), (Object[]) cards);
   }
 
-  private void addToTheHost(String name) throws IOException {
+  private void addToTheHost(String name, int approvals, Object... more) throws IOException {
     Path host = dir.resolve("net/hosts/localhost");
     Path own = dir.resolve(name);
     int port = freePortPair();
@@ -248,13 +313,17 @@ class FoundingCommandsTest {
         "--api",
         "http://localhost:" + (port + 1));
     Files.move(own.resolve("validator.key"), host.resolve(name + ".key"));
-    change(1, "--add", own.resolve("card.json"));
+    change(
+        approvals,
+        Stream.concat(Stream.of("--add", own.resolve("card.json")), Stream.of(more)).toArray());
   }
 
-  private void change(int approvals, String option, Object value) {
+  private void change(int approvals, Object... options) {
     Path host = dir.resolve("net/hosts/localhost");
     Path change = dir.resolve("change.json");
-    DevnetCommandTest.ok("committee", "propose", "--network", host, option, value, "--out", change);
+    Call proposed =
+        call(List.of("committee", "propose", "--network", host, "--out", change), options);
+    assertThat(proposed.exitCode()).as(proposed.out()).isZero();
     for (int each = 0; each < approvals; each++) {
       Path key = host.resolve("validator-" + each + ".key");
       DevnetCommandTest.ok("committee", "approve", change, "--network", host, "--key", key);
