@@ -62,7 +62,7 @@ final class DeployCommand implements Action {
       Call call = Call.of(deployment.intent(), built.program()).orThrow();
       signing.recipients.add(linking.payableHex(call, file), digests, call);
       linking.fuel.check(call, built.markup());
-      boolean isChecked = !linking.proving.allowsFaults && !signing.sending.isDryRun;
+      boolean isChecked = !linking.proving.allowsFaults;
       if (isChecked) {
         audit(call, deployment, target);
       }
@@ -89,6 +89,9 @@ final class DeployCommand implements Action {
           .checkpoint()
           .supply()
           .genesis();
+    } catch (Failure unanswered) {
+      throw unanswered.explained(
+          "Nothing was sent or written. Whether this program's arithmetic can overflow depends on the network's supply, which only a validator can tell. Reach one, or divide a count of tokens before multiplying it. To go on unchecked, add --allow-faults.");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -66,6 +66,25 @@ class OfflineCommandsTest {
   }
 
   @Test
+  void aProductThatTheSupplyDecidesIsWrittenOnceItsAdviceIsFollowed() throws IOException {
+    assertThat(writeFee("count(m) * 3 / 100").err())
+        .contains("divide a count of tokens before multiplying", "--allow-faults");
+    assertThat(folder.resolve("fee.json")).doesNotExist();
+    assertThat(writeFee("count(m) / 100 * 3").exitCode()).isZero();
+  }
+
+  private Call writeFee(String fee) throws IOException {
+    String source =
+        """
+        new pay, close, pot in { publish pay | pot!(()) | close!() at now() + 60000 |
+          contract pay(@m: Stack) = { for (@all <- pot) { pot!(join(all, m)) } } |
+          for (<- close & @m <- pot) { emit(%s) | deposit(m, payer) } }""";
+    Path file = Files.writeString(folder.resolve("fee.rho"), source.formatted(fee));
+    return Call.of(
+        "deploy", file, "--dir", net, "--out", folder.resolve("fee.json"), "--timeout", 0.2);
+  }
+
+  @Test
   void anAddressIsNotTakenForItsOwnersPublicKey() {
     JsonValue owner = Call.of("key", "show", "dev:1", "--json").json();
     Path purse = folder.resolve("a.purse");

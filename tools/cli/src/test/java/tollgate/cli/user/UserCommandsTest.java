@@ -109,6 +109,20 @@ class UserCommandsTest {
   }
 
   @Test
+  void aDryRunIsRefusedWhatItsDeploymentWouldBe() throws IOException {
+    Files.writeString(
+        folder.resolve("parts.rho"),
+        """
+        param parts: Nat
+        new close in { close!(draw(payer, 9)) at now() + 60000 |
+          for (@pot <- close) { emit(count(pot) / parts) | deposit(pot, payer) } }""");
+    String dryRun = "deploy parts.rho --dry-run --json --arg parts=";
+    assertThat(desk.run(dryRun + "0").errorCode()).isEqualTo("always-faults");
+    assertThat(desk.run(dryRun + "0 --allow-faults").exitCode()).isZero();
+    assertThat(desk.run(dryRun + "3").exitCode()).isZero();
+  }
+
+  @Test
   void aFileRunsOnceHoweverOftenItIsSubmitted() {
     desk.run("transfer 77 --from dev:20 --to dev:21 --out once.json");
     JsonValue first = desk.run("submit once.json --validator 0 --json").json();
