@@ -91,6 +91,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A dry run says `executed` of a deployment that can never run](dry-run-passes-what-cannot-run.md) | `guards/dry-run-passes-what-cannot-run` | [`HeavyRequestsTest.aDryRunRefusesWhatNoSignatureCouldMakeRun`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A dry run carried the signatures, so whoever saw it could make the payment](dry-run-pays.md) | `clients/dry-run-pays` | [`OneValidatorsWordTest.aDryRunCarriesNoSignature`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A dry run shows tokens as held that the real run returns](dry-run-shows-false-hold.md) | `ledger/dry-run-shows-false-hold`, `ledger/N17-dry-run-opened-and-closed-purse`, N17 | [`DryRunTest`](../../ledger/state/src/test/java/tollgate/state/DryRunTest.java) |
+| [`deploy --dry-run` passed what `deploy` refused, and `--out` asked a validator without saying why](dry-run-skips-checks.md) | none | [`UserCommandsTest.aDryRunIsRefusedWhatItsDeploymentWouldBe`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`OfflineCommandsTest.aProductThatTheSupplyDecidesIsWrittenOnceItsAdviceIsFollowed`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
 | [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Eight more changes of committee made an archive's successor forget the leaver](eight-changes-forget-leaver.md) | `ops4/eight-changes-forget-leaver` | [`MovedValidatorsTest.anArchiveStillKnowsALeaverAfterManyChanges`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java), [`BackfillTest.oneThatLeftLongAgoIsAskedByAnArchiveUntilTheGapIsGivenUp`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [A call to an upgradable contract holds its publisher's timers after it has ended](ended-call-holds-deadlines.md) | `break-machine3/ended-call-holds-deadlines` | [`DeadlineTest.aRunThatHasEndedHoldsNoneOfThatPublishersTimers`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |

@@ -12,6 +12,14 @@ A promotion paid a gift in one `for` and marked it in another. Once the map was 
 
 **Fix.** A caller's stack is at stake in any wait that is not shown to end with the call: one until `now()`, or for an answer, an item, or state that the root sent. State is at stake if the call may pay in any other activation, also through private contracts.
 
-**Cost.** None of about 1,000 other sources changed its verdict.
+Of 36 variants that a second model then wrote, 14 still proved, though a fault loses a payment or its record. One was run, and its tokens stayed held. The first fix had looked only at what was in hand, and only at `deposit` and sends to others. Now:
 
-**What remains.** An event that one activation emitted stays if the next one faults at once. The same receipt shows the fault.
+- A wait for a key or a phase may last, also on a name that the root sent on.
+- Code that a timer or a deadline sets off is at stake on its whole way to a payment, even with nothing in hand. `Waits` follows it through private calls and answers.
+- A `rehome` counts as paying, and so does any write of state, which may be a credit. Both are followed through repeating joins and quotes. Code that would go on to write state is at stake too.
+
+The general advice, `try`, would have skipped the mark and kept the bug, so these refusals first advise a join.
+
+**Cost.** None of about 1,000 other sources changed its verdict. Of the tester's own one did, rightly: it deleted a key from one map before it added to another. A caller's text in the event of a timer that pays now needs a limit or `try`.
+
+**What remains.** An event that one activation emitted stays if the next one faults at once. The same receipt shows the fault. `try` around a mark is the author's word that it may be skipped.

@@ -27,6 +27,9 @@ public final class CallerFaults {
   private static final String ADVICE =
       "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. A test with `if` will do for a key, a sign, or a divisor that no caller sent. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
 
+  private static final String JOIN_ADVICE =
+      "What this call pays or writes in another activation would stand, also with a `try` here. Do both in one, by a join: `for (@all <- seen & @p <- pot)`. ";
+
   private final Choices choices;
   private final Chances chances;
   private final Stakes stakes;
@@ -138,14 +141,17 @@ public final class CallerFaults {
         .stakeAt(proc)
         .ifPresent(
             what -> {
-              object(dealings.of(proc), what, Dealings.ADVICE);
+              String first = stakes.followsAPayment(proc) ? JOIN_ADVICE : "";
+              object(dealings.of(proc), what, first + Dealings.ADVICE);
               object(
                   others.of(proc).stream().filter(it -> !dealings.picksATrustedName(it, proc)),
                   what,
-                  ADVICE);
+                  first + ADVICE);
               object(
-                  sizes.of(proc, stakes.losesStateWithTokens(proc)).stream(), what, Sizes.ADVICE);
-              object(doubts.of(proc), what, ADVICE);
+                  sizes.of(proc, stakes.losesStateWithTokens(proc)).stream(),
+                  what,
+                  first + Sizes.ADVICE);
+              object(doubts.of(proc), what, first + ADVICE);
             });
     // A caller whose own return channel fails it can call again with another.
     if (!(proc instanceof Proc.Send send) || chances.comesAgain(send.channel(), proc)) {

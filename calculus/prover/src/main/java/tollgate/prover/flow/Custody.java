@@ -82,6 +82,11 @@ final class Custody {
     return state.contains(route);
   }
 
+  /** State does, and so does what is only peeked at. */
+  boolean outlastsACall(Route route) {
+    return isState(route) || route.binds().stream().anyMatch(Proc.Bind::peek);
+  }
+
   private void walk(Proc proc, Place place) {
     places.put(proc, place);
     for (Expr part : Terms.parts(proc)) {

@@ -5,15 +5,21 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Terms;
 
-/** A fault undoes one activation. What its call pays in any other stays paid, and unrecorded. */
+/**
+ * A fault undoes one activation. What its call pays in any other stays paid, and unrecorded.
+ * Writing state counts as paying, since it may be a credit.
+ */
 final class Payouts {
   private final Flow flow;
   private final Routes routes;
+  private final Custody custody;
   private final IdentityHashMap<Proc, Boolean> paying = new IdentityHashMap<>();
 
   /** The private contracts' routes that are called by code beside a payment. */
@@ -22,13 +28,11 @@ final class Payouts {
   /** Those whose contracts may pay. */
   private final Set<Route> payers = new HashSet<>();
 
-  Payouts(Flow flow, Routes routes) {
+  Payouts(Flow flow, Routes routes, Custody custody, Triggers triggers) {
+    this.custody = custody;
     this.flow = flow;
     this.routes = routes;
-    List<Route> calls =
-        routes.all().stream()
-            .filter(it -> it.receives().stream().anyMatch(Keepers::isContract))
-            .toList();
+    List<Route> calls = routes.all().stream().filter(triggers::isCall).toList();
     do {
       paying.clear();
     } while (payers.addAll(
@@ -67,24 +71,38 @@ final class Payouts {
     return false;
   }
 
+  /** Whether a process itself gives tokens away. */
+  boolean isOne(Proc proc) {
+    return proc instanceof Proc.Deposit
+        || (proc instanceof Proc.Send send
+            && routes.of(send).listeners.isEmpty()
+            && routes.of(send).sorts.contains(Sort.Basic.STACK))
+        || Terms.parts(proc).stream()
+            .anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == Op.STACK_REHOME);
+  }
+
+  /** Whether it writes state. */
+  boolean isARecord(Proc proc) {
+    return proc instanceof Proc.Send send
+        && routes.of(send).channels.stream().noneMatch(flow::isBox)
+        && custody.outlastsACall(routes.of(send));
+  }
+
   private boolean pays(Proc proc) {
-    Boolean known = paying.get(proc);
+    Boolean known = paying.putIfAbsent(proc, false);
     if (known == null) {
       known =
-          switch (proc) {
-            case Proc.Deposit _ -> true;
-            case Proc.Send send -> pays(routes.of(send));
-            case Proc.Receive receive when receive.persistent() -> false;
-            default -> Terms.children(proc).stream().anyMatch(this::pays);
-          };
+          isOne(proc)
+              || isARecord(proc)
+              || switch (proc) {
+                case Proc.Send send -> payers.contains(routes.of(send));
+                case Proc.Eval eval ->
+                    flow.quotes(eval.code()).stream().anyMatch(it -> pays(it.body().proc()));
+                case Proc.Receive receive when receive.persistent() -> false;
+                default -> Terms.children(proc).stream().anyMatch(this::pays);
+              };
       paying.put(proc, known);
     }
     return known;
-  }
-
-  private boolean pays(Route route) {
-    return route.listeners.isEmpty()
-        ? route.sorts.contains(Sort.Basic.STACK)
-        : payers.contains(route);
   }
 }

@@ -1,6 +1,7 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -10,8 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import tollgate.kernel.Expr;
-import tollgate.kernel.Op;
+import java.util.stream.Stream;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Nesting;
@@ -25,6 +25,7 @@ final class Stakes {
   private final Triggers triggers;
   private final Chances chances;
   private final Payouts payouts;
+  private final Waits waits;
   private final IdentityHashMap<Proc, Optional<String>> captured = new IdentityHashMap<>();
 
   Stakes(Flow flow, Routes routes, Triggers triggers, Chances chances, Custody custody) {
@@ -33,7 +34,8 @@ final class Stakes {
     this.custody = custody;
     this.triggers = triggers;
     this.chances = chances;
-    this.payouts = new Payouts(flow, routes);
+    this.payouts = new Payouts(flow, routes, custody, triggers);
+    this.waits = new Waits(flow, routes, custody, triggers);
   }
 
   /** Any state or stack that is in hand. */
@@ -63,10 +65,17 @@ final class Stakes {
             .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
-  /** What its call would go on to take, in code under it or beside it, and in private contracts. */
   private Set<Route> takenNext(Proc proc) {
-    if (flow.nesting().takers(proc).isEmpty()) {
-      return Set.of();
+    return next(proc).stream()
+        .flatMap(it -> it instanceof Proc.Receive wait ? wait.binds().stream() : Stream.empty())
+        .map(routes::of)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** What its call would go on to do, in code under it or beside it, and in private contracts. */
+  private List<Proc> next(Proc proc) {
+    if (flow.nesting().around(proc).stream().noneMatch(it -> it.around() instanceof Proc.Receive)) {
+      return List.of();
     }
     Deque<Proc> due = new ArrayDeque<>(List.of(proc));
     flow.nesting().around(proc).stream()
@@ -74,21 +83,20 @@ final class Stakes {
         .map(Nesting.Step::around)
         .filter(Proc.Par.class::isInstance)
         .forEach(due::add);
-    Set<Route> taken = new LinkedHashSet<>();
+    List<Proc> found = new ArrayList<>();
     Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     while (!due.isEmpty()) {
       Proc next = due.remove();
       if (!seen.add(next)) {
         continue;
       }
+      found.add(next);
       due.addAll(Terms.children(next));
-      if (next instanceof Proc.Receive receive) {
-        receive.binds().forEach(it -> taken.add(routes.of(it)));
-      } else if (next instanceof Proc.Send send && !triggers.isState(routes.of(send))) {
+      if (next instanceof Proc.Send send && !triggers.isState(routes.of(send))) {
         due.addAll(routes.of(send).receives());
       }
     }
-    return taken;
+    return found;
   }
 
   boolean losesStateWithTokens(Proc proc) {
@@ -101,7 +109,22 @@ final class Stakes {
     return withTokens(lost)
         .map(Stakes::taken)
         .or(() -> othersStack(proc))
-        .or(() -> lost.stream().findFirst().map(Stakes::taken));
+        .or(() -> lost.stream().findFirst().map(Stakes::taken))
+        .or(() -> unfinishedAt(proc));
+  }
+
+  /** With nothing in hand, a fault still loses a payment that is due, or the record of one. */
+  private Optional<String> unfinishedAt(Proc proc) {
+    if (waits.isTimed(proc) && next(proc).stream().anyMatch(payouts::isOne)) {
+      return Optional.of("the only way to a payment");
+    }
+    return payouts.haveBeenMade(proc) && next(proc).stream().anyMatch(payouts::isARecord)
+        ? Optional.of("the record of a payment")
+        : Optional.empty();
+  }
+
+  boolean followsAPayment(Proc proc) {
+    return payouts.haveBeenMade(proc);
   }
 
   private Set<Route> lostAt(Proc proc) {
@@ -160,7 +183,7 @@ final class Stakes {
     Terms.forEachUse(body, stacks::add);
     stacks.removeIf(it -> !routes.isStack(it));
     Terms.forEachProc(receive, inner -> stacks.removeAll(Terms.bound(inner)));
-    boolean isPastTheCall = triggers.takesOthersMessages(receive) || mayLast(wait);
+    boolean isPastTheCall = triggers.takesOthersMessages(receive) || waits.mayLast(wait);
     for (Nesting.Step step : flow.nesting().around(receive)) {
       Proc.Receive taker = step.taker();
       if (taker != null && !isPastTheCall && triggers.takesOthersMessages(taker)) {
@@ -168,33 +191,9 @@ final class Stakes {
         Terms.forEachProc(taker, inner -> stacks.removeAll(Terms.bound(inner)));
         break;
       }
-      isPastTheCall |= mayLast(step);
+      isPastTheCall |= waits.mayLast(step);
     }
     return stacks.stream().findFirst().map(it -> "`" + flow.draft.variables().name(it) + "`");
-  }
-
-  /** Whether a wait may outlast its call, so that others come to count on the payment. */
-  private boolean mayLast(Nesting.Step step) {
-    if (step.quote() != null || !(step.around() instanceof Proc.Receive wait)) {
-      return false;
-    }
-    if (wait.deadline() != null
-        && wait.deadline().timeMs() instanceof Expr.Apply time
-        && time.op() == Op.NOW) {
-      return false;
-    }
-    return step.taker() == null
-        || wait.binds().stream().map(routes::of).anyMatch(it -> !comesSoon(it, wait));
-  }
-
-  /** An answer or an item does, and so does state that is there from the start. */
-  private boolean comesSoon(Route route, Proc.Receive wait) {
-    return route.sends.stream().allMatch(it -> it.timeMs() == null)
-        && (route.channels.stream().anyMatch(flow::isBox)
-            || custody.at(wait).local().containsAll(route.channels)
-            || flow.successions().keeperOf(route) != null
-            || custody.hasAStandIn(wait, route)
-            || route.sends.stream().anyMatch(it -> flow.nesting().takers(it).isEmpty()));
   }
 
   private static String taken(Route route) {

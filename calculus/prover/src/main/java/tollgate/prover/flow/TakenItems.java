@@ -5,8 +5,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
@@ -14,8 +16,8 @@ import tollgate.prover.draft.Terms;
 
 /**
  * Follows the tokens that have left one of the {@link Boxes}, through joins, splits and private
- * calls. A path that passes over them, where another moves them, sends them home. It is refused if
- * the collection is kept meanwhile, since that then lists an item that is gone.
+ * calls. A path that passes over them sends them home. It is refused if the collection is kept
+ * meanwhile, since that then lists an item that is gone.
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class TakenItems {
@@ -85,7 +87,9 @@ public final class TakenItems {
         }
       }
       case Proc.Match let when carries(let.target(), variable) ->
-          Terms.bound(let).forEach(it -> follow(it, let.cases().getFirst().body(), isListed));
+          followAny(let.at(), Terms.bound(let), let.cases().getFirst().body(), isListed);
+      case Proc.Send send when afterFilling(send) instanceof Proc.Match let ->
+          followAny(let.at(), Terms.bound(let), let.cases().getFirst().body(), isListed);
       case Proc.Send send when !triggers.isState(routes.of(send)) || isCall(routes.of(send)) ->
           IntStream.range(0, send.arguments().size())
               .filter(i -> carries(send.arguments().get(i), variable))
@@ -94,31 +98,71 @@ public final class TakenItems {
     }
   }
 
+  /** The {@code let} of a collection for which a send fills a box, or Nil. It may go unstored. */
+  private Proc afterFilling(Proc.Send send) {
+    return send.channel() instanceof Expr.Var(int box)
+            && flow.draft.variables().isBox(box)
+            && flow.nesting().around(send).getFirst().around() instanceof Proc.Par par
+            && par.parts().getLast() instanceof Proc.Match let
+            && Terms.moves(List.of(let.target()), box)
+            && let.cases().getFirst().pattern() instanceof Pattern.Bind
+        ? let
+        : Proc.NIL;
+  }
+
   /** Then the other part is meant to go home. */
   private boolean putsAPartBack(Proc.Split split) {
     List<Proc> inside = new ArrayList<>();
     Terms.forEachProc(split.enough(), inside::add);
-    return inside.stream()
-        .anyMatch(
+    return !setsOnlyOtherKeys(split, inside)
+        && inside.stream()
+            .anyMatch(
+                it ->
+                    it instanceof Proc.Send send
+                        && flow.values(send.channel()).stream().anyMatch(flow::isBox)
+                        && Terms.bound(split).stream()
+                            .anyMatch(part -> Terms.moves(send.arguments(), part)));
+  }
+
+  /** Whether its body sets entries, but under no key that the code around it has looked up. */
+  private boolean setsOnlyOtherKeys(Proc.Split split, List<Proc> inside) {
+    List<Expr> read =
+        keysOf(
+            flow.nesting().around(split).stream().map(Nesting.Step::around).toList(),
+            Set.of(Op.GET, Op.GET_OR_ELSE));
+    List<Expr> set = keysOf(inside, Set.of(Op.PUT));
+    return !read.isEmpty()
+        && !set.isEmpty()
+        && set.stream()
+            .noneMatch(key -> read.stream().anyMatch(it -> flow.nesting().isSame(it, key)));
+  }
+
+  private static List<Expr> keysOf(List<Proc> procs, Set<Op> ops) {
+    return procs.stream()
+        .flatMap(it -> Terms.parts(it).stream())
+        .flatMap(
             it ->
-                it instanceof Proc.Send send
-                    && flow.values(send.channel()).stream().anyMatch(flow::isBox)
-                    && Terms.bound(split).stream()
-                        .anyMatch(part -> Terms.moves(send.arguments(), part)));
+                it instanceof Expr.Apply apply && ops.contains(apply.op())
+                    ? Stream.of(apply.operands().get(1))
+                    : Stream.empty())
+        .toList();
   }
 
   private void followField(Route route, int field, boolean isListed) {
-    List<Proc.Receive> dropping = new ArrayList<>();
     for (Flow.Listener taker : route.listeners) {
-      Proc body = taker.receive().body().proc();
-      List<Integer> holders = Terms.wholeBinders(taker.bind().patterns().get(field));
-      holders.forEach(it -> follow(it, body, isListed));
-      if (holders.stream().noneMatch(it -> Terms.mayMove(body, it))) {
-        dropping.add(taker.receive());
-      }
+      followAny(
+          taker.receive().at(),
+          Terms.wholeBinders(taker.bind().patterns().get(field)),
+          taker.receive().body().proc(),
+          isListed);
     }
-    if (dropping.size() < route.listeners.size()) {
-      dropping.forEach(it -> checkDrop(it.at(), it.body().proc(), it.body().proc(), isListed));
+  }
+
+  /** Follows the variables that get the tokens. If none is moved, they go home. */
+  private void followAny(int at, List<Integer> holders, Proc scope, boolean isListed) {
+    holders.forEach(it -> follow(it, scope, isListed));
+    if (holders.stream().noneMatch(it -> Terms.mayMove(scope, it))) {
+      checkDrop(at, scope, scope, isListed);
     }
   }
 
@@ -142,6 +186,9 @@ public final class TakenItems {
 
   private boolean isKeptBeside(Proc proc) {
     for (Nesting.Step step : flow.nesting().around(proc)) {
+      if (step.taker() != null && step.taker().binds().stream().anyMatch(this::peeksAtStacks)) {
+        return true;
+      }
       if (step.taker() != null && step.taker().persistent()) {
         break;
       }
@@ -152,6 +199,12 @@ public final class TakenItems {
       }
     }
     return false;
+  }
+
+  private boolean peeksAtStacks(Proc.Bind bind) {
+    return bind.peek()
+        && routes.of(bind).sends.stream()
+            .anyMatch(it -> flow.within(it.arguments()).stream().anyMatch(flow::isBox));
   }
 
   /** Whether it, or a private contract that it calls, may store stacks and delete none. */

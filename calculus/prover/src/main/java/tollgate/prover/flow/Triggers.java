@@ -121,6 +121,12 @@ final class Triggers {
     return bind.peek() || isState(routes.of(bind));
   }
 
+  /** Whether a message there sets off a contract, or a repeating join whose state it is not. */
+  boolean isCall(Route route) {
+    return route.receives().stream()
+        .anyMatch(it -> Keepers.isContract(it) || (it.persistent() && !isState(route)));
+  }
+
   boolean isState(Route route) {
     return state.computeIfAbsent(
         route,

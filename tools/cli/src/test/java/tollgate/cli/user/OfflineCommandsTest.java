@@ -78,8 +78,9 @@ class OfflineCommandsTest {
         """
         new pay, close, pot in { publish pay | pot!(()) | close!() at now() + 60000 |
           contract pay(@m: Stack) = { for (@all <- pot) { pot!(join(all, m)) } } |
-          for (<- close & @m <- pot) { emit(%s) | deposit(m, payer) } }""";
-    Path file = Files.writeString(folder.resolve("fee.rho"), source.formatted(fee));
+          for (<- close & @m <- pot) { emit(%s) | deposit(m, payer) } }"""
+            .formatted(fee);
+    Path file = Files.writeString(folder.resolve("fee.rho"), source);
     return Call.of(
         "deploy", file, "--dir", net, "--out", folder.resolve("fee.json"), "--timeout", 0.2);
   }
