@@ -1,14 +1,12 @@
-# No whole run of the tests was made on 2 cores
+# No whole run of the tests had been made on 2 cores
 
 - Ids: N69
-- Status: open
+- Status: fixed
 - Found by: a model reviewer, by reading
-- Test: none yet
-- Exposed: developers on small machines
-- Meanwhile: run the tests on more cores if one times out
+- Test: `taskset -c 0,1 .ci/run`
 
-It changes no answer. The tests are meant to pass on 2 cores, and no one has run them all so. One try at `85343cbd` got as far as the simulator in 27 minutes. It stopped at two tests that then failed on 32 cores too.
+It changed no answer. Two earlier tries stopped at tests that then failed on 32 cores too.
 
-It can have no test that is expected to fail: no failure is known, and what is missing is a run of the whole suite.
+At `640eaeca` every part passed in a fresh clone that was pinned to 2 cores of a busy machine. It took 78 minutes, of which the Java tests took over half.
 
 The same review found a static cache of decompressed keys, which gained nothing at [a handover](handover-pause.md). It is gone: a committee takes the keys of those who stay from the one before.
