@@ -21,6 +21,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`OpenBugsTest.aTotalOfTokensThatGoRoundIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
+| [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice` | [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) passes |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39 | [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java), for N38 |
@@ -108,6 +109,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A caller faulted one activation of its call, and kept what the others had done](fault-undoes-half-a-call.md) | `programs4/buyer-voids-auto-release`, `programs4/paid-before-marked` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A run that prints much loses faults from its receipts](faults-lost-from-receipts.md) | `ledger/faults-lost-from-receipts`, X16 | [`ToldFaultsTest`](../../ledger/state/src/test/java/tollgate/state/ToldFaultsTest.java) |
 | [An epoch's first cut went through relays that might still be starting](first-cut-relayed.md) | G | [`FirstCutTest`](../../network/consensus/src/test/java/tollgate/consensus/FirstCutTest.java) |
+| [The first fix for missing entries broke four kinds of sound contract](first-fix-of-missing-entries.md) | `break-machine4/else-at-once-pays-twice`, `break-machine4/else-at-once-misses-answer`, `break-machine4/held-else-takes-late-call`, `break-machine4/other-contract-locks` | [`PassedCallsTest.anEntryThatIsOnItsWayThroughOthersIsStillWaitedFor`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopHoldsNoLaterDeadlineThoughBothBranchesSendOnItsName`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.norDoesOneInAnUpgradeHoldThePublishersOtherPrograms`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [After an upgrade, any fault in the first version destroys the state](first-version-loses-upgrades-state.md) | `contracts/first-version-loses-upgrades-state` | [`RightPartyTest.andOneInTheFirstVersionPutsBackWhatAnUpgradeLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`receipt` exited 0 for a refused payment of which only a follow-up was kept](follow-up-taken-for-outcome.md) | `core/pruned-refusal-exits-0` | [`UserCommandsTest.aFollowUpIsNotTakenForTheOutcome`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
@@ -273,7 +275,6 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A key that runs in two places goes on voting](twins-go-on-voting.md) | N51 | [`RecoveryTest.aTwinStopsVotingUntilTheOtherHasGone`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`HostileTest.aTwinIsKnownByItsVoteInACertificate`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [No whole run of the tests had been made on 2 cores](two-cores-untested.md) | N69 | `taskset -c 0,1 .ci/run` |
 | [Two direct debits beside state were refused](two-debits-refused.md) | `money/two-debits-refused` | [`BusinessTest`, "so do a price and a fee"](../../tools/cli/src/test/resources/business.txt) |
-| [A look-up with another entry in hand made that entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice` | [`PassedCallsTest.anEntryIsMissingOnlyOnce`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [Two payers' stacks in one join pass for one party's](two-payers-are-a-pool.md) | `break-heap/join-of-two-payers-is-no-pool` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [TypeScript gave up honest pages while it verified them](typescript-gives-up-pages.md) | `break-clients/full-page-never-verifies`, `break-clients/busy-follower-skips-archive` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's large answers could fill a TypeScript process](typescript-holds-large-answers.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "only a few of one validator's large answers are held at a time" |

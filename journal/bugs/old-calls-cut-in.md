@@ -12,6 +12,8 @@
 **Fix (rules 5).** It no longer matters where the entry is. The `else` waits while any call that has begun could still lead to a send on that name: by itself, or by waking other code.
 One pass over the program finds those bodies, and an index holds their tasks, wherever they are queued and in whichever version. Once there is none, a parked receive that has the entry waits for something outside the program, as it would with no long call.
 
+A receive in doubt now parks again with no new search. Generated histories showed that such searches, one a second for each, could keep a holder that had waited for room from ever getting its turn.
+
 That is not enough for [calls that have two entries, or send an empty one](two-lookups-pay-twice.md).
 
 | Rejected | Why |
@@ -22,4 +24,4 @@ That is not enough for [calls that have two entries, or send an empty one](two-l
 | A fault in place of the `else` | State that the receive has in hand would be lost |
 
 **Cost.** Such an `else` can wait past 10 s: for as long as a call that could send the entry loops or waits for room, or a backlog of them stays over 10 s old. Each second's retry is an empty follow-up receipt. Other calls, and look-ups that find their entry, go on.
-An upgradable contract counts every send on a name that it shares or was handed, and the calls in all of its publisher's upgrades.
+An upgradable contract counts every send on a name that it shares or was handed. No later deadline is held: [that was tried](first-fix-of-missing-entries.md).

@@ -9,6 +9,6 @@
 
 **Cause.** A call was whole only in its author's queue, and an upgrade is another author. So the bodies of one run took turns between the two queues.
 
-**Fix (rules 5).** [The index of calls that are midway](old-calls-cut-in.md) spans the versions. Before a call begins in any version, it finishes those that are short or of its own run. Another's long call is passed as before, unless [entries could be missed](two-lookups-pay-twice.md).
+**Fix (rules 5).** [The index of calls that are midway](old-calls-cut-in.md) spans the versions. Before a call begins in any version, it finishes those that are short or of its own run. Another's long call is passed as before.
 
 **Cost.** Each call to an upgradable contract looks into that index. An upgraded call begins only once it has been passed on, so a later call to a contract that was not upgraded may go before it.

@@ -27,4 +27,4 @@ And a timer that sent an empty entry was not rehearsed, once timers had been exc
 
 **Cost.** While room is rationed, each call to another deployment is evaluated twice, for up to 32,768 ticks.
 
-**What remains.** A call can still be parted [where a rehearsal ends](strangers-hold-a-contract.md), if rationing begins in the middle of it, or once it has held others up for 10 s. [No entry then seems missing](old-calls-cut-in.md).
+**What remains.** A call can still be parted [where a rehearsal ends](strangers-hold-a-contract.md), if rationing begins in the middle of it, or once it has held others up for 10 s. [An `until now()` then waits for it](old-calls-cut-in.md).

@@ -27,6 +27,13 @@ final class Absence {
 
   private static final long LOAD_TICKS_MAX = 1 << 18;
 
+  enum Finding {
+    NO_DOUBT,
+    /** The receive waits again, with no new search. */
+    MAY_COME,
+    MAY_HAVE_COME
+  }
+
   private final Continuation receive;
   private final CutContext cut;
 
@@ -40,17 +47,6 @@ final class Absence {
     return work instanceof Task.Firing firing
         && firing.messages().isEmpty()
         && firing.continuation().site().testsAbsence();
-  }
-
-  /**
-   * Whether the {@code else} of a receive that has found nothing is part of the same call. If the
-   * receive were parked until the next cut, other calls would find the entries in its hand missing.
-   */
-  static boolean isAnsweredAtOnce(Continuation receive, CutContext cut) {
-    return cut.has(IS_CHECKED)
-        && receive.site().answersAtOnce()
-        && receive.deadlineMs() <= cut.timeMs()
-        && receive.ports().stream().allMatch(it -> it.open() == null && it.published() == null);
   }
 
   /** Whether it sends on a name and receives there, as code does that sends an empty entry. */
@@ -72,51 +68,64 @@ final class Absence {
     return port.anchor() != null && port.anchor().run() != run.serial();
   }
 
-  /** Whether it is such an {@code else}, and the entry may have come or be on its way. */
-  static boolean isInDoubt(Task.Firing firing, Run run, CutContext cut) {
+  /** What has become of the entry that a firing would act on the absence of, if it is such. */
+  static Finding check(Task.Firing firing, Run run, CutContext cut) {
     if (!cut.has(IS_CHECKED) || !isActedOn(firing)) {
-      return false;
+      return Finding.NO_DOUBT;
     }
-    if (cut.state().directory().retired(firing.continuation().author()) != null) {
-      return true; // Its entries are being cleared, and so it will be.
+    Continuation receive = firing.continuation();
+    if (cut.state().directory().retired(receive.author()) != null) {
+      return Finding.MAY_HAVE_COME; // Its entries are being cleared, and so it will be.
     }
-    Absence absence = new Absence(firing.continuation(), cut);
+    Absence absence = new Absence(receive, cut);
     cut.state().agenda().fileTasks();
     long endTicks = cut.meter().ticks() + Arrival.SEARCH_TICKS_MAX;
-    // It was parked until its deadline's run began, or else its search has just ended.
-    long since = Math.max(run.serial(), firing.continuation().serial());
+    Finding finding;
     try {
-      return cut.attempt(endTicks, LOAD_TICKS_MAX, () -> absence.hasEndedSince(since));
+      // It was parked until its deadline's run began.
+      finding = cut.attempt(endTicks, LOAD_TICKS_MAX, () -> absence.findSince(run.serial()));
     } catch (Fault tooMuchHasCome) {
-      return firing.continuation().site().asksForNow();
+      return receive.site().asksForNow() ? Finding.MAY_HAVE_COME : Finding.NO_DOUBT;
     }
+    // A passed call may have handed the entry on, or have the state that its holder waits for.
+    return finding == Finding.NO_DOUBT
+            && receive.site().asksForNow()
+            && cut.state().agenda().midway().hasAnyFor(receive)
+        ? Finding.MAY_COME
+        : finding;
   }
 
-  /**
-   * Whether it is an {@code else} that is not {@linkplain #isInDoubt in doubt} for any message, but
-   * has passed a call that could lead to one. That call may have passed the entry on to a private
-   * contract, or have the state that its holder waits for.
-   */
-  static boolean hasPassedACall(Task.Firing firing, CutContext cut) {
-    return cut.has(IS_CHECKED)
-        && firing.messages().isEmpty()
-        && firing.continuation().site().testsEntry()
-        && cut.state().agenda().midway().hasAnyFor(firing.continuation());
-  }
-
-  private boolean hasEndedSince(long serial) {
+  private Finding findSince(long serial) {
     int binds = receive.ports().size();
-    return IntStream.range(0, binds).anyMatch(bind -> hasMatch(bind, serial))
-        && IntStream.range(0, binds).allMatch(bind -> hasMatch(bind, 0));
+    if (IntStream.range(0, binds).noneMatch(bind -> mayMatch(bind, serial))
+        || !IntStream.range(0, binds).allMatch(bind -> mayMatch(bind, 0))) {
+      return Finding.NO_DOUBT;
+    }
+    return IntStream.range(0, binds).anyMatch(bind -> hasCome(bind, serial))
+        ? Finding.MAY_HAVE_COME
+        : Finding.MAY_COME;
   }
 
-  private boolean hasMatch(int bind, long fromSerial) {
+  private boolean mayMatch(int bind, long fromSerial) {
     Port port = receive.ports().get(bind);
-    Predicate<Message> counts =
-        it -> isInTime(bind, it) && Arrival.canTake(receive, bind, it, cut.meter());
-    Channel channel = cut.state().space().channel(port);
-    return cut.state().agenda().carries(port, counts)
-        || channel.firstMessage(receive.key(bind), fromSerial, counts) != null;
+    return cut.state().agenda().carries(port, it -> it.mayBring(port, countsFor(bind)))
+        || channelOf(bind).firstMessage(receive.key(bind), fromSerial, countsFor(bind)) != null;
+  }
+
+  /** A message that a join had parked is still on its way, but only to older receives. */
+  private boolean hasCome(int bind, long fromSerial) {
+    Port port = receive.ports().get(bind);
+    Channel channel = channelOf(bind);
+    return channel.firstMessage(receive.key(bind), fromSerial, countsFor(bind)) != null
+        || cut.state().agenda().carries(port, it -> it.has(port, channel::holds));
+  }
+
+  private Channel channelOf(int bind) {
+    return cut.state().space().channel(receive.ports().get(bind));
+  }
+
+  private Predicate<Message> countsFor(int bind) {
+    return it -> isInTime(bind, it) && Arrival.canTake(receive, bind, it, cut.meter());
   }
 
   /** A real deadline stays passed, but for the entries that other such deadlines add. */

@@ -362,12 +362,7 @@ final class Arrival {
   private Outcome park(Continuation continuation) {
     Outcome outcome = fireWhileMatched(continuation, null);
     if (outcome == Outcome.PASSED && !isTaken) {
-      if (Absence.isAnsweredAtOnce(continuation, cut)) {
-        cut.queues()
-            .add(run, continuation.author().serial(), new Task.Firing(continuation, List.of()));
-      } else {
-        state.add(continuation);
-      }
+      state.add(continuation);
     }
     return outcome;
   }

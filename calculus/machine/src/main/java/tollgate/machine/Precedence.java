@@ -1,8 +1,10 @@
 package tollgate.machine;
 
 import org.jspecify.annotations.Nullable;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Agenda.Tier;
+import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Run;
 import tollgate.machine.state.Task;
 import tollgate.machine.state.Timetable;
@@ -12,10 +14,12 @@ import tollgate.machine.state.Timetable.Alarm;
  * What goes first in an author's code. Calls and deadlines go by {@linkplain Run#rank rank}, each
  * call whole, however late they are served. The exception is a long run, which could otherwise hold
  * the others up for as long as its tokens last: short runs pass it between its calls, and nothing
- * waits for it for longer than {@link #PATIENCE_MS}, unless its program needs {@link WholeCalls}.
+ * waits for it for longer than {@link #PATIENCE_MS}.
  */
 final class Precedence {
   static final long PATIENCE_MS = 10_000;
+
+  private static final Gate SPANS_VERSIONS = Gate.since(5);
 
   private final CutContext cut;
   private final Agenda agenda;
@@ -33,10 +37,22 @@ final class Precedence {
    */
   @Nullable Task next(Run run) {
     Task next = nextInOrder(run);
-    Task before = next == null ? null : WholeCalls.callBefore(next, cut);
-    boolean waitsForRoom =
-        before != null && before.author() == Task.NO_AUTHOR && agenda.runOf(before).isShortOfRoom();
-    return before == null || waitsForRoom ? next : before;
+    Task before = next == null ? null : inAnotherVersionBefore(next);
+    return before == null ? next : before;
+  }
+
+  /**
+   * Each version of a program has its own queue. So a call that is about to begin first finishes
+   * those that it could not have passed in one queue.
+   */
+  private @Nullable Task inAnotherVersionBefore(Task task) {
+    if (!cut.has(SPANS_VERSIONS) || !(task.work() instanceof Task.Firing firing)) {
+      return null;
+    }
+    Continuation contract = firing.continuation();
+    return contract.author().code().flow().sharesNames() && firing.beginsACall()
+        ? agenda.midway().firstNotToPass(contract, task.run())
+        : null;
   }
 
   private @Nullable Task nextInOrder(Run run) {

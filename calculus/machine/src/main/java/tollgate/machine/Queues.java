@@ -43,12 +43,6 @@ final class Queues {
     add(run, author, work, (turn == Task.Turn.USUAL ? turn() : turn).serial(state.takeSerial()));
   }
 
-  /** Queues work that was under way before it was put out of the way. */
-  void addUnderWay(Run run, long author, Task.Work work) {
-    long serial = turn().serial(state.takeSerial());
-    state.add(new Task(serial, run.serial(), author, serial, true, work));
-  }
-
   /** Queues a chore before all that was set aside. */
   void addAhead(Run run, Task.Chore chore) {
     add(run, Task.NO_AUTHOR, chore, state.takeSerial());

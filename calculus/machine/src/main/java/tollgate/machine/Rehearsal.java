@@ -158,10 +158,7 @@ final class Rehearsal {
       case Effect.Park park -> {
         Continuation receive = Publisher.receiveOf(park, fuel, activation, nextSerial--);
         parked.add(receive);
-        if (!fires(receive) && Absence.isAnsweredAtOnce(receive, cut)) {
-          take(receive);
-          due.add(new Task.Firing(receive, List.of()));
-        }
+        fires(receive);
       }
       case Effect.Start start when start.author().serial() == author ->
           due.add(Publisher.workOf(start, fuel));

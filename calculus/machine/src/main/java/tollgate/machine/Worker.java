@@ -190,28 +190,16 @@ final class Worker {
       return;
     }
     switch (task.work()) {
-      case Task.Firing firing when Absence.isInDoubt(firing, run, cut) -> {
-        state.remove(task);
-        Continuation again = firing.continuation().until(cut.timeMs() + Absence.RETRY_MS);
-        rendezvous.resume(Task.Delivery.of(again), run);
-      }
-      case Task.Firing firing when Absence.hasPassedACall(firing, cut) -> {
-        // It does not search again: that would be a call for other tests to wait for.
-        state.remove(task);
-        slice.advance();
-        state.add(
-            firing.continuation().until(cut.timeMs() + Absence.RETRY_MS).as(state.takeSerial()));
-      }
-      case Task.Firing firing
-          when WholeCalls.callBefore(task, cut) != null && firing.beginsACall() -> {
-        // That call waits for room, so this one looks again when its own turn for room comes.
-        slice.advance();
-        if (Strangers.mayWait(task, firing.continuation().author(), run, cut)) {
-          moveOutOfTheWay(task, run);
-          credit.await(run, 1);
+      case Task.Start _ -> activate(task, run);
+      case Task.Firing firing -> {
+        Absence.Finding finding = Absence.check(firing, run, cut);
+        if (finding == Absence.Finding.NO_DOUBT) {
+          activate(task, run);
+        } else {
+          state.remove(task);
+          waitAgain(firing.continuation(), finding, run);
         }
       }
-      case Task.Start _, Task.Firing _ -> activate(task, run);
       case Task.Delivery delivery -> {
         state.remove(task);
         rendezvous.resume(delivery, run);
@@ -236,6 +224,17 @@ final class Worker {
       }
     }
     rendezvous.pauseTheRest();
+  }
+
+  /** Needless searches could keep the call that has the entry from ever getting its turn. */
+  private void waitAgain(Continuation receive, Absence.Finding finding, Run run) {
+    Continuation again = receive.until(cut.timeMs() + Absence.RETRY_MS);
+    if (finding == Absence.Finding.MAY_HAVE_COME) {
+      rendezvous.resume(Task.Delivery.of(again), run);
+    } else {
+      state.add(again.as(state.takeSerial()));
+      slice.advance();
+    }
   }
 
   /** Evaluates and publishes an activation, unless it lacks time or room. */

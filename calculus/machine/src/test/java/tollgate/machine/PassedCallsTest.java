@@ -6,14 +6,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.edition.Edition;
@@ -26,19 +28,10 @@ import tollgate.machine.edition.Edition;
 class PassedCallsTest {
   private static final int MEMBERS = 6;
 
-  enum LookUp {
-    /** With {@code until now()}. */
-    ONE,
-    /** A second entry too, while the first is in hand or has yet to be added. */
-    TWO,
-    /** By an empty entry, with no state in hand. */
-    EMPTY
-  }
-
+  /** Calls are short on an idle network, and there an empty entry must do as well. */
   enum Strain {
     IDLE,
     BACKLOG,
-    UPGRADED,
     RATIONED
   }
 
@@ -55,16 +48,20 @@ class PassedCallsTest {
   /** Each puts an entry in place. */
   private static final List<String> ENDS =
       List.of(
-          "rows!(KEY, SEEN + 1)",
-          "keep!(KEY, SEEN + 1)",
-          "new c# in { c#!(SEEN + 1) | for (@m#: Int <- c#) { keep!(KEY, m#) } }",
-          "let code# <- { rows!(KEY, SEEN + 1) } in { *code# }");
+          "rows!(key, seen + 1)",
+          "keep!(key, seen + 1)",
+          "new c# in { c#!(seen + 1) | for (@m#: Int <- c#) { keep!(key, m#) } }",
+          "let code# <- { rows!(key, seen + 1) } in { *code# }");
 
   private static final String KEEP = "contract keep(@key, @seen: Int) = { rows!(key, seen) }";
+
+  private static final String ORACLE =
+      "new ask, on in { publish ask | on!() | contract ask(@n: Int, ret) = { for (<<- on) { ret!(n) } } }";
 
   private final List<String> serially = new ArrayList<>();
   private final int[] visits = new int[MEMBERS];
   private Random random = new Random(0);
+  private boolean upgrades;
   private Strain strain = Strain.IDLE;
   private World world = new World();
   private String story = "";
@@ -72,38 +69,30 @@ class PassedCallsTest {
   private int names;
 
   static Stream<Arguments> histories() {
-    return IntStream.range(0, Integer.getInteger("tollgate.seeds", 2))
+    return IntStream.range(0, Integer.getInteger("tollgate.seeds", 4))
         .boxed()
-        .flatMap(
-            seed ->
-                Arrays.stream(LookUp.values())
-                    .flatMap(
-                        lookUp ->
-                            Arrays.stream(Strain.values())
-                                .map(strain -> Arguments.of(seed, lookUp, strain))));
+        .flatMap(seed -> Arrays.stream(Strain.values()).map(strain -> Arguments.of(seed, strain)));
   }
 
   @ParameterizedTest
   @MethodSource("histories")
-  void anEntryIsMissingOnlyOnce(int seed, LookUp lookUp, Strain strain) {
-    this.random =
-        new Random(new Random(31L * seed + 4L * lookUp.ordinal() + strain.ordinal()).nextLong());
+  void anEntryIsMissingOnlyOnce(int seed, Strain strain) {
+    this.random = new Random(new Random(4L * seed + strain.ordinal()).nextLong());
     this.strain = strain;
+    this.upgrades = seed % 2 == 1;
     String body =
-        switch (lookUp) {
-          case ONE -> test("key", "seen", this::countOne);
-          case TWO -> test("key", "seen", () -> detours(test("other", "its", this::countTwo)));
-          case EMPTY ->
-              """
+        strain == Strain.IDLE && seed % 4 < 2
+            ? """
               rows!(key, 0) | for (@=key, @seen: Int <- rows) {
                 if (seen == 0) { %s } else { for (@=key, _ <- rows) { %s } }
               }"""
-                  .formatted(countOne(), countOne());
-        };
-    story = "%d %s %s".formatted(seed, lookUp, strain);
+                .formatted(count(), count())
+            : "for (@=key, @seen: Int <- rows) { %s } until now() else { let @seen <- 0 in { %s } }"
+                .formatted(count(), count());
+    story = seed + " " + strain;
     open(body);
     for (int call = 0; call < 30; call++) {
-      deploy(lookUp == LookUp.TWO);
+      deploy();
       if (random.nextInt(8) == 0) {
         cut();
       }
@@ -173,27 +162,151 @@ class PassedCallsTest {
     assertThat(world.history).flatMap(Progress::output).containsExactly("0", "1", "2", "3");
   }
 
-  private String test(String key, String seen, Supplier<String> rest) {
-    return "for (@=%1$s, @%2$s: Int <- rows) { %3$s } until now() else { let @%2$s <- 0 in { %4$s } }"
-        .formatted(key, seen, rest.get(), rest.get());
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new ret in { ask!(n, *ret) | for (_ <- ret) { rows!(n) } }",
+        "ask!(n, *answers) | for (@=n <- answers) { rows!(n) } until now() else { out!(0) }",
+        "rows!(n) at now()"
+      })
+  void anEntryThatIsOnItsWayThroughOthersIsStillWaitedFor(String putsBack) {
+    world.deploy("oracle", ORACLE);
+    world.cut();
+    world.deploy("owner", bank(putsBack));
+    world.cut();
+    world.deploy("ann", "import visit\nvisit!(1) | visit!(1)");
+    finish();
+
+    assertThat(world.history).flatMap(Progress::output).containsExactly("1", "1");
   }
 
-  private String countOne() {
-    return detours(end("key", "seen") + " | out!((n, seen))");
+  @Test
+  void soIsOneThatASecondLookUpHasInHand() {
+    assertThat(answersWhileAnEntryIsInHand("visit!(1)")).containsExactly("1");
   }
 
-  private String countTwo() {
-    return detours(
-        end("key", "seen") + " | " + end("other", "its") + " | out!((n, seen)) | out!((o, its))");
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-lookups-pay-twice.md",
+      withExceptions = AssertionError.class)
+  void evenByAnotherSecondLookUp() {
+    assertThat(answersWhileAnEntryIsInHand("move!(2, 1)")).containsExactly("1");
   }
 
-  private String end(String key, String seen) {
-    String end = pick(ENDS).replace("KEY", key).replace("SEEN", seen);
-    if (strain == Strain.UPGRADED) {
-      end = "new keep in { %s | %s }".formatted(KEEP, end);
-    }
-    boolean copies = strain == Strain.RATIONED && random.nextBoolean();
-    return end + (copies ? " | @\"copies\"!(text)" : "");
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-lookups-pay-twice.md",
+      withExceptions = AssertionError.class)
+  void aCallThatPassesALongOneDoesNotTakeItsEmptyEntry() {
+    world.deploy(
+        "owner",
+        """
+        new visit, spin, rows, out(`rho:io:stdout`) in {
+          publish visit | rows!(1, true) |
+          contract visit(@n: Int, @turns: Nat) = {
+            rows!(n, false) | for (@=n, @isIn: Bool <- rows) { out!(isIn) | if (isIn) { spin!(n, turns) } }
+          } |
+          contract spin(@n, @i) = {
+            if (i > 0) { spin!(n, i - 1) } else { for (@=n, _ <- rows) { rows!(n, true) } }
+          }
+        }""");
+    world.cut();
+    world.deploy("ann", "import visit\nvisit!(1, 100000)");
+    world.deploy("ann", "import visit\nvisit!(1, 0)");
+    world.cut();
+    world.cutAt(world.timeMs + Precedence.PATIENCE_MS);
+    finish();
+
+    assertThat(world.history).flatMap(Progress::output).containsExactly("true", "true");
+  }
+
+  private List<String> answersWhileAnEntryIsInHand(String call) {
+    world.deploy("oracle", ORACLE);
+    world.cut();
+    world.deploy("owner", bank("new ret in { ask!(n, *ret) | for (_ <- ret) { rows!(n) } }"));
+    world.cut();
+    world.deploy("bob", "import move\nmove!(1, 9) | move!(1, 9)");
+    world.deploy("ann", "import move\nimport visit\n" + call);
+    finish();
+    return world.history.stream()
+        .flatMap(it -> it.output().stream())
+        .filter(it -> !it.equals("-9"))
+        .toList();
+  }
+
+  private static String bank(String putsBack) {
+    return """
+        import ask
+        new visit, move, rows, answers, out(`rho:io:stdout`) in {
+          publish visit | publish move | rows!(1) | rows!(2) |
+          contract visit(@n: Int) = { for (@=n <- rows) { out!(n) | %s } until now() else { out!(-n) } } |
+          contract move(@a: Int, @b: Int) = {
+            for (@=a <- rows) {
+              for (@=b <- rows) { rows!(a) | rows!(b) | out!(b) } until now() else { rows!(a) | out!(-b) }
+            } until now() else { out!(-a) }
+          }
+        }"""
+        .formatted(putsBack);
+  }
+
+  @Test
+  void aLoopHoldsNoLaterDeadlineThoughBothBranchesSendOnItsName() {
+    world.deploy(
+        "owner",
+        """
+        new work, spin, status, out(`rho:io:stdout`) in {
+          publish work | contract work(@n: Nat) = { spin!(n) } |
+          contract spin(@i) = { if (i > 0) { spin!(i - 1) } else { status!(0) } } |
+          for (@1 <- status) { status!(2) } until 500 else { status!(3) | out!("refunded") }
+        }""");
+    world.cut();
+    world.deploy("vandal", "import work\nwork!(500000000)");
+    world.cut();
+    world.cutAt(500 + Precedence.PATIENCE_MS);
+
+    assertThat(world.history).flatMap(Progress::output).containsExactly("\"refunded\"");
+  }
+
+  @Test
+  void norDoesOneInAnUpgradeHoldThePublishersOtherPrograms() {
+    world.deploy(
+        "owner",
+        "new work, done in { publish work | upgradable<40> contract work(@fuel: Stack) keeps done = { done!() } }");
+    world.deploy(
+        "owner",
+        """
+        new visit, rows, out(`rho:io:stdout`) in {
+          publish visit | upgradable<40> contract visit(@n) keeps rows = {
+            for (@=n <- rows) { rows!(n) } until now() else { out!("none") }
+          }
+        }""");
+    world.cut();
+    world.deploy(
+        "owner",
+        """
+        import work
+        upgrade contract work(@fuel: Stack) keeps done = {
+          new loop in {
+            {% loop!(100000000) %}[fuel] else Nil |
+            contract loop(@i) = { if (i > 0) { loop!(i - 1) } else { done!() } }
+          }
+        }""");
+    world.cut();
+    Hash loop = world.deploy("vandal", "import work\nwork!(draw(payer, 900000000))");
+    world.cut();
+    world.cutAt(Precedence.PATIENCE_MS + 100);
+    world.deploy("ann", "import visit\nvisit!(1)");
+    world.cut();
+    world.cut();
+
+    assertThat(world.progressOf(loop).getLast().phase()).isEqualTo(Progress.Phase.RUNNING);
+    assertThat(world.history).flatMap(Progress::output).containsExactly("\"none\"");
+  }
+
+  private String count() {
+    String end = upgrades ? "new keep in { %s | %s }".formatted(KEEP, pick(ENDS)) : pick(ENDS);
+    boolean copies = strain == Strain.RATIONED && !upgrades && random.nextBoolean();
+    return detours(end + (copies ? " | @\"copies\"!(text)" : "") + " | out!((n, seen))");
   }
 
   private String detours(String next) {
@@ -220,19 +333,16 @@ class PassedCallsTest {
     Budget slow = new Budget(slice, slice, 8 * slice, 4 * slice, 1_000, 100_000);
     Tariff tariff = strain == Strain.RATIONED ? CollectorTest.SCARCE : Tariff.DEVELOPMENT;
     world = new World(Edition.NEWEST, strain == Strain.IDLE ? Budget.DEFAULT : slow, tariff);
-    String keys = random.nextInt(4) == 0 ? "n; @other <- o" : "(n, 0); @other <- (o, 0)";
-    String keyed = "{ let @key <- %s in { %s } }".formatted(keys, body);
-    String visit = "contract visit(@n, @o, @work) keeps rows, notes, turn = " + keyed;
+    String key = random.nextInt(4) == 0 ? "n" : "(n, 0)";
+    String keyed = "{ let @key <- %s in { %s } }".formatted(key, body);
+    String visit = "contract visit(@n, @work) keeps rows, notes, turn = " + keyed;
     String drop =
         random.nextBoolean()
-            ? "contract drop(@n, @o, @work) = "
-            : "contract drop(@n, @o, @work) = { later!(n, o, work) at now() + 5 } |"
-                + " contract later(@n, @o, @work) = ";
+            ? "contract drop(@n, @work) = "
+            : "contract drop(@n, @work) = { later!(n, work) at now() + 5 } |"
+                + " contract later(@n, @work) = ";
     upgrade = "import visit\nnew out(`rho:io:stdout`) in { upgrade %s }".formatted(visit);
-    String first =
-        strain == Strain.UPGRADED
-            ? "upgradable<30000> " + visit
-            : "contract visit(@n, @o, @work) = " + keyed;
+    String first = upgrades ? "upgradable<30000> " + visit : "contract visit(@n, @work) = " + keyed;
     String holds = spinning("turn!()").replace("#", "");
     String club =
         """
@@ -255,10 +365,10 @@ class PassedCallsTest {
     }
   }
 
-  private void deploy(boolean countsTwo) {
+  private void deploy() {
     int work = strain == Strain.IDLE ? 0 : random.nextInt(2);
     String user = "user " + random.nextInt(6);
-    if (strain == Strain.UPGRADED && random.nextInt(6) == 0) {
+    if (upgrades && random.nextInt(6) == 0) {
       world.deploy("owner", upgrade);
     } else if (random.nextInt(6) == 0) {
       world.deploy(user, "import hold\nhold!(%d)".formatted(work));
@@ -267,10 +377,8 @@ class PassedCallsTest {
       List<String> calls = new ArrayList<>();
       do {
         int member = random.nextInt(MEMBERS);
-        int other = (member + random.nextInt(1, MEMBERS)) % MEMBERS;
-        calls.add("%s!(%d, %d, %d)".formatted(name, member, other, work));
-        (countsTwo ? List.of(member, other) : List.of(member))
-            .forEach(it -> serially.add("(%d, %d)".formatted(it, visits[it]++)));
+        calls.add("%s!(%d, %d)".formatted(name, member, work));
+        serially.add("(%d, %d)".formatted(member, visits[member]++));
       } while (random.nextInt(4) == 0);
       world.deploy(user, "import %s\n%s".formatted(name, String.join(" | ", calls)));
     }

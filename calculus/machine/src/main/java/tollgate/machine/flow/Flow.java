@@ -33,7 +33,6 @@ public final class Flow {
   private final boolean importsUpgradable;
   int callerReads;
   boolean hasWidestSend;
-  boolean needsWholeCalls;
   boolean quotesRetirement;
   boolean joinsStacks;
   boolean splitsStacks;
@@ -118,11 +117,6 @@ public final class Flow {
   /** Whether it is a first version or an upgrade. */
   public boolean sharesNames() {
     return isUpgradable || isUpgrade();
-  }
-
-  /** Whether it is one that {@link Overlaps} finds. */
-  public boolean needsWholeCalls() {
-    return needsWholeCalls;
   }
 
   /** Who chose the name that a send goes to. */

@@ -50,10 +50,6 @@ public final class Lock {
     hasTimer |= isTimer;
   }
 
-  boolean isOfRoot() {
-    return maker.isRoot();
-  }
-
   /** The bodies that call on it. */
   Set<Site> callers() {
     return holdsState() ? Set.of() : senders;

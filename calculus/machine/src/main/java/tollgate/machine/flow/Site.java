@@ -17,13 +17,6 @@ public final class Site {
   final List<Variable> channels = new ArrayList<>(1);
   final List<Expr> expectedCallers = new ArrayList<>(0);
   final BitSet refilled = new BitSet(0);
-  final BitSet peeks = new BitSet(0);
-
-  /** The binds that compare a part of a message with a variable. */
-  final BitSet keyed = new BitSet(0);
-
-  /** For each bind, the variable that its first field must equal, if there is one. */
-  final List<@Nullable Variable> keys = new ArrayList<>(1);
 
   /** Where it sends on the names of its own binds. */
   final List<Integer> refilledAt = new ArrayList<>(0);
@@ -40,11 +33,8 @@ public final class Site {
   boolean hasFields;
   boolean asksForNow;
   boolean fillsInElse;
-  boolean putsBack;
-  boolean maySupply;
-  boolean takesEmptyEntry;
   boolean holdsEntry;
-  boolean answersAtOnce;
+  boolean maySupply;
   boolean isQuote;
   int at;
 
@@ -126,24 +116,14 @@ public final class Site {
     return asksForNow || fillsInElse;
   }
 
-  /** Whether its deadline is {@code now()}, or both of its branches send on its one name. */
-  public boolean testsEntry() {
-    return asksForNow || (fillsInElse && putsBack);
+  /** Whether it waits until {@code now()} with a message in hand that such a receive tests for. */
+  public boolean holdsEntry() {
+    return holdsEntry;
   }
 
   /** Whether it or its {@code else} is one of the {@link Suppliers}. */
   public boolean maySupply() {
     return maySupply;
-  }
-
-  /** Whether it waits until {@code now()} with an entry in hand: see {@link Overlaps}. */
-  public boolean holdsEntry() {
-    return holdsEntry;
-  }
-
-  /** Whether it is a look-up in a program that has such a receive. */
-  public boolean answersAtOnce() {
-    return answersAtOnce;
   }
 
   /** The slots of the captured names whose messages it has in hand, and may put back. */

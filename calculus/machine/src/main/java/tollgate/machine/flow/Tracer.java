@@ -15,7 +15,7 @@ import tollgate.kernel.Program;
 /** Walks one body with a frame of {@link Variable}s. The kernel's limit bounds the recursion. */
 final class Tracer {
   private final Flow flow;
-  private final Wiring wiring;
+  private final Suppliers suppliers;
   private final Site site;
   private final List<Variable> frame;
 
@@ -27,12 +27,9 @@ final class Tracer {
 
   private int callerUses;
 
-  /** How many terms that choose a path stand around the one that is being walked. */
-  private int branches;
-
-  private Tracer(Flow flow, Wiring wiring, @Nullable Site outer, List<Variable> captures) {
+  private Tracer(Flow flow, Suppliers suppliers, @Nullable Site outer, List<Variable> captures) {
     this.flow = flow;
-    this.wiring = wiring;
+    this.suppliers = suppliers;
     this.site = new Site(outer, captures);
     this.frame = new ArrayList<>(captures);
   }
@@ -47,10 +44,9 @@ final class Tracer {
     header
         .subList(end - program.header().publications().size(), end)
         .forEach(name -> name.isPublished = true);
-    Wiring wiring = new Wiring();
-    new Tracer(flow, wiring, null, header).walk(program.body());
-    Overlaps.mark(wiring, flow);
-    Suppliers.mark(wiring, flow);
+    Suppliers suppliers = new Suppliers();
+    new Tracer(flow, suppliers, null, header).walk(program.body());
+    suppliers.mark(flow);
   }
 
   /** Walks a term, and returns whether every path through it retires. */
@@ -59,8 +55,6 @@ final class Tracer {
     walked.add(proc);
     statement = proc;
     callerUses = 0;
-    int choices = chooses(proc) ? 1 : 0;
-    branches += choices;
     boolean retires =
         switch (proc) {
           case Proc.Par par -> walkAll(par.parts()) > 0;
@@ -88,22 +82,12 @@ final class Tracer {
             yield false;
           }
         };
-    branches -= choices;
     if (retires) {
       List<Proc> inside = walked.subList(first, walked.size());
       flow.boundToRetire.addAll(inside);
       inside.clear();
     }
     return retires;
-  }
-
-  /** A {@code let} is a match with one case. */
-  private static boolean chooses(Proc proc) {
-    return switch (proc) {
-      case Proc.If _, Proc.Try _, Proc.Split _, Proc.Fund _ -> true;
-      case Proc.Match match -> match.cases().size() > 1;
-      default -> false;
-    };
   }
 
   /** Returns how many of them retire. */
@@ -153,7 +137,7 @@ final class Tracer {
       case Proc.Receive receive -> receive(receive);
       case Proc.Eval eval -> {
         value(eval.code());
-        wiring.sends().add(new Wiring.Send(site, wiring.unknown(), null, eval.at(), false));
+        suppliers.noteEval(site, eval.at());
       }
       case Proc.Fund fund -> {
         Tracer inner = enter(fund.body());
@@ -176,6 +160,7 @@ final class Tracer {
   private void send(Proc.Send send) {
     Variable channel = evaluate(send.channel());
     flow.channels.put(send, channel);
+    suppliers.noteSend(site, channel, send.at());
     if (site.elseOf != null && site.elseOf.channels.equals(List.of(channel))) {
       site.elseOf.fillsInElse = true;
       channel.noteFilledByElse(send.at());
@@ -186,11 +171,10 @@ final class Tracer {
         site.refilledAt.add(send.at());
       }
     }
-    Site holder = site;
-    while (channel.takers > 0 && !holder.channels.contains(channel) && holder.owe(channel)) {
+    for (Site holder = site;
+        channel.takers > 0 && !holder.channels.contains(channel) && holder.owe(channel); ) {
       holder = holder.outer();
     }
-    holder.putsBack |= holder.channels.contains(channel);
     if (channel.isPublished && site.called != null && site.called.channels.contains(channel)) {
       flow.recursions.put(send, site.called);
     }
@@ -199,14 +183,8 @@ final class Tracer {
     if (channel.lock != null) {
       channel.lock.noteSend(site, arity, send.timeMs() != null);
     }
-    Variable key = null;
     for (int i = 0; i < arity; i++) {
-      Variable field = value(send.arguments().get(i));
-      field.flowsInto(channel.field(arity, i));
-      key = i == 0 ? field : key;
-    }
-    if (!channel.isConsole()) {
-      wiring.sends().add(new Wiring.Send(site, channel, key, send.at(), branches == 0));
+      value(send.arguments().get(i)).flowsInto(channel.field(arity, i));
     }
     if (send.timeMs() != null) {
       value(send.timeMs());
@@ -221,7 +199,6 @@ final class Tracer {
     inner.site.at = receive.at();
     for (Proc.Bind bind : receive.binds()) {
       Variable channel = evaluate(bind.channel());
-      inner.noteKey(bind);
       inner.site.channels.add(channel);
       int arity = bind.patterns().size();
       inner.site.hasFields |= arity > 0;
@@ -243,30 +220,10 @@ final class Tracer {
       if (inner.site.fillsInElse) {
         inner.site.refilledAt.forEach(inner.site.channels.getFirst()::noteFilledByElse);
       }
+      if (inner.site.asksForNow) {
+        suppliers.noteTest(inner.site, otherwise.site);
+      }
     }
-  }
-
-  /** Call it before the bind's channel is added. */
-  private void noteKey(Proc.Bind bind) {
-    int index = site.channels.size();
-    List<Pattern> fields = bind.patterns();
-    site.peeks.set(index, bind.peek());
-    site.keyed.set(index, fields.stream().anyMatch(Tracer::comparesWithVariable));
-    site.keys.add(
-        !fields.isEmpty() && fields.getFirst() instanceof Pattern.Same same
-            ? frame.get(same.slot())
-            : null);
-  }
-
-  private static boolean comparesWithVariable(Pattern pattern) {
-    return switch (pattern) {
-      case Pattern.Same _ -> true;
-      case Pattern.And both ->
-          comparesWithVariable(both.left()) || comparesWithVariable(both.right());
-      case Pattern.Compound compound ->
-          compound.items().stream().anyMatch(Tracer::comparesWithVariable);
-      default -> false;
-    };
   }
 
   /** Notes whether a receive is one whose sender {@code caller()} names. */
@@ -286,10 +243,7 @@ final class Tracer {
   }
 
   private Tracer enter(Body body) {
-    Tracer inner =
-        new Tracer(flow, wiring, site, body.captures().stream().map(frame::get).toList());
-    wiring.bodies().add(inner.site);
-    return inner;
+    return new Tracer(flow, suppliers, site, body.captures().stream().map(frame::get).toList());
   }
 
   /** Walks a body inside this one, and returns whether it may retire. */

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
-import tollgate.kernel.Op;
 
 /** All the values that one binder or expression can have. A capture or an alias is the same one. */
 final class Variable {
@@ -61,20 +60,6 @@ final class Variable {
 
   boolean isPassedOn() {
     return isPassedOn;
-  }
-
-  boolean isConsole() {
-    return definition instanceof Expr.Apply(_, Op op, _) && (op == Op.STDOUT || op == Op.STDERR);
-  }
-
-  /** Whether it is a new name that some later body than the root makes. */
-  boolean isLocal() {
-    return lock != null && !lock.isOfRoot();
-  }
-
-  /** Whether it is also handed to others, as a name to answer on is. */
-  boolean isForAnswers() {
-    return isLocal() && isPassedOn;
   }
 
   /** Whether it is put in a message or another value, and not paid out. */

@@ -197,8 +197,8 @@ public final class Agenda {
     queues.fileAll();
   }
 
-  /** Whether a {@linkplain #fileTasks filed} task holds such a message on a private name. */
-  public boolean carries(Port port, Predicate<Message> test) {
+  /** Whether a {@linkplain #fileTasks filed} task has a private name in such a cargo. */
+  public boolean carries(Port port, Predicate<Cargo> test) {
     return queues.carries(port, test);
   }
 

@@ -12,7 +12,7 @@ import tollgate.machine.value.Name;
  * @param messages those that it has taken from their channels, or is taking there
  * @param owed the names whose messages an earlier body took, and that it may put back
  */
-record Cargo(List<Message> messages, List<Name> owed) {
+public record Cargo(List<Message> messages, List<Name> owed) {
   static Cargo of(Task task) {
     Cargo cargo = new Cargo(new ArrayList<>(), new ArrayList<>());
     if (task.work() instanceof Task.Firing firing) {
@@ -35,9 +35,12 @@ record Cargo(List<Message> messages, List<Name> owed) {
     return names;
   }
 
-  boolean mayBring(Port port, Predicate<Message> test) {
-    return owed.stream().anyMatch(name -> isOn(name, port))
-        || messages.stream().anyMatch(it -> it.port().id().equals(port.id()) && test.test(it));
+  public boolean mayBring(Port port, Predicate<Message> test) {
+    return owed.stream().anyMatch(name -> isOn(name, port)) || has(port, test);
+  }
+
+  public boolean has(Port port, Predicate<Message> test) {
+    return messages.stream().anyMatch(it -> it.port().id().equals(port.id()) && test.test(it));
   }
 
   private static boolean isOn(Name name, Port port) {

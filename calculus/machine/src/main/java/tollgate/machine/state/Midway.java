@@ -7,10 +7,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
-import tollgate.machine.flow.Flow;
 import tollgate.machine.flow.Site;
 import tollgate.machine.state.TableKey.Part;
-import tollgate.machine.state.Timetable.Alarm;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Code;
 import tollgate.machine.value.Name;
@@ -18,21 +16,26 @@ import tollgate.machine.value.Value;
 
 /**
  * The index of the calls that have begun, and may yet lead to an entry that their program tests
- * for. They are filed by author, and an upgrade's by its publisher, since a first version does not
- * know its successors.
+ * for. They are filed by author. An upgrade is known by the names of its first version that it
+ * holds, so that a look-up in any version finds the calls in all.
  */
 public final class Midway {
   private static final Gate IS_KEPT = Gate.since(5);
 
-  /** A holder is a test that has an entry in hand. */
   private enum Kind {
+    /** A task of a short run. */
     SHORT,
     LONG,
-    ELSE_OF_HOLDER,
-    PARKED_HOLDER
+    /** A task that waits for room, or for the rest of its run. */
+    ASIDE,
+    /** A test that has an entry in hand, or its {@code else}. */
+    HOLDER
   }
 
-  private static final List<Kind> TASKS = List.of(Kind.SHORT, Kind.LONG);
+  private static final List<Kind> TASKS = List.of(Kind.SHORT, Kind.LONG, Kind.ASIDE);
+
+  /** An upgrade is left out once so many later ones have receives waiting. */
+  private static final int VERSIONS_MAX = 32;
 
   private final boolean isKept;
   private final Pager pager;
@@ -48,24 +51,25 @@ public final class Midway {
     if (!isKept) {
       return;
     }
-    Kind ofRun = run.standing() == Run.Standing.LONG ? Kind.LONG : Kind.SHORT;
-    Kind kind = isElseOfHolder(task) ? Kind.ELSE_OF_HOLDER : ofRun;
-    SortedSet<Long> groups = groupsOf(task);
-    if (!groups.isEmpty() && !waitsForAWholeCall(task)) {
-      groups.forEach(it -> table().file(keyOf(it, kind, task.run(), task.serial()), 0, isAdded));
+    for (long group : groupsOf(task)) {
+      table().file(keyOf(group, kindOf(task, run), task.run(), task.serial()), 0, isAdded);
     }
   }
 
   void file(Continuation parked, boolean isAdded) {
-    if (isKept && parked.site().holdsEntry()) {
-      TableKey key = keyOf(groupOf(parked.author()), Kind.PARKED_HOLDER, 0, parked.serial());
+    if (!isKept) {
+      return;
+    }
+    if (parked.site().holdsEntry()) {
+      for (long group : groupsOf(parked)) {
+        table().file(keyOf(group, Kind.HOLDER, 0, parked.serial()), 0, isAdded);
+      }
+    }
+    for (long first : firstVersionsIn(parked)) {
+      // The newest first.
+      TableKey key = Part.SOLE.at(first, -parked.author().serial(), parked.serial(), 0);
       table().file(key, 0, isAdded);
     }
-  }
-
-  /** Whether a task is of such a call, or would be once it is under way. */
-  public static boolean isOfACall(Task task) {
-    return !groupsOf(task).isEmpty();
   }
 
   /**
@@ -74,20 +78,12 @@ public final class Midway {
    */
   public boolean hasAnyFor(Continuation test) {
     List<Kind> kinds = test.site().holdsEntry() ? TASKS : List.of(Kind.values());
-    return first(groupsAround(test.author(), test), kinds) != null;
+    return first(groupsAround(test), kinds) != null;
   }
 
-  /** A filed task of such a call, around another task and its {@linkplain Task#host host}. */
-  public @Nullable Task firstAround(Task task, Author host) {
-    Continuation fired = task.work() instanceof Task.Firing firing ? firing.continuation() : null;
-    List<Kind> kinds =
-        isElseOfHolder(task) ? TASKS : List.of(Kind.SHORT, Kind.LONG, Kind.ELSE_OF_HOLDER);
-    return taskAt(first(groupsAround(host, fired), kinds));
-  }
-
-  /** The same around a contract, of those that a run may not pass: short runs' and its own. */
+  /** A task of such a call around a contract that a run may not pass: a short run's, or its own. */
   public @Nullable Task firstNotToPass(Continuation contract, long run) {
-    SortedSet<Long> groups = groupsAround(contract.author(), contract);
+    SortedSet<Long> groups = groupsAround(contract);
     for (long group : groups) {
       Table.Entry own = table().first(keyOf(group, Kind.LONG, run, 0), 3);
       if (own != null) {
@@ -113,21 +109,44 @@ public final class Midway {
     return null;
   }
 
-  private static SortedSet<Long> groupsAround(Author author, @Nullable Continuation receive) {
-    Flow flow = author.code().flow();
-    SortedSet<Long> groups = new TreeSet<>(Set.of(author.serial()));
-    if (flow.sharesNames()) {
-      groups.add(upgradesBy(author));
-    }
-    if (flow.isUpgrade() && receive != null) {
-      receive.ports().forEach(port -> addFirstVersion(port.anchor(), author, groups));
-      receive.values().forEach(value -> addFirstVersion(value, author, groups));
+  private SortedSet<Long> groupsAround(Continuation receive) {
+    SortedSet<Long> groups = groupsOf(receive);
+    if (receive.author().code().flow().sharesNames()) {
+      List.copyOf(groups).forEach(first -> addUpgradesOf(first, groups));
     }
     return groups;
   }
 
+  private void addUpgradesOf(long first, Set<Long> groups) {
+    Table.Entry next = table().first(Part.SOLE.at(first, Long.MIN_VALUE), 1);
+    while (next != null && groups.size() < VERSIONS_MAX) {
+      groups.add(-next.key().b());
+      next = table().first(Part.SOLE.at(first, next.key().b() + 1), 1);
+    }
+  }
+
+  private static SortedSet<Long> groupsOf(Continuation receive) {
+    SortedSet<Long> groups = firstVersionsIn(receive);
+    groups.add(receive.author().serial());
+    return groups;
+  }
+
+  /** If it is an upgrade's, the publisher's earlier deployments whose private names it has. */
+  private static SortedSet<Long> firstVersionsIn(Continuation receive) {
+    SortedSet<Long> firsts = new TreeSet<>();
+    Author upgrade = receive.author();
+    if (upgrade.code().flow().isUpgrade()) {
+      receive.ports().forEach(port -> addFirstVersion(port.anchor(), upgrade, firsts));
+      receive.values().forEach(value -> addFirstVersion(value, upgrade, firsts));
+    }
+    return firsts;
+  }
+
   private static void addFirstVersion(@Nullable Value value, Author upgrade, Set<Long> groups) {
-    if (value instanceof Name kept && kept.owner().deployer().equals(upgrade.deployer())) {
+    if (value instanceof Name kept
+        && !kept.published()
+        && kept.owner().serial() < upgrade.serial()
+        && kept.owner().deployer().equals(upgrade.deployer())) {
       groups.add(kept.owner().serial());
     }
   }
@@ -135,19 +154,17 @@ public final class Midway {
   private static SortedSet<Long> groupsOf(Task task) {
     SortedSet<Long> groups = new TreeSet<>();
     switch (task.work()) {
-      case Task.Start start when maySupply(start) -> groups.add(groupOf(start.author()));
+      case Task.Start start when maySupply(start) -> {
+        groups.add(start.author().serial());
+        if (start.author().code().flow().isUpgrade()) {
+          start.frame().forEach(value -> addFirstVersion(value, start.author(), groups));
+        }
+      }
       case Task.Firing firing when !isABeginning(firing) -> add(firing.continuation(), groups);
       case Task.Delivery delivery -> delivery.terms().forEach(term -> add(term, groups));
       default -> {}
     }
     return groups;
-  }
-
-  /** Such a task is served after the call that is under way, which must not wait for it in turn. */
-  private static boolean waitsForAWholeCall(Task task) {
-    Author host = task.isUnderWay() ? null : task.host();
-    Flow flow = host == null ? null : host.code().flow();
-    return flow != null && flow.needsWholeCalls() && !flow.sharesNames();
   }
 
   private static boolean maySupply(Task.Start start) {
@@ -163,37 +180,35 @@ public final class Midway {
         : firing.beginsACall();
   }
 
-  private static boolean isElseOfHolder(Task task) {
-    return task.work() instanceof Task.Firing firing
+  private static Kind kindOf(Task task, Run run) {
+    if (task.work() instanceof Task.Firing firing
         && firing.messages().isEmpty()
-        && firing.continuation().site().holdsEntry();
+        && firing.continuation().site().holdsEntry()) {
+      return Kind.HOLDER;
+    }
+    if (task.author() == Task.NO_AUTHOR || task.turn() != Task.Turn.USUAL) {
+      return Kind.ASIDE;
+    }
+    return run.standing() == Run.Standing.LONG ? Kind.LONG : Kind.SHORT;
   }
 
   private static void add(Term term, Set<Long> groups) {
     if (term instanceof Continuation receive && receive.site().maySupply()) {
-      groups.add(groupOf(receive.author()));
+      groups.addAll(groupsOf(receive));
     } else if (term instanceof Message message && message.port().anchor() != null) {
       Name name = message.port().anchor();
       Author owner = name.owner();
       Message.Sender sender = message.sender();
       boolean isOfAnUpgrade =
           sender.author() > owner.serial() && sender.deployer().equals(owner.deployer());
-      if (isOfAnUpgrade && !name.published()) {
+      boolean maySupply =
+          sender.author() == owner.serial()
+              ? owner.code().flow().maySupplyAt(sender.at())
+              : isOfAnUpgrade && !name.published();
+      if (maySupply) {
         groups.add(owner.serial());
-      } else if (sender.author() == owner.serial()
-          && owner.code().flow().maySupplyAt(sender.at())) {
-        groups.add(groupOf(owner));
       }
     }
-  }
-
-  private static long groupOf(Author author) {
-    return author.code().flow().isUpgrade() ? upgradesBy(author) : author.serial();
-  }
-
-  /** No serial is negative. */
-  private static long upgradesBy(Author publisher) {
-    return ~Alarm.signerOf(publisher.deployer());
   }
 
   private static TableKey keyOf(long group, Kind kind, long run, long serial) {

@@ -2,12 +2,10 @@ package tollgate.machine.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Node;
 import tollgate.machine.value.Author;
-import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Weight;
@@ -57,25 +55,6 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
 
   public Turn turn() {
     return Turn.of(serial);
-  }
-
-  /** The deployment in whose queue it waits, if it has that one's code or is bound for its name. */
-  public @Nullable Author host() {
-    Stream<Author> involved =
-        switch (work) {
-          case Start start -> Stream.of(start.author());
-          case Firing firing -> Stream.of(firing.continuation().author());
-          case Delivery delivery -> delivery.terms().stream().flatMap(Task::involvedIn);
-          case Payment _, Chore _ -> Stream.empty();
-        };
-    return involved.filter(it -> it.serial() == author).findFirst().orElse(null);
-  }
-
-  private static Stream<Author> involvedIn(Term term) {
-    Stream<Author> owners = Stream.ofNullable(term.ports().getFirst().anchor()).map(Name::owner);
-    return term instanceof Continuation receive
-        ? Stream.concat(Stream.of(receive.author()), owners)
-        : owners;
   }
 
   public sealed interface Work {

@@ -104,8 +104,8 @@ final class TaskQueues {
     filedTasksOf(run).forEach(task -> trace(task, true));
   }
 
-  /** Whether a filed task may bring a private name's port a message that passes a test. */
-  boolean carries(Port port, Predicate<Message> test) {
+  /** Whether a filed task has a private name in a cargo that passes a test. */
+  boolean carries(Port port, Predicate<Cargo> test) {
     Name name = Cargo.privateNameOf(port);
     if (name == null || tally.tasks == 0) {
       return false;
@@ -113,7 +113,7 @@ final class TaskQueues {
     TableKey first = Part.CARRIED.at(name.run(), name.index());
     for (Iterator<Table.Entry> all = pager.table(port.owner()).from(first, 2); all.hasNext(); ) {
       TableKey key = all.next().key();
-      if (Cargo.of(terms.task(key.d(), key.c())).mayBring(port, test)) {
+      if (test.test(Cargo.of(terms.task(key.d(), key.c())))) {
         return true;
       }
     }
