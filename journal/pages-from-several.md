@@ -31,6 +31,7 @@ and a receipt about the subject that the page lacks makes it a false answer. The
 | A read ends in time | The page is cut short where the proof has got to after a second |
 | A liar cannot make a reader crawl | The furthest proved page is taken, and a page ends at a receipt or a height. k unproved pages that differ are taken only if they agree on a receipt or 1,000 heights |
 | Many followers do not crowd the archive | A client asks each validator for one page of cuts at a time, and remembers whom the last 40,000 or so receipts were about |
+| It works on a thin link | It asks for 16 cuts at first, for twice as many after a quick answer, and for one after a time-out |
 | It works going back | Large cuts end an answer early, at the wrong end. The client then asks for fewer |
 
 [Taking one archive's word](bugs/liar-passes-a-crowded-archive.md) was far quicker, and took four fixes without becoming safe. `PageTallyTest` tries 20,000 random mixes of pruning, silence and lies.

@@ -265,6 +265,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A stranger's code that a call wakes can make that call wait for room](strangers-code-stops-a-run.md) | E | [`HeldUpTest.aStrangersCodeThatACallWakesDoesNotStopIt`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItUseUpTheDepositFirstOrGetLost`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`RationedHistoriesTest.soItIsWhileStrangersListenAndTheirCodeAllRuns`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [The switch to rules 5 locks a purse that is bound to some built programs](switch-locks-bound-purse.md) | `machine/bound-purse-locked` | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) |
+| [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
 | [An amount times the time that had passed overflowed, and locked the pot](time-overflows-a-product.md) | `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product`, `programs4/split-part-hides-product`, `programs4/timer-count-product-voids` | [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aProductOfAPaymentIsSparedOnlyIfLessWouldDo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.aCountOfItsOwnTokensGoesUpToWhatItDraws`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After trouble had ended, a paused leader still cost 3 to 8 s](timeouts-stay-stretched.md) | `core/timeouts-stay-stretched` | [`SlowLinksTest.onceLinksAreQuickAgainAPausedLeaderIsReplacedWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java), [`SlowLinksTest.soItIsOnceCutsAreNoLongerLost`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |

@@ -2,10 +2,8 @@ import { demand } from "./codec.js";
 import { keyOf } from "./events.js";
 import type { History, Pages } from "./history.js";
 import { formatCursor, type Leg, parseCursor, type Place } from "./place.js";
-import type { ProvedCuts } from "./proved-cuts.js";
+import { HEIGHTS_MAX, type ProvedCuts } from "./proved-cuts.js";
 
-/** The most cuts that one request can bring. */
-export const HEIGHTS_MAX = 1000;
 const WHILE_MS = 1_000;
 
 /**
@@ -33,7 +31,7 @@ export async function provedPart(all: ProvedCuts, pages: Pages, leg: Leg, page: 
     if (!leg.isPast(reach, proved) || low > high) return upTo(reach, page.more);
     const hasMoved = proved !== leg.from;
     if (hasMoved && performance.now() > endMs) return upTo(proved, true);
-    const count = Math.min(heightsMax, high - low + 1);
+    const count = Math.min(heightsMax, all.heightsMaxAt(pages.peer), high - low + 1);
     const first = leg.isForward ? low : high - count + 1;
     const cuts = await all.from(pages, first, count).catch((thrown: unknown) => {
       if (!hasMoved) throw thrown;
@@ -46,7 +44,7 @@ export async function provedPart(all: ProvedCuts, pages: Pages, leg: Leg, page: 
       // Large cuts end an answer early, and going back it is its last heights that come next.
       heightsMax = Math.ceil(cuts.length / 2);
     } else {
-      [proved, heightsMax] = [leg.endOf(first), Math.min(2 * count, HEIGHTS_MAX)];
+      [proved, heightsMax] = [leg.endOf(first), 2 * count];
     }
   }
 }

@@ -1,9 +1,9 @@
 import type { News } from "./events.js";
 import type { History } from "./history.js";
-import { HEIGHTS_MAX } from "./page-proof.js";
 import { FIRST, formatCursor, Leg, parseCursor, type Place } from "./place.js";
 import { LAG_HEIGHTS_MAX } from "./present.js";
 import { ApiError } from "./problem.js";
+import { HEIGHTS_MAX } from "./proved-cuts.js";
 import type { Tally } from "./tally.js";
 
 /** That a validator has pruned a page, and where it has receipts again. */

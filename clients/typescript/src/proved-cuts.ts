@@ -2,6 +2,7 @@ import { Decoder, demand } from "./codec.js";
 import type { Committee } from "./committee.js";
 import { keysOf } from "./events.js";
 import type { Pages } from "./history.js";
+import type { Peer } from "./peer.js";
 import type { Place } from "./place.js";
 import { ApiError } from "./problem.js";
 import { leafOf, rootAfter, VERSION } from "./proofs.js";
@@ -12,6 +13,12 @@ import { inTurn } from "./turns.js";
 const KEYS_MAX = 150_000;
 const TURN_MS_MAX = 5_000;
 const RECEIPTS_IN_A_STEP = 200;
+/** The most cuts that one request can bring. */
+export const HEIGHTS_MAX = 1000;
+/** Twice such an answer still comes in time. */
+const QUICK_MS = 3_000;
+/** A request for fewer is slow from the crowd or the distance, more likely than from its size. */
+const FEW_HEIGHTS = 16;
 
 /** Where in one cut each subject's receipts are, by the subject's key. */
 export type Contents = ReadonlyMap<string, readonly Place[]>;
@@ -22,7 +29,13 @@ export type Contents = ReadonlyMap<string, readonly Place[]>;
  */
 export class ProvedCuts {
   readonly #recent = new Map<number, Contents>();
+  readonly #heightsMax = new Map<Peer, number>();
   #keys = 0;
+
+  /** How many to ask for at once, so that they come in time on a thin link too. */
+  heightsMaxAt(peer: Peer): number {
+    return this.#heightsMax.get(peer) ?? FEW_HEIGHTS;
+  }
 
   /** Those of a height, and of as many that follow it as come at once, up to `limit`. */
   async from(pages: Pages, first: number, limit: number): Promise<Contents[]> {
@@ -34,18 +47,33 @@ export class ProvedCuts {
     }
     try {
       if (this.#recent.has(first)) return this.#known(first, limit);
-      const bytes = await peer.fetch({ path: `/v1/cuts?from=${first}&limit=${limit}` }, signal);
+      const askedMs = performance.now();
+      const path = `/v1/cuts?from=${first}&limit=${Math.min(limit, this.heightsMaxAt(peer))}`;
+      signal.throwIfAborted();
+      const bytes = await peer.fetch({ path }, signal).catch((thrown: unknown) => {
+        if (ApiError.of(thrown, "").code === "unreachable") this.#heightsMax.set(peer, 1);
+        throw thrown;
+      });
+      const tookMs = performance.now() - askedMs;
       const steps = verify(new Decoder(bytes), committee, first, limit);
       return await offTheClock(async () => {
         for (;;) {
           const step = await inTurn(() => steps.next());
-          if (step.done) return this.#noted(step.value, first);
+          if (step.done) {
+            this.#widen(peer, step.value.length, tookMs);
+            return this.#noted(step.value, first);
+          }
           signal.throwIfAborted();
         }
       });
     } finally {
       peer.cutReads.leave();
     }
+  }
+
+  #widen(peer: Peer, heights: number, tookMs: number): void {
+    const wider = Math.min(2 * heights, tookMs < QUICK_MS ? HEIGHTS_MAX : FEW_HEIGHTS);
+    this.#heightsMax.set(peer, Math.max(this.heightsMaxAt(peer), wider));
   }
 
   #known(first: number, limit: number): Contents[] {

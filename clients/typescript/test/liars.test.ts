@@ -259,6 +259,16 @@ test("the one archive proves its pages, however few cuts fit an answer", async (
   assert.deepEqual(await heardBy(client), cursors);
 });
 
+test("the one archive is asked for fewer cuts once they do not come in time", async (t) => {
+  const thin = onlyAt(/cuts/, (response, asked) =>
+    (Number(asked.url.searchParams.get("limit")) > 2 ? hangingUp : passingOn)(response, asked),
+  );
+  const standIns = [thin, ...Array<StandIn>(3).fill(keepingFrom(heightAt(all.length - 1) + 1))];
+  const { client } = await clientOf(net.network, t, standIns);
+  const from = String(Math.max(0, heightAt(0) - 6));
+  assert.deepEqual(await heardBy(client, undefined, from), cursors);
+});
+
 test("cuts that lack a receipt, or are of other heights, prove nothing", async (t) => {
   const forging = async (url: URL, forge: (cuts: Buffer) => Buffer) =>
     forge(Buffer.from(await (await fetch(url, { headers: BINARY })).arrayBuffer()));

@@ -52,7 +52,7 @@ final class PageProof {
     if (hasMoved && System.nanoTime() - startNanos > WHILE_NANOS) {
       return CompletableFuture.completedFuture(upTo(proved, true));
     }
-    int count = (int) Math.min(heightsMax, high - low + 1);
+    int count = (int) Math.min(Math.min(heightsMax, cuts.heightsMaxAt(validator)), high - low + 1);
     long first = leg.isForward() ? low : high - count + 1;
     CompletableFuture<History> further =
         cuts.from(validator, first, count).thenCompose(it -> onCuts(it, proved, first, count));
@@ -68,9 +68,7 @@ final class PageProof {
       return past(leg.endOf(first + got - 1), Cuts.HEIGHTS_MAX);
     }
     // Large cuts end an answer early, and going back it is its last heights that come next.
-    return got < count
-        ? past(proved, Math.ceilDiv(got, 2))
-        : past(leg.endOf(first), Math.min(2 * count, Cuts.HEIGHTS_MAX));
+    return got < count ? past(proved, Math.ceilDiv(got, 2)) : past(leg.endOf(first), 2 * count);
   }
 
   private boolean isLeftOut(Place place) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -26,6 +27,12 @@ final class ProvedCuts {
   private static final long KEYS_MAX = 150_000;
 
   private static final long TURN_NANOS_MAX = TimeUnit.SECONDS.toNanos(5);
+
+  /** Twice such an answer still comes in time. */
+  private static final long QUICK_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A request for fewer is slow from the crowd or the distance, more likely than from its size. */
+  private static final int FEW_HEIGHTS = 16;
 
   /** Where in one cut each subject's receipts are. */
   record Contents(Map<Hash, List<Place>> byId, Map<Hash, List<Place>> byTopic) {
@@ -52,10 +59,16 @@ final class ProvedCuts {
   private final Recent<Long, Contents> recent =
       new Recent<>(KEYS_MAX, it -> 1L + it.byId().size() + it.byTopic().size());
   private final Map<ValidatorApi, CompletableFuture<?>> lastInLine = new HashMap<>();
+  private final Map<ValidatorApi, Integer> heightsMax = new ConcurrentHashMap<>();
   private final Executor checker;
 
   ProvedCuts(Executor checker) {
     this.checker = checker;
+  }
+
+  /** How many to ask for at once, so that they come in time on a thin link too. */
+  int heightsMaxAt(ValidatorApi validator) {
+    return heightsMax.getOrDefault(validator, FEW_HEIGHTS);
   }
 
   /** Those of a height, and of as many that follow it as come at once, up to {@code limit}. */
@@ -84,9 +97,23 @@ final class ProvedCuts {
       String message = "too many of this client's reads wait for cuts from " + validator.base();
       throw new ApiException(new Problem(ErrorCode.BUSY, message));
     }
+    long askedNanos = System.nanoTime();
     return validator
-        .cuts(first, limit)
+        .cuts(first, Math.min(limit, heightsMaxAt(validator)))
+        .whenComplete(
+            (cuts, thrown) -> {
+              if (thrown == null) {
+                widen(validator, cuts.receipts().size(), System.nanoTime() - askedNanos);
+              } else if (ApiException.problemOf(thrown).code() == ErrorCode.UNREACHABLE) {
+                heightsMax.put(validator, 1);
+              }
+            })
         .thenApply(cuts -> noted(validator.believe(cuts, !cuts.receipts().isEmpty()), first));
+  }
+
+  private void widen(ValidatorApi validator, int heights, long tookNanos) {
+    int wider = Math.min(2 * heights, tookNanos < QUICK_NANOS ? Cuts.HEIGHTS_MAX : FEW_HEIGHTS);
+    heightsMax.put(validator, Math.max(heightsMaxAt(validator), wider));
   }
 
   private List<Contents> known(long first, int limit) {

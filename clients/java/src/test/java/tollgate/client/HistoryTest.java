@@ -425,6 +425,20 @@ class HistoryTest {
     assertThat(asked).hasValue(1);
   }
 
+  /** The link is so thin that an answer with over two cuts times out. */
+  @Test
+  void theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime() {
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    var whole = network.get(0).routes;
+    network.get(0).refuseReads(new Problem(ErrorCode.UNREACHABLE, "timed out"));
+    network.get(0).routes =
+        uri -> whole.apply(uri).filter(_ -> !uri.toString().matches("/v1/cuts.*limit=(?![12]$).*"));
+    assertThat(followed("0")).isEqualTo(all);
+    try (Client reader = Client.open(network.file)) {
+      assertListsThemAll(reader);
+    }
+  }
+
   @Test
   void aPageGoesNoFurtherThanItsProof() {
     ledger.cutsMax = 3;
