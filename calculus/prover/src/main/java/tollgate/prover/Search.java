@@ -29,6 +29,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Places;
+import tollgate.prover.flow.Absences;
 import tollgate.prover.flow.Balances;
 import tollgate.prover.flow.Boxes;
 import tollgate.prover.flow.CallerFaults;
@@ -114,6 +115,7 @@ final class Search {
       IntFunction<ChannelType> imports = it -> Objects.requireNonNull(linker.types.get(it));
       CertainFaults.check(found.flow(), found.routes(), solution::shape, imports);
       CallerFaults.check(found.flow(), found.routes(), solution::shape, imports, publishers);
+      Absences.check(found.flow(), found.routes());
       found.routes().strangers().check(solution::shape, solution::cost);
     }
     return found.proof();

@@ -151,7 +151,7 @@ final class Custody {
     return holdsAny;
   }
 
-  private boolean differ(List<Pattern> keys, List<Expr> sent, boolean countsLiterals) {
+  boolean differ(List<Pattern> keys, List<Expr> sent, boolean countsLiterals) {
     return IntStream.range(0, Math.min(keys.size(), sent.size()))
         .anyMatch(i -> differs(keys.get(i), sent.get(i), countsLiterals));
   }
@@ -176,27 +176,31 @@ final class Custody {
    * other. What a fault or a declined debit puts back would come behind the one that is left.
    */
   boolean hasAStandIn(Proc.Receive receive, Route route) {
+    return !standInsFor(receive, route).isEmpty();
+  }
+
+  List<Proc.Send> standInsFor(Proc.Receive receive, Route route) {
+    List<Proc.Send> found = new ArrayList<>();
     List<Nesting.Step> around = flow.nesting().around(receive);
     for (Nesting.Step step : around) {
       if (step.taker() != null && step.taker().persistent()) {
         break;
       }
       if (step.around() instanceof Proc.Par par && !flow.nesting().takers(par).isEmpty()) {
-        List<Proc> beside = new ArrayList<>();
-        Terms.forEachInActivation(par, beside::add);
         boolean isInHand = at(par).held().contains(route);
-        if (beside.stream()
-            .anyMatch(
-                it ->
-                    it instanceof Proc.Send send
-                        && routes.of(send) == route
-                        && !isAnAlternative(send, around)
-                        && (!isInHand || isAnotherEntry(send)))) {
-          return true;
-        }
+        Terms.forEachInActivation(
+            par,
+            it -> {
+              if (it instanceof Proc.Send send
+                  && routes.of(send) == route
+                  && !isAnAlternative(send, around)
+                  && (!isInHand || isAnotherEntry(send))) {
+                found.add(send);
+              }
+            });
       }
     }
-    return false;
+    return found;
   }
 
   /** Whether a send is in another branch of a choice on the way to some process. */
