@@ -109,7 +109,14 @@ final class Custody {
         local.add(new Value.Name(fresh.slot()));
         walk(fresh.body(), new Place(place.held(), place.earlier(), place.returned(), local));
       }
-      case Proc.Send send -> hasGrown |= handedOn(routes.of(send)).addAll(place.stillHeld());
+      case Proc.Send send -> {
+        Set<Route> handed = place.stillHeld();
+        // A built program has no Par around a lone send, to count it as put back.
+        if (isState(routes.of(send)) && !isAnotherEntry(send)) {
+          handed.remove(routes.of(send));
+        }
+        hasGrown |= handedOn(routes.of(send)).addAll(handed);
+      }
       case Proc.Eval eval ->
           flow.quotes(eval.code())
               .forEach(it -> hasGrown |= handedOn(it).addAll(place.stillHeld()));
