@@ -27,7 +27,7 @@ Now a peer behind a backlog gets a cut that is sent to all without its large blo
 | The same, as a fixed third for each peer | 63 s | 58 s | 30 s |
 | 300 KB, as a fixed third | 171 s | 103 s | 104 s |
 
-The leader's change alone gave 41, 38 and 231 s over 48 seeds. A first form of the server's change held on all links, which `HostileTest` caught. [Some copies are left](thinner-links-carry-copies.md).
+The leader's change alone gave 41, 38 and 231 s over 48 seeds. A first form of the server's change held on all links, which `HostileTest` caught. The script then passed ten times of ten, with silences of 4 to 12 s and 14 to 24 MB. [Some copies are left](thinner-links-carry-copies.md).
 
 **Cost.** One question and answer for each 128 KiB, which every release understands. A peer that is over 500 ms behind in reading from us, or as far away, is not resent large blocks, and must ask for them.
 

@@ -10,9 +10,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Member;
@@ -51,6 +54,7 @@ final class LeaverApi implements Leaver {
   private final Loop loop;
   private final Place place;
   private volatile int windowHeights = WINDOW_HEIGHTS_MAX;
+  private volatile boolean failsHandshake;
 
   LeaverApi(Loop loop, Place place) {
     this.loop = loop;
@@ -87,6 +91,11 @@ final class LeaverApi implements Leaver {
   }
 
   @Override
+  public boolean failsHandshake() {
+    return failsHandshake;
+  }
+
+  @Override
   public void fetch(Gap wanted, Duration silenceMax, Consumer<Optional<List<CutRecord>>> answer) {
     Thread.ofVirtual()
         .start(
@@ -101,10 +110,18 @@ final class LeaverApi implements Leaver {
     // Connecting takes a round trip too.
     Duration timeMax = WINDOW_TIME_MAX.plus(silenceMax.multipliedBy(2));
     try {
-      return Optional.of(
-          ApiQuery.within(timeMax, () -> highestIn(new ApiQuery(api, silenceMax), wanted)));
+      List<CutRecord> records =
+          ApiQuery.within(timeMax, () -> highestIn(new ApiQuery(api, silenceMax), wanted));
+      failsHandshake = false;
+      return Optional.of(records);
     } catch (IOException silence) {
-      LOG.log(Level.DEBUG, () -> api + " gave no history: " + silence);
+      boolean isTls =
+          Stream.<Throwable>iterate(silence, Objects::nonNull, Throwable::getCause)
+              .anyMatch(SSLException.class::isInstance);
+      LOG.log(
+          isTls && !failsHandshake ? Level.WARNING : Level.DEBUG,
+          () -> api + " gave no history: " + silence);
+      failsHandshake = isTls;
       windowHeights = Math.max(1, windowHeights / 2);
       return Optional.empty();
     }

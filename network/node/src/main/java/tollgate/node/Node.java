@@ -144,7 +144,7 @@ final class Node {
         () -> {
           validator.expectVoteIn(mark.read());
           validator.inheritFrom(
-              LeaverApi.placesIn(network, config.retention().isArchive()).stream()
+              LeaverApi.placesIn(network, retention.isArchive()).stream()
                   .<Leaver>map(it -> new LeaverApi(loop, it))
                   .toList());
           recovery.ifPresent(validator.succession()::recover);

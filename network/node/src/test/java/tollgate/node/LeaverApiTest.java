@@ -8,11 +8,15 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Bytes;
@@ -52,18 +56,37 @@ class LeaverApiTest {
     server.start();
     try {
       URI api = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-      var seat =
-          new NetworkFile.Seat(
-              new ValidatorKey(new SigningKey(new byte[32])).toMember("here"), "a:1", api);
-      var records =
-          new LeaverApi(null, new LeaverApi.Place(seat, 5_000, true))
-              .attempt(new Gap(from, to), Duration.ofSeconds(60))
-              .orElseThrow();
+      var records = leaverAt(api).attempt(new Gap(from, to), Duration.ofSeconds(60)).orElseThrow();
 
       assertThat(records.isEmpty() ? null : records.getFirst().height()).isEqualTo(highest);
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void aFailedHandshakeIsToldFromAnAddressWhereNothingRuns() throws Exception {
+    LeaverApi leaver;
+    try (ServerSocket plain = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      leaver = leaverAt(URI.create("https://127.0.0.1:" + plain.getLocalPort()));
+      var asked =
+          CompletableFuture.supplyAsync(
+              () -> leaver.attempt(new Gap(0, 9), Duration.ofSeconds(60)));
+      try (Socket client = plain.accept()) {
+        client.getOutputStream().write("HTTP/1.1 400 Bad Request\r\n\r\n".getBytes(UTF_8));
+        assertThat(asked.get()).isEmpty();
+      }
+      assertThat(leaver.failsHandshake()).isTrue();
+    }
+
+    assertThat(leaver.attempt(new Gap(0, 9), Duration.ofSeconds(1))).isEmpty();
+    assertThat(leaver.failsHandshake()).isFalse();
+  }
+
+  private static LeaverApi leaverAt(URI api) {
+    var member = new ValidatorKey(new SigningKey(new byte[32])).toMember("here");
+    return new LeaverApi(
+        null, new LeaverApi.Place(new NetworkFile.Seat(member, "a:1", api), 5_000, true));
   }
 
   private static void serveCuts(HttpExchange exchange) throws IOException {

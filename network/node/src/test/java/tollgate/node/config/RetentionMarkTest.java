@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.validator.history.Retention;
 
 class RetentionMarkTest {
@@ -31,15 +32,28 @@ class RetentionMarkTest {
 
   @Test
   void anEarlierReleasesFolderThatIsFarPastTheBudgetIsNotPrunedUnasked() throws IOException {
-    Path volume = Files.createDirectory(data.resolve("store")).resolve("history-v1-0");
-    try (RandomAccessFile sparse = new RandomAccessFile(volume.toFile(), "rw")) {
-      sparse.setLength(4L << 30);
-    }
+    leaveHistoryOf(4L << 30);
     assertThatThrownBy(() -> start("")).hasMessageContaining("may be an archive's");
     assertThat(RetentionMark.isAbsent(data)).isTrue();
 
     assertThat(start(", 'pruneArchive': true")).isEqualTo(Retention.STANDARD);
     assertThat(start("")).isEqualTo(Retention.STANDARD);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unmarked-archive-is-pruned.md",
+      withExceptions = AssertionError.class)
+  void anEarlierReleasesSmallArchiveOutlivesAWrongConfig() throws IOException {
+    leaveHistoryOf(1L << 30);
+    assertThat(start("")).isEqualTo(Retention.ARCHIVE);
+  }
+
+  private void leaveHistoryOf(long bytes) throws IOException {
+    Path volume = Files.createDirectory(data.resolve("store")).resolve("history-v1-0");
+    try (RandomAccessFile sparse = new RandomAccessFile(volume.toFile(), "rw")) {
+      sparse.setLength(bytes);
+    }
   }
 
   private Retention start(String settings) throws IOException {

@@ -259,7 +259,7 @@ public final class Backfill {
     } else if (denials.areComplete(peers.linked())
         && !history.awaitsDisk()
         && leaversWhere(it -> !denials.hasLeaverDenied(it))
-            .noneMatch(it -> patience.awaits(leavers.get(it).name(), batch.top()))) {
+            .noneMatch(it -> patience.awaits(leavers.get(it), batch.top()))) {
       giveUp(span);
     } else if (loop.nowMicros() >= nextRoundMicros) {
       nextRoundMicros = loop.nowMicros() + ROUND_GAP_MICROS;

@@ -13,6 +13,9 @@ public interface Leaver {
   /** One that left many handovers ago is most likely gone. */
   boolean isRecent();
 
+  /** Whether something runs at its address, but the last try could not make a secure connection. */
+  boolean failsHandshake();
+
   /**
    * Asks for unchecked records, from the highest that it has in a gap down, and answers once, on
    * the loop. The list is empty if it has none of those, and absent if it did not say.

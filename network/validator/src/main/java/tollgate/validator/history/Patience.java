@@ -17,6 +17,7 @@ import tollgate.host.Loop;
 final class Patience {
   private static final System.Logger LOG = System.getLogger(Patience.class.getName());
   private static final String AWAITS = "awaits-leaver-";
+  private static final String FORGONE = "forgone-";
   private static final Pattern RANGE = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
 
   /** From when it first needs them, an archive waits so long for leavers that never answer. */
@@ -36,7 +37,7 @@ final class Patience {
     this.loop = host.loop();
     this.history = history;
     this.earlierServers = new Notes(host, AWAITS);
-    this.forgone = new Notes(host, "forgone-");
+    this.forgone = new Notes(host, FORGONE);
   }
 
   /** Whether every member must deny a height. An archive waits for everyone once. */
@@ -49,19 +50,31 @@ final class Patience {
   }
 
   /** For a leaver that has not denied a height which no member has. */
-  boolean awaits(String leaver, long height) {
-    long now = loop.nowMicros();
-    if (!hasBeenServedBy(leaver)) {
-      return needsAll(height) && now < waitEnd();
+  boolean awaits(Leaver leaver, long height) {
+    if (hasBeenServedBy(leaver.name())) {
+      warn(leaver, "If it is gone for good, delete any " + AWAITS + leaver.name());
+      return true;
     }
-    if (now >= nextWarningMicros) {
-      nextWarningMicros = now + WARNING_GAP_MICROS;
+    if (needsAll(height) && leaver.failsHandshake()) {
+      // Mending it takes a restart, during which it is silent.
+      waitEndMicros = loop.nowMicros() + LEAVER_WAIT_MICROS;
+      warn(
+          leaver,
+          "No TLS handshake with it succeeds. Mend that, or if it is gone for good, make an empty file %s0-%d"
+              .formatted(FORGONE, height));
+      return true;
+    }
+    return needsAll(height) && loop.nowMicros() < waitEnd();
+  }
+
+  private void warn(Leaver leaver, String advice) {
+    if (loop.nowMicros() >= nextWarningMicros) {
+      nextWarningMicros = loop.nowMicros() + WARNING_GAP_MICROS;
       LOG.log(
           WARNING,
-          "old receipts are awaited from the former validator %s. If it is gone for good, delete any %s%1$s in the store, and restart"
-              .formatted(leaver, AWAITS));
+          "old receipts are awaited from the former validator %s. %s in the store, and restart"
+              .formatted(leaver.name(), advice));
     }
-    return true;
   }
 
   void onServedBy(String leaver) {

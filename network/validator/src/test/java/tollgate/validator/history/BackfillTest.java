@@ -43,6 +43,7 @@ class BackfillTest {
   private Retention retention = Retention.ARCHIVE;
   private Lack lack = Lack.SETTLED;
   private boolean isLeaverRecent = true;
+  private boolean leaverFailsHandshake;
 
   @Test
   void aRecordLargerThanAFrameArrivesInSlices() {
@@ -278,6 +279,25 @@ class BackfillTest {
   }
 
   @Test
+  void aLeaverWhoseHandshakeFailsIsWaitedForUntilTheOperatorForgoesTheGap() {
+    leaverFailsHandshake = true;
+    joinAll(records, 90, 90);
+    inherit((_, _) -> Optional.empty());
+    runSeconds(700);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+
+    leaverFailsHandshake = false;
+    runSeconds(60);
+    assertThat(backfills.getFirst().isDone()).as("while it restarts").isFalse();
+
+    leaverFailsHandshake = true;
+    disks.getFirst().open("forgone-0-89").close();
+    restartMemberZero();
+    inherit((_, _) -> Optional.empty());
+    runUntilDone(3);
+  }
+
+  @Test
   void oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce() {
     retention = Retention.STANDARD;
     joinAll(records, 90, 90);
@@ -505,6 +525,11 @@ class BackfillTest {
           @Override
           public boolean isRecent() {
             return isLeaverRecent;
+          }
+
+          @Override
+          public boolean failsHandshake() {
+            return leaverFailsHandshake;
           }
 
           @Override
