@@ -28,7 +28,7 @@ and a receipt about the subject that the page lacks makes it a false answer. The
 
 | So that | |
 |---|---|
-| A read ends in time | The page is cut short where the proof has got to after a second |
+| A read ends in time | The page is cut short where the proof has got to after a second. If the page took longer to get, the proof does too, up to 5 s |
 | A liar cannot make a reader crawl | The furthest proved page is taken, and a page ends at a receipt or a height. k unproved pages that differ are taken only if they agree on a receipt or 1,000 heights |
 | Many followers do not crowd the archive | A client asks each validator for one page of cuts at a time, and remembers whom the last 40,000 or so receipts were about |
 | It works on a thin link | It asks for 16 cuts at first, for twice as many after a quick answer, and for one after a time-out |

@@ -5,7 +5,7 @@ import { inquire, type Read } from "./inquiry.js";
 import { provedPart } from "./page-proof.js";
 import { Lack, PageTally } from "./page-tally.js";
 import type { Peer } from "./peer.js";
-import { formatCursor, Leg, parseCursor } from "./place.js";
+import { FIRST, formatCursor, Leg, parseCursor } from "./place.js";
 import { demandCurrentOrPast, isStalePast, type Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import { ProvedCuts } from "./proved-cuts.js";
@@ -29,12 +29,13 @@ export class Histories {
   /** Where one validator's history ends, an archive's goes on. */
   async before(subject: Subject, cursor: string, limit: number): Promise<History> {
     const page = await this.#back(subject, cursor, Math.max(1, limit));
-    if (page.more || page.retainedFromHeight <= 1) return page;
+    if (page.more || isAtGenesis(page)) return page;
     try {
-      const { items, more, retainedFromHeight } = await this.#back(subject, page.cursor, 1);
+      const older = await this.#back(subject, page.cursor, 1);
       // It may only have led to another validator's end, past which a third goes on.
-      const endsHigherUp = retainedFromHeight > 1 && retainedFromHeight < page.retainedFromHeight;
-      return { ...page, more: more || items.length > 0 || endsHigherUp, retainedFromHeight };
+      const endsHigherUp = !isAtGenesis(older) && older.cursor !== page.cursor;
+      const more = older.more || older.items.length > 0 || endsHigherUp;
+      return { ...page, more, retainedFromHeight: older.retainedFromHeight };
     } catch (thrown) {
       return { ...page, more: !isPruned(thrown) || thrown.reason === "gap" };
     }
@@ -88,8 +89,9 @@ export class Histories {
     const { leg, limit } = tally;
     const pastHeight = leg.isForward ? Infinity : leg.from[0];
     if (pastHeight === Infinity) await this.present.recent(signal);
-    const endMs = performance.now() + waitMs;
-    const leftMs = () => Math.max(0, Math.floor(endMs - performance.now()));
+    const startMs = performance.now();
+    const spentMs = () => performance.now() - startMs;
+    const leftMs = () => Math.max(0, Math.floor(waitMs - spentMs()));
     const shown = new Map<Peer, History>();
     const asking =
       (mustProve: boolean): Read<History> =>
@@ -103,7 +105,7 @@ export class Histories {
         const read = async () => {
           const page =
             earlier ?? (await pages.placed(leg, limit, isOld || mustProve ? 0 : leftMs()));
-          if (mustProve) return provedPart(this.#cuts, pages, leg, page);
+          if (mustProve) return provedPart(this.#cuts, pages, leg, page, spentMs());
           shown.set(peer, page);
           return page;
         };
@@ -124,6 +126,10 @@ export class Histories {
     }
     return proved;
   }
+}
+
+function isAtGenesis({ cursor }: History): boolean {
+  return !new Leg(cursor, false).isPast(FIRST, parseCursor(cursor));
 }
 
 function isPruned(thrown: unknown): thrown is ApiError {

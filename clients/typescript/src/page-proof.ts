@@ -4,13 +4,22 @@ import type { History, Pages } from "./history.js";
 import { formatCursor, type Leg, parseCursor, type Place } from "./place.js";
 import { HEIGHTS_MAX, type ProvedCuts } from "./proved-cuts.js";
 
-const WHILE_MS = 1_000;
+const WHILE_MS_MIN = 1_000;
+const WHILE_MS_MAX = 5_000;
 
 /**
  * As much of a verified page as is proved to leave nothing out, by every receipt of its heights.
  * That is slow, so the page is cut short where the proof has got to after a while.
+ *
+ * @param spentMs on getting the page. The next may take as long, so the proof does too
  */
-export async function provedPart(all: ProvedCuts, pages: Pages, leg: Leg, page: History) {
+export async function provedPart(
+  all: ProvedCuts,
+  pages: Pages,
+  leg: Leg,
+  page: History,
+  spentMs: number,
+) {
   const key = keyOf(pages.subject);
   const shown = new Set(page.items.map(({ cursor }) => cursor));
   // An honest page ends with a receipt or a height. A liar's could move on by one index for ever.
@@ -23,7 +32,7 @@ export async function provedPart(all: ProvedCuts, pages: Pages, leg: Leg, page: 
     return { ...page, items, cursor: formatCursor(last), more };
   };
 
-  const endMs = performance.now() + WHILE_MS;
+  const endMs = performance.now() + Math.min(Math.max(spentMs, WHILE_MS_MIN), WHILE_MS_MAX);
   for (let [proved, heightsMax] = [leg.from, HEIGHTS_MAX]; ;) {
     const next = leg.heightPast(proved);
     const low = Math.max(1, leg.isForward ? next : reach[0]);

@@ -6,6 +6,9 @@ import { ApiError } from "./problem.js";
 import { HEIGHTS_MAX } from "./proved-cuts.js";
 import type { Tally } from "./tally.js";
 
+/** A proved page that goes so far is not kept waiting for one that might go further. */
+const WORTHWHILE_HEIGHTS = 100;
+
 /** That a validator has pruned a page, and where it has receipts again. */
 export class Lack extends ApiError {
   constructor(
@@ -99,8 +102,9 @@ export class PageTally implements Tally<History> {
     const reach = this.arePagesProved ? this.#furthest : this.#agreed;
     // A page that one validator keeps from moving would seem the last, or the present.
     const hasMoved = this.leg.isPast(reach, this.leg.from);
+    const isWorthwhile = Math.abs(reach[0] - this.leg.from[0]) >= WORTHWHILE_HEIGHTS;
     const willDo = this.arePagesProved
-      ? hasMoved && (this.wanted === 0 || haveOthersPruned)
+      ? hasMoved && (this.wanted === 0 || haveOthersPruned || isWorthwhile)
       : hasMoved || this.wanted === 0 || (haveOthersPruned && this.needsProof);
     return willDo ? { result: this.#merged(reach) } : undefined;
   }

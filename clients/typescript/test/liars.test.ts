@@ -246,6 +246,32 @@ test("a liar who plays the archive does not hide that receipts are pruned", asyn
   await assert.rejects(listedBy(client, `${top}.0`), { code: "pruned" });
 });
 
+test("a liar who ends a history in the middle of a cut does not end it", async (t) => {
+  const last = all.findLast(({ cursor }) => !cursor.endsWith(".0"));
+  if (last === undefined) {
+    t.skip("no cut has two payments");
+    return;
+  }
+  const { id, height } = last.receipt;
+  const liar = onlyAt(/history/, (response, { url }) => {
+    const isBelow = url.searchParams.get("cursor") === last.cursor;
+    response.end(isBelow ? page([], `${height}.0`) : page([last], last.cursor));
+  });
+  const pruned = keepingFrom(height + 1);
+  const standIns = [onlyAt(/history/, saying(429, "busy")), liar, pruned, pruned];
+  const { client } = await clientOf(net.network, t, standIns);
+  const { items, more } = await client.history({ deployment: id }, { cursor: `${height + 1}.0` });
+  assert.deepEqual([items.length, more], [1, true]);
+});
+
+test("a validator that hangs is waited for only while little is proved", () => {
+  for (const height of [99, 100]) {
+    const tally = new PageTally(new Leg("0", true), () => 2, 50).ofProvedPages();
+    tally.hear(emptyTo(height, true), "archive");
+    assert.equal(tally.verdict(false) !== undefined, height === 100);
+  }
+});
+
 test("the one archive proves its pages, however few cuts fit an answer", async (t) => {
   const sparing = onlyAt(/cuts/, (response, asked) => {
     const { searchParams } = asked.url;

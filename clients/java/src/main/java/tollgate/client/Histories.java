@@ -33,7 +33,7 @@ final class Histories {
     return page(subject, cursor, limit)
         .thenCompose(
             page ->
-                page.more() || page.retainedFromHeight() <= 1
+                page.more() || isAtGenesis(page)
                     ? CompletableFuture.completedFuture(page)
                     : olderThan(page, subject));
   }
@@ -92,7 +92,11 @@ final class Histories {
 
   /** Whether it has only led to another validator's end, past which a third may go on. */
   private static boolean endsHigherUp(History older, History page) {
-    return older.retainedFromHeight() > 1 && older.retainedFromHeight() < page.retainedFromHeight();
+    return !isAtGenesis(older) && !older.cursor().equals(page.cursor());
+  }
+
+  private static boolean isAtGenesis(History page) {
+    return Place.OLDEST_FIRST.compare(Place.parse(page.cursor()), Place.FIRST) <= 0;
   }
 
   private static boolean mayHaveMore(Problem problem) {
@@ -150,6 +154,7 @@ final class Histories {
   private CompletableFuture<History> read(
       Subject subject, PageTally tally, long waitMs, Question question) {
     Leg leg = tally.leg();
+    long startNanos = System.nanoTime();
     Map<ValidatorApi, History> shown = new ConcurrentHashMap<>();
     Function<ValidatorApi, CompletableFuture<History>> ask =
         validator ->
@@ -161,7 +166,10 @@ final class Histories {
             Optional.ofNullable(shown.remove(validator))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> question.put(validator, leg.from(), false))
-                .thenCompose(it -> new PageProof(cuts, validator, subject, leg, it).provedPart());
+                .thenCompose(
+                    it ->
+                        new PageProof(cuts, validator, subject, leg, it)
+                            .provedPart(System.nanoTime() - startNanos));
     return dispatch
         .onceCommitteeIsKnown(leg.isForward() || leg.from().equals(Place.END))
         .thenCompose(_ -> inquire(tally, waitMs, ask))

@@ -13,7 +13,8 @@ import tollgate.schema.History;
  * That is slow, so the page is cut short where the proof has got to after a while.
  */
 final class PageProof {
-  private static final long WHILE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long WHILE_NANOS_MIN = TimeUnit.SECONDS.toNanos(1);
+  private static final long WHILE_NANOS_MAX = TimeUnit.SECONDS.toNanos(5);
 
   private final ProvedCuts cuts;
   private final ValidatorApi validator;
@@ -22,7 +23,7 @@ final class PageProof {
   private final History page;
   private final Set<Place> shown;
   private final Place reach;
-  private final long startNanos = System.nanoTime();
+  private long endNanos;
 
   PageProof(ProvedCuts cuts, ValidatorApi validator, Subject subject, Leg leg, History page) {
     this.cuts = cuts;
@@ -36,8 +37,13 @@ final class PageProof {
     this.reach = shown.contains(end) ? end : leg.endOf(end.height());
   }
 
-  /** As much of the page as is proved to leave nothing out. */
-  CompletableFuture<History> provedPart() {
+  /**
+   * As much of the page as is proved to leave nothing out.
+   *
+   * @param spentNanos on getting the page. The next may take as long, so the proof does too
+   */
+  CompletableFuture<History> provedPart(long spentNanos) {
+    endNanos = System.nanoTime() + Math.clamp(spentNanos, WHILE_NANOS_MIN, WHILE_NANOS_MAX);
     return past(leg.from(), Cuts.HEIGHTS_MAX);
   }
 
@@ -49,7 +55,7 @@ final class PageProof {
       return CompletableFuture.completedFuture(upTo(reach, page.more()));
     }
     boolean hasMoved = !proved.equals(leg.from());
-    if (hasMoved && System.nanoTime() - startNanos > WHILE_NANOS) {
+    if (hasMoved && System.nanoTime() - endNanos > 0) {
       return CompletableFuture.completedFuture(upTo(proved, true));
     }
     int count = (int) Math.min(Math.min(heightsMax, cuts.heightsMaxAt(validator)), high - low + 1);

@@ -21,6 +21,9 @@ import tollgate.schema.History;
  * never believed: where the others have pruned, they must {@linkplain PageProof prove} their pages.
  */
 final class PageTally implements Tally<History> {
+  /** A proved page that goes so far is not kept waiting for one that might go further. */
+  private static final int WORTHWHILE_HEIGHTS = 100;
+
   private final Leg leg;
   private final IntSupplier witnesses;
   private final int limit;
@@ -90,7 +93,7 @@ final class PageTally implements Tally<History> {
     }
     return !leg.from().equals(Place.END)
         && items.headMap(agreed(), true).isEmpty()
-        && Math.abs(agreed().height() - leg.from().height()) < Cuts.HEIGHTS_MAX;
+        && heightsTo(agreed()) < Cuts.HEIGHTS_MAX;
   }
 
   /** The same read anew. One proved page will do, but it hears several and takes the furthest. */
@@ -126,13 +129,18 @@ final class PageTally implements Tally<History> {
       return pages.stream()
           .findFirst()
           .map(this::reachOf)
-          .filter(it -> (wanted() == 0 || haveOthersPruned) && leg.isPast(it, leg.from()))
+          .filter(it -> leg.isPast(it, leg.from()))
+          .filter(it -> wanted() == 0 || haveOthersPruned || heightsTo(it) >= WORTHWHILE_HEIGHTS)
           .map(this::merged);
     }
     // A page that one validator keeps from moving would seem the last, or the present.
     boolean willDo =
         wanted() == 0 || leg.isPast(agreed(), leg.from()) || (haveOthersPruned && needsProof());
     return willDo ? Optional.of(merged(agreed())) : Optional.empty();
+  }
+
+  private long heightsTo(Place place) {
+    return Math.abs(place.height() - leg.from().height());
   }
 
   private int witnesses() {

@@ -400,6 +400,26 @@ class HistoryTest {
     assertThat(client.history(SUBJECT, "4.0", 20).join().more()).isTrue();
   }
 
+  /** Both of its pages are true: one ends at the run's receipt, and the next at its cut's start. */
+  @Test
+  void norByEndingInTheMiddleOfACut() {
+    MockLedger two = new MockLedger(network, 1, 2, 0);
+    IntStream.range(1, 3).forEach(i -> two.serveFrom(network.get(i), 3));
+    two.serve(network.get(0), identity());
+    var whole = network.get(0).routes;
+    network.get(0).refuseReads(new Problem(ErrorCode.BUSY, "later"));
+    network.get(0).routes = uri -> whole.apply(uri).filter(_ -> !uri.getPath().endsWith("history"));
+    History.Item last = two.items.getLast();
+    two.serve(
+        network.get(3),
+        page ->
+            page.items().contains(last)
+                ? new History(List.of(last), "2.1", false, 0)
+                : new History(List.of(), "2.0", false, 0));
+    Subject run = Subject.deployment(last.receipt().receipt().id());
+    assertThat(client.history(run, "3.0", 20).join().more()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void theOneArchiveProvesItsPagesHoweverFewCutsFitAnAnswer(int cutsMax) {

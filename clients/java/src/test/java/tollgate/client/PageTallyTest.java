@@ -82,6 +82,15 @@ class PageTallyTest {
     assertThat(tally.verdict(false).orElseThrow().more()).isTrue();
   }
 
+  @Test
+  void aValidatorThatHangsIsWaitedForOnlyWhileLittleIsProved() {
+    for (int height : new int[] {99, 100}) {
+      PageTally tally = new PageTally(Leg.after("0"), () -> 2, LIMIT).ofProvedPages();
+      tally.hear(KEYS.get(0), emptyTo(height, true));
+      assertThat(tally.verdict(false).isPresent()).isEqualTo(height == 100);
+    }
+  }
+
   private static History emptyTo(int height, boolean more) {
     return new History(List.of(), String.valueOf(height), more, 0);
   }
