@@ -21,6 +21,10 @@ class AbsencesTest {
           all!(me, 0) | for (@=me, @a <- all) { if (a == 0) { all!(me, 1) } else { for (@=me, _ <- all) { all!(me, a) } } }; take
           for (<- turn) { all!(me, 0) | for (@=me, @a <- all) { if (a == 0) { all!(me, 1) | turn!() } else { for (@=me, _ <- all) { all!(me, a) | turn!() } } } }; proves
           all!(to, 1) | for (@=me, @a <- all) { emit(a) }; proves
+          all!(me, 1) | new t in { t!() at now() + 9 | for (<- t) { for (@=me, @a <- all) { emit(a) } } }; proves
+          all!(me, 1) | new t in { t!() at now() + 9 | for (<- t & @=me, @a <- all) { emit(a) } }; proves
+          all!(me, 1) | for (@=to, @2 <- all) { for (@=me, @a <- all) { all!(me, 2) } }; proves
+          for (@=me, _ <<- all) { Nil } until now() else { for (@=to, @b <- all) { all!(to, b) } until now() else { Nil } }; proves
           """)
   void anEntryIsAskedForWithNoOtherInHandOrWithATurn(String body, String verdict) {
     String source =

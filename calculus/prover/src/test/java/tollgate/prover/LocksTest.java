@@ -180,6 +180,25 @@ class LocksTest {
     assertThat(verdict(source, new Data.Int(total))).isEqualTo(verdict);
   }
 
+  @Test
+  void aDivisorFromTheStateMayBarTheWayToThePot() {
+    String source =
+        """
+        new claim, left, pot in { publish claim | left!(2) | pot!(draw(payer, 500)) |
+          contract claim() = { for (@n <<- left) { let @due <- 100 / (n - 2) in for (@p <- pot) { emit(due) | deposit(p, caller()) } } } }""";
+    assertThat(verdict(source)).isEqualTo("be 0");
+  }
+
+  @Test
+  void aPaymentIsAtStakeInsideATupleToo() {
+    String source =
+        """
+        new order, ok, oks in { publish order | publish ok |
+         contract ok(@id: Nat) = { if (caller() == deployer()) { oks!(id) } } |
+         contract order(@id: Nat, @seller: Address, @n: Nat, @pay: Stack) = { let @deal <- (seller, pay) in { emit(seller, "funded") | for (@=id <<- oks) { emit(10 / n) | let @(s, p) <- deal in deposit(p, s) } } } }""";
+    assertThat(verdict(source)).isEqualTo("be 0");
+  }
+
   @ParameterizedTest
   @CsvSource({"100, deploys", "1000, large"})
   void anArgumentIsWeighedInAContractToo(int length, String verdict) {

@@ -439,6 +439,26 @@ class MeaningTest {
     assertThat(verdict(source)).isEqualTo("proves");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "deposit(draw(payer, 100, 9000), to); pay!(me) | for (@all <- seen) { MARK }; caller-can-fault",
+        "deposit(draw(payer, 100, 9000), to); for (@all <- seen) { pay!(me) | MARK }; proves",
+        "emit(to); pay!(me) | for (@all <- seen) { MARK }; proves"
+      })
+  void aCallToAnImportWithTokensMayPay(String payment, String claim, String verdict) {
+    String treasury =
+        "new pay in { publish pay | contract pay(@to: Address) = { %s } }".formatted(payment);
+    String source =
+        """
+        import pay from "treasury"
+        new claim, seen in { publish claim | seen!({}) |
+          contract claim(@note: String) = { let @me <- caller() in { %s } } }"""
+            .formatted(claim.replace("MARK", "seen!(all.set(me, note))"));
+    assertThat(verdictGiven(treasury, source)).isEqualTo(verdict);
+  }
+
   private static String verdictGiven(String imported, String source) {
     Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> imported));
     return Prover.prove(source, options) instanceof Unproved why ? why.code() : "proves";

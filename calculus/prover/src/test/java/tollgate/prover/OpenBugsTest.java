@@ -24,6 +24,30 @@ class OpenBugsTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/try-skips-a-mark.md")
+  void aMarkThatACallerCanHaveSkippedIsRefused() {
+    String source =
+        """
+        new claim, seen, pot in { publish claim | seen!({}) | pot!(draw(payer, 10000)) |
+          contract claim(@note: String) = { let @me <- caller() in for (@before <<- seen) { if (not before.contains(me)) {
+            for (@p <- pot) { split p at 100 into gift, rest { deposit(gift, me) | pot!(rest) } else { pot!(p) } } |
+            for (@all <- seen) { try { seen!(all.set(me, note)) } else { seen!(all) } } } } } }""";
+    assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/fault-bars-the-way.md")
+  void anIndexThatBarsTheWayToThePotIsRefused() {
+    String source =
+        """
+        new claim, next, round, pot in { publish claim | publish next | round!(0) | pot!(draw(payer, 500)) |
+          contract next() = { for (@n <- round) { round!(n + 1) } } |
+          contract claim() = { for (@n <<- round) { let @prize <- ["gold", "silver"].nth(n) in
+            for (@p <- pot) { emit(prize) | deposit(p, caller()) } } } }""";
+    assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
+  }
+
+  @Test
   @ExpectedToFail("journal/bugs/turnover-overflows.md")
   void aTotalOfTokensThatGoRoundIsRefused() {
     String source =

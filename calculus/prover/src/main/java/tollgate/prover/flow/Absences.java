@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
@@ -22,16 +23,18 @@ import tollgate.prover.draft.Terms;
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class Absences {
   private static final String ADVICE =
-      "Let each call that uses these entries take a turn first, with `for (<- turn)`, and put it back last. Meanwhile learn that an entry is missing by sending an empty one, as examples/large/registry.rho does. Or put one entry back before looking for the next. To accept the risk, add --allow-faults.";
+      "Let each call that uses these entries take a turn first, with `for (<- turn)`, and put it back last, but before any wait for another call. Meanwhile learn that an entry is missing by sending an empty one, as examples/large/registry.rho does. Or put one entry back before looking for the next. To accept the risk, add --allow-faults.";
 
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
+  private final Waits waits;
 
   private Absences(Flow flow, Routes routes) {
     this.flow = flow;
     this.routes = routes;
     this.custody = new Custody(flow, routes);
+    this.waits = new Waits(flow, routes, custody, new Triggers(flow, routes, _ -> false));
   }
 
   public static void check(Flow flow, Routes routes) {
@@ -72,24 +75,27 @@ public final class Absences {
         custody.at(taker.receive()).stillHeld().stream()
             .filter(custody::isState)
             .anyMatch(it -> it.binds().stream().noneMatch(Absences::isKeyed));
-    // A join of two gets the same pair whichever call comes first.
+    // A join merges two entries, or waits for something else.
     if (!hasATurn
         && custody.isState(route)
-        && taker.receive().binds().stream().filter(it -> routes.of(it) == route).count() == 1
+        && taker.receive().binds().size() == 1
         && custody.standInsFor(taker.receive(), route).stream()
-            // An entry that is put by until a deadline asks nothing.
-            .filter(it -> deadlinesBefore(it) == deadlinesBefore(taker.receive()))
+            // An entry that is put by for later asks nothing.
+            .filter(it -> longWaitsAround(it) == longWaitsAround(taker.receive()))
             .anyMatch(it -> !custody.differ(taker.bind().patterns(), it.arguments(), true))) {
       throw objection(
           taker.receive(), "another call may take the entry that this one has sent on `%s`", route);
     }
   }
 
-  private long deadlinesBefore(Proc proc) {
+  private long longWaitsAround(Proc proc) {
     return flow.nesting().around(proc).stream()
-        .filter(it -> it.around() instanceof Proc.Receive && it.branch() == 1)
-        .filter(it -> !isALookUp(it.around()))
+        .filter(it -> waits.mayLast(it) || awaitsAKey(it.taker()))
         .count();
+  }
+
+  private boolean awaitsAKey(Proc.@Nullable Receive wait) {
+    return wait != null && !isALookUp(wait) && wait.binds().stream().anyMatch(Absences::isKeyed);
   }
 
   /** A look-up that finds nothing waits for the next cut, and other calls go on meanwhile. */
@@ -101,15 +107,25 @@ public final class Absences {
       owing.addAll(isALookUp(taker.receive()) ? branches.subList(1, 2) : List.of());
     }
     for (Proc proc : reach(owing, it -> sendsOn(it, entries) ? List.of() : next(it))) {
-      if (isALookUp(proc)
-          && reach(List.of(proc), this::next).stream()
-              .anyMatch(it -> it instanceof Proc.Send send && routes.of(send) == entries)) {
+      if (proc instanceof Proc.Receive wait
+          && isALookUp(wait)
+          && reach(List.of(wait), this::next).stream()
+              .anyMatch(it -> sendsAnother(it, entries, wait))) {
         throw objection(
-            (Proc.Receive) proc,
+            wait,
             "while this waits, other calls may find an entry of `%s` missing which is in hand, or has yet to be added",
             entries);
       }
     }
+  }
+
+  /** Whether a process sends an entry that is not the one which a wait looks for. */
+  private boolean sendsAnother(Proc proc, Route entries, Proc.Receive wait) {
+    return proc instanceof Proc.Send send
+        && routes.of(send) == entries
+        && wait.binds().stream()
+            .filter(it -> routes.of(it) == entries)
+            .allMatch(it -> custody.differ(it.patterns(), send.arguments(), true));
   }
 
   private boolean sendsOn(Proc proc, Route route) {

@@ -28,7 +28,7 @@ public final class CallerFaults {
       "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. A test with `if` will do for a key, a sign, or a divisor that no caller sent. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
 
   private static final String JOIN_ADVICE =
-      "What this call pays or writes in another activation would stand, also with a `try` here. Do both in one, by a join: `for (@all <- seen & @p <- pot)`. ";
+      "What this call pays or writes in another activation would stand, also with a `try` here. Do both in one, by a join, `for (@all <- seen & @p <- pot)`, or by calling the payer from the body that writes. ";
 
   private final Choices choices;
   private final Chances chances;
@@ -39,6 +39,7 @@ public final class CallerFaults {
   private final Doubts doubts;
   private final Sizes sizes;
   private final boolean handlesTokens;
+  private final boolean asksOthersToPay;
 
   private CallerFaults(
       Flow flow,
@@ -51,13 +52,15 @@ public final class CallerFaults {
     Custody custody = new Custody(flow, routes);
     this.choices = new Choices(flow, routes, triggers, custody);
     this.chances = new Chances(flow, routes, shapes, triggers, choices);
-    this.stakes = new Stakes(flow, routes, triggers, chances, custody);
+    Payouts payouts = new Payouts(flow, routes, custody, triggers, publishers);
+    this.stakes = new Stakes(flow, routes, triggers, chances, custody, payouts);
     this.callers = new Hazards(flow, routes, shapes, entries);
     this.others = new Hazards(flow, routes, shapes, entries, entries::isOthers);
     this.dealings = new Dealings(flow, routes, entries, origins, publishers);
     this.doubts = new Doubts(flow, routes, others, origins);
     this.sizes = new Sizes(flow, entries, others, origins, triggers);
     this.handlesTokens = routes.handleTokens();
+    this.asksOthersToPay = payouts.areAskedFor();
   }
 
   /** Checks a program, given the shape of each route and the type of each import's variable. */
@@ -131,7 +134,7 @@ public final class CallerFaults {
 
   private void check(Proc proc) {
     stakes.heldAt(proc).ifPresent(what -> object(callers.of(proc).stream(), what, ADVICE));
-    if (!handlesTokens) {
+    if (!handlesTokens && !(asksOthersToPay && stakes.followsAPayment(proc))) {
       return;
     }
     stakes
@@ -160,7 +163,7 @@ public final class CallerFaults {
     checkForLocks(proc, () -> sizes.of(proc, false).stream(), Sizes.ADVICE);
     checkForLocks(proc, () -> doubts.of(proc), ADVICE);
     stakes
-        .lockedAt(proc)
+        .barredAt(proc)
         .ifPresent(
             what ->
                 object(

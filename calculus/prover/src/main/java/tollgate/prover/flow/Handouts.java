@@ -51,6 +51,8 @@ public final class Handouts {
   /** Whether it joins and splits, and so takes only a payment that has few homes. */
   final boolean hasPools;
 
+  final boolean handlesTokens;
+
   /** Whether it may answer with another deployment's value, or let another answer for it. */
   boolean passesOn;
 
@@ -66,6 +68,7 @@ public final class Handouts {
     Routes routes = Routes.ofBuilt(flow);
     hasPools =
         flow.uses(Op.STACK_JOIN) && flow.procs.stream().anyMatch(Proc.Split.class::isInstance);
+    handlesTokens = routes.handleTokens();
     singleStacks = () -> singleStacks(flow, routes);
     divides =
         flow.procs.stream()

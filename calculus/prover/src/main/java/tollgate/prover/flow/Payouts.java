@@ -20,6 +20,7 @@ final class Payouts {
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
+  private final Publishers publishers;
   private final IdentityHashMap<Proc, Boolean> paying = new IdentityHashMap<>();
 
   /** The private contracts' routes that are called by code beside a payment. */
@@ -28,7 +29,8 @@ final class Payouts {
   /** Those whose contracts may pay. */
   private final Set<Route> payers = new HashSet<>();
 
-  Payouts(Flow flow, Routes routes, Custody custody, Triggers triggers) {
+  Payouts(Flow flow, Routes routes, Custody custody, Triggers triggers, Publishers publishers) {
+    this.publishers = publishers;
     this.custody = custody;
     this.flow = flow;
     this.routes = routes;
@@ -81,6 +83,21 @@ final class Payouts {
             .anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == Op.STACK_REHOME);
   }
 
+  /** Whether some call of this program goes on to one that may pay for it. */
+  boolean areAskedFor() {
+    return flow.sends.stream().anyMatch(this::asksForOne);
+  }
+
+  private boolean asksForOne(Proc.Send send) {
+    return !flow.nesting().takers(send).isEmpty()
+        && flow.values(send.channel()).stream()
+            .anyMatch(
+                it ->
+                    it instanceof Value.Name(int variable)
+                        && flow.isImport(variable)
+                        && publishers.mayBe(variable, other -> other.handlesTokens));
+  }
+
   /** Whether it writes state. */
   boolean isARecord(Proc proc) {
     return proc instanceof Proc.Send send
@@ -95,7 +112,7 @@ final class Payouts {
           isOne(proc)
               || isARecord(proc)
               || switch (proc) {
-                case Proc.Send send -> payers.contains(routes.of(send));
+                case Proc.Send send -> payers.contains(routes.of(send)) || asksForOne(send);
                 case Proc.Eval eval ->
                     flow.quotes(eval.code()).stream().anyMatch(it -> pays(it.body().proc()));
                 case Proc.Receive receive when receive.persistent() -> false;

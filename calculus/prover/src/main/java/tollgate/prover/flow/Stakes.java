@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Nesting;
@@ -28,13 +29,19 @@ final class Stakes {
   private final Waits waits;
   private final IdentityHashMap<Proc, Optional<String>> captured = new IdentityHashMap<>();
 
-  Stakes(Flow flow, Routes routes, Triggers triggers, Chances chances, Custody custody) {
+  Stakes(
+      Flow flow,
+      Routes routes,
+      Triggers triggers,
+      Chances chances,
+      Custody custody,
+      Payouts payouts) {
     this.flow = flow;
     this.routes = routes;
     this.custody = custody;
     this.triggers = triggers;
     this.chances = chances;
-    this.payouts = new Payouts(flow, routes, custody, triggers);
+    this.payouts = payouts;
     this.waits = new Waits(flow, routes, custody, triggers);
   }
 
@@ -181,7 +188,7 @@ final class Stakes {
     Proc.Receive receive = (Proc.Receive) wait.around();
     Set<Integer> stacks = new LinkedHashSet<>();
     Terms.forEachUse(body, stacks::add);
-    stacks.removeIf(it -> !routes.isStack(it));
+    stacks.removeIf(it -> !routes.isStack(it) && !wrapsAStack(it));
     Terms.forEachProc(receive, inner -> stacks.removeAll(Terms.bound(inner)));
     boolean isPastTheCall = triggers.takesOthersMessages(receive) || waits.mayLast(wait);
     for (Nesting.Step step : flow.nesting().around(receive)) {
@@ -194,6 +201,14 @@ final class Stakes {
       isPastTheCall |= waits.mayLast(step);
     }
     return stacks.stream().findFirst().map(it -> "`" + flow.draft.variables().name(it) + "`");
+  }
+
+  /** Whether a {@code let} has put a stack in a collection. */
+  private boolean wrapsAStack(int variable) {
+    return flow.nesting().resolve(new Expr.Var(variable)) instanceof Expr.Apply made
+        && flow.nesting()
+            .mentions(
+                made, it -> it instanceof Expr.Var(int box) && flow.draft.variables().isBox(box));
   }
 
   private static String taken(Route route) {
