@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,9 @@ final class FoundersMoves {
   /** For a validator's own file. */
   void checkAt(int own) {
     checkPeers();
-    checkApi(own, founders.get(own).api());
+    if (kept.containsKey(own)) {
+      checkApi(own, founders.get(own).api());
+    }
   }
 
   /** One that does not say where it listens is taken to have moved. */
@@ -76,8 +79,8 @@ final class FoundersMoves {
   }
 
   private void checkApi(int index, URI own) {
-    Seat proposed = kept.get(index);
-    if (proposed != null && !proposed.api().equals(own)) {
+    Seat proposed = Objects.requireNonNull(kept.get(index));
+    if (!proposed.api().equals(own)) {
       throw moved(
           index, proposed.api(), own, ", or is only your route to a validator that is down");
     }

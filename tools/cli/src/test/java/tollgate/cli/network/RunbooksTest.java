@@ -146,6 +146,25 @@ class RunbooksTest {
     ok("committee", "recover", change, "--config", devnet.validator(0).configFile());
   }
 
+  @Test
+  void oneWhoJoinedAfterTheFoundersCanRecover() throws Exception {
+    Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false)).up(_ -> {});
+    int port = FoundingCommandsTest.freePortPair();
+    Path joiner = dir.resolve("joiner");
+    String peer = "127.0.0.1:" + port;
+    String api = "http://127.0.0.1:" + (port + 1);
+    ok("validator-key", "--dir", joiner, "--region", "local", "--peer", peer, "--api", api);
+    ok("committee", "submit", approved(1, "--add", joiner.resolve("card.json")), "--network", dir);
+    Devnet grown = Devnet.open(dir);
+    grown.up(_ -> {});
+    Files.delete(dir.resolve("change.json"));
+    Path change = approved(1, "--survivors", "0,1");
+    ok("committee", "approve", change, "--network", dir, "--key", joiner.resolve("validator.key"));
+    grown.down();
+
+    ok("committee", "recover", change, "--config", grown.validator(1).configFile());
+  }
+
   private static Call recover(Path change, Devnet devnet, int validator) {
     Path config = devnet.validator(validator).configFile();
     return Call.of("committee", "recover", change, "--config", config, "--json");
