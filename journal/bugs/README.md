@@ -16,7 +16,8 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | none | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
 | [Lying or silent leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
+| [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
+| [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | none | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
@@ -34,7 +35,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | Bug | Ids | Test |
 |---|---|---|
 | [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | none | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
-| [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40 | [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
+| [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
@@ -114,7 +115,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A run that prints much loses faults from its receipts](faults-lost-from-receipts.md) | `ledger/faults-lost-from-receipts`, X16 | [`ToldFaultsTest`](../../ledger/state/src/test/java/tollgate/state/ToldFaultsTest.java) |
 | [Sound keyed escrows were refused, with advice that locked their tokens](filed-entry-taken-for-empty.md) | `break-prover4/turn-advice-locks-escrow` | [`AbsencesTest.anEntryIsAskedForWithNoOtherInHandOrWithATurn`](../../calculus/prover/src/test/java/tollgate/prover/AbsencesTest.java) |
 | [An epoch's first cut went through relays that might still be starting](first-cut-relayed.md) | G | [`FirstCutTest`](../../network/consensus/src/test/java/tollgate/consensus/FirstCutTest.java) |
-| [The first fix for missing entries broke four kinds of sound contract](first-fix-of-missing-entries.md) | `break-machine4/else-at-once-pays-twice`, `break-machine4/else-at-once-misses-answer`, `break-machine4/held-else-takes-late-call`, `break-machine4/other-contract-locks` | [`PassedCallsTest.anEntryThatIsOnItsWayThroughOthersIsStillWaitedFor`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopHoldsNoLaterDeadlineThoughBothBranchesSendOnItsName`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.norDoesOneInAnUpgradeHoldThePublishersOtherPrograms`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
+| [The first fix for missing entries broke sound contracts](first-fix-of-missing-entries.md) | `break-machine4/else-at-once-pays-twice`, `break-machine4/else-at-once-misses-answer`, `break-machine4/held-else-takes-late-call`, `break-machine4/other-contract-locks`, `break-machine4/locked-calls-stall-network`, `break-machine4/lock-holds-close`, `break-machine4/rationed-call-spins` | [`PassedCallsTest.anEntryThatIsOnItsWayThroughOthersIsStillWaitedFor`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopHoldsNoLaterDeadlineThoughBothBranchesSendOnItsName`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopInAnUpgradeHoldsNoneOfThePublishersOtherPrograms`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallDoesNotWaitForAListenerThatComesLastInItsOwnRun`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [After an upgrade, any fault in the first version destroys the state](first-version-loses-upgrades-state.md) | `contracts/first-version-loses-upgrades-state` | [`RightPartyTest.andOneInTheFirstVersionPutsBackWhatAnUpgradeLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`receipt` exited 0 for a refused payment of which only a follow-up was kept](follow-up-taken-for-outcome.md) | `core/pruned-refusal-exits-0` | [`UserCommandsTest.aFollowUpIsNotTakenForTheOutcome`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
@@ -201,6 +202,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A follower from now was given old payments](now-replays-old-payments.md) | `users/now-replays-old-payments` | [`HistoryTest.nowIsNotWhereALiarsOldReceiptsEnd`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [In a backlog of long calls, an entry seemed missing while a call that had it waited for other state](old-calls-cut-in.md) | none | [`LongSearchTest.soItDoesIfACallWaitsForOtherStateWhileItHasTheEntry`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`PassedCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [A long run acts at the time when it began, on what it learnt later](old-now.md) | `programs/sealed-auction-late-bid`, `programs/known-N58-countdown-runs-out`, N58 | [`RightPartyTest.aRunThatIsCarriedIsToldThePresent`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [A run that began to wait for room under rules 4 passed long calls after the switch](old-waiters-pass-calls.md) | none | [`WholeCallsTest.aRunThatHasWaitedForRoomPassesNoCallThoughItBeganUnderRules4`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [One bad bit makes an archive delete 16 MiB of whole receipts](one-bit-deletes-a-volume.md) | `operator/one-bit-deletes-archived-receipts` | [`ShelfTest.aFlippedBitCostsAtMostItsOwnHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java), [`ShelfTest.anArchiveKeepsWhatLiesBeyondDamageThatItFindsAsItOpens`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One validator's `unknown` skips the trial of a deployment's tolls](one-denial-skips-toll-check.md) | `apps/lead-toll-probe` | [`TollsTest.oneValidatorsDenialDoesNotPassForATrial`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [One validator chose the error of a read, such as "it never ran"](one-error-is-the-verdict.md) | `apps/liars-error-is-the-verdict`, `apps/liar-blocks-events-from-0`, `break-clients/liars-unknown-is-the-verdict` | [`OneValidatorsWordTest.oneValidatorDoesNotChooseTheErrorOfARead`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -211,6 +213,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A stranger who waited on an open name faulted every body that used it](open-name-squatter.md) | `contracts/open-name-squatter-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Empty programs that declare a few open names hold up everyone who declares one](open-names-queue-stalls.md) | `break-heap/open-names-queue-stalls` | [`MergeLoadsTest`](../../ledger/state/src/test/java/tollgate/state/MergeLoadsTest.java) |
 | [A fifth of the open runs that are allowed fill the heap](open-runs-fill-heap.md) | `ledger/open-runs-fill-heap` | [`OpenRunsTest`](../../calculus/machine/src/test/java/tollgate/machine/state/OpenRunsTest.java), for the deposits. The receipts have only the find's script |
+| [A stranger's loop with its own row in hand kept another's deadline open](other-row-holds-deadline.md) | `break-machine4/other-row-holds-deadline` | [`PassedCallsTest.norIfItHasAnotherRowOfThatNameInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [A stranger passes `caller() == deployer()` through a send on the program's own name](own-name-speaks-for-deployer.md) | `programs/own-published-name-speaks-for-deployer` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anUpgradeDoesNotCallItsOwnProgramAsTheDeployerForAStranger`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A change that was proposed from a file with its own routes halted every validator](own-route-halts-all.md) | `ops4/own-route-halts-all`, `ops4/recover-says-propose-again` | [`RunbooksTest.aChangeIsNotProposedWithTheProposersOwnRouteToAValidator`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A look-up leaves out follow-ups in silence, or calls a part of a run whole](partial-look-ups.md) | `storage/filling-hides-follow-ups`, `clients/verify-part-of-run` (the API) | [`WholeHistoryTest.aLookUpSaysWhenFollowUpsMayBeMissing`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`HeavyRequestsTest.aRunThatGoesOnIsNotShownAsWhole`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
@@ -316,6 +319,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | Bug | Ids | Test |
 |---|---|---|
 | [`bench ledger` counts 174 `no-contract` faults](bench-no-contract.md) | N67 | none needed |
+| [An owner's `close` waits whole for room, and bids get in meanwhile](close-waits-for-room.md) | none | [`WholeCallsTest.aCloseThatLacksRoomTakesEffectWholeOnceItHasIt`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [An even split takes 3 s or more to heal](even-split-heals-slowly.md) | N30 | [`HealingTest.anEvenSplitHasHealedHalfASecondAfterItsLastLink`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), [`BoundsUnderFaultsTest.anEvenSplitHealsWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A joint purse that pays the fuel is taken for the caller](joint-purse-as-caller.md) | N59 | [`CompanyTest`](../../tools/load/src/test/java/tollgate/load/examples/CompanyTest.java) |
 | [With a third of the disks lost, the network halts until its operators recover it](lost-third-halts.md) | N36 | [`ChangingCommitteeTest.aWipedDiskDoesNotWinBackItsVoteByChangingEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), [`ChangingCommitteeTest.aRecoveryLosesNoReceiptThoughOnlyOneSurvivorSawTheLast`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |

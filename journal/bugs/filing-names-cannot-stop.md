@@ -10,6 +10,8 @@
 Each name in a term is filed in its owner's table, for the collector. A list of 1,600 names whose owners each have a page of 16 KB makes a cut of 16 million ticks, where the limit is 8 million.
 The machine's part of it took 38 ms. A term can name 2,600 owners. One activation could take 17 terms, which [ran a validator out of heap](many-owners-fill-heap.md). It now has two terms' worth, or about 55 million ticks by that rate. Waits for the disk, and the balances of an isolated deployment's 32-byte arguments, cannot stop either.
 
+**Why it stays.** The limit on one activation is all that was built. The designs below were worked out on paper only, so a fix is not shown to be impossible. Each either changes what the collector may drop, where a slip loses tokens, or breaks programs that work. The bug costs only time.
+
 | Considered | Why not |
 |---|---|
 | Filing over several cuts | Until a term is filed the collector may drop what it holds, so one user could keep the collector waiting for everyone |

@@ -27,6 +27,8 @@ Nor can it be kept out: until the answer comes it looks just like a call that st
 A stranger's listener can also use a long call's deposit up just before rationing begins.
 A longer rehearsal only moves the limit for loops. A program's own runs are not put off, since that would change the order of their output.
 
+**Why it stays.** Rehearsal and `spareBytes` are what was built. The designs below were worked out on paper only, and none was prototyped. For a loop, or an answer that comes at once, a fix may exist. It would reorder the tasks of every run, and [the last change of that kind](first-fix-of-missing-entries.md) caused worse bugs than this stall, which loses nothing.
+
 | Rejected | Why |
 |---|---|
 | Undoing the call | Its steps are burnt, and the proof does not cover taking them twice |

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.flow.Site;
+import tollgate.machine.state.Cargo;
 import tollgate.machine.state.Channel;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
@@ -108,7 +109,10 @@ final class Absence {
 
   private boolean mayMatch(int bind, long fromSerial) {
     Port port = receive.ports().get(bind);
-    return cut.state().agenda().carries(port, it -> it.mayBring(port, countsFor(bind)))
+    // What a call owes may be any entry, so it must not keep a real deadline open.
+    Predicate<Cargo> mayBring =
+        it -> (receive.site().asksForNow() && it.owes(port)) || it.has(port, countsFor(bind));
+    return cut.state().agenda().carries(port, mayBring)
         || channelOf(bind).firstMessage(receive.key(bind), fromSerial, countsFor(bind)) != null;
   }
 

@@ -56,9 +56,6 @@ final class Credit {
   /** Stops a run until it has been lent so many more {@linkplain Tariff#UNIT_BYTES units}. */
   void await(Run run, long lackingUnits) {
     slowRuns.move(run, Run.Standing.LONG);
-    if (state.edition().has(WholeCalls.DESPITE_WAITS)) {
-      run.noteWaitedForRoom();
-    }
     Run first = agenda.firstShortOfRoom();
     long turn = run.isShortOfRoom() ? run.turn() : nextTurn(run, first == null ? 0 : first.turn());
     agenda.setLacking(run, Math.max(lackingUnits, run.lackingUnits()), turn);
@@ -74,6 +71,10 @@ final class Credit {
         return;
       }
       state.touch(run);
+      // Noted only now, since it may have begun to wait under rules 4.
+      if (state.edition().has(WholeCalls.DESPITE_WAITS)) {
+        run.noteWaitedForRoom();
+      }
       long lacking = 0;
       if (deposits.isRationed()) {
         units.spend(deposits.scarcityOf(TURN_UNITS));

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 
@@ -175,6 +176,20 @@ class DeadlineTest {
     assertThat(verdicts()).containsExactly(TOO_LATE);
   }
 
+  /** What the promise would be without its limit. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/deadline-beats-endless-call.md",
+      withExceptions = AssertionError.class)
+  void aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes() {
+    open(UNTIL);
+    world.deploy("consignee", SLOW_CALL, new Data.Int(100_000));
+    world.cutAt(1_000);
+    world.cutAt(1_000 + Precedence.PATIENCE_MS);
+    world.settle();
+    assertThat(verdicts()).containsExactly(IN_TIME);
+  }
+
   @Test
   void andItHoldsUpNoLaterCaller() {
     open(UNTIL);
@@ -273,6 +288,29 @@ class DeadlineTest {
     world.cut();
     assertThat(verdicts()).isEmpty();
     assertThat(verdictWithin(100)).isEqualTo(IN_TIME);
+  }
+
+  /**
+   * Long runs borrow the timers' bucket, and each of these steps overruns a millisecond's worth.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/past-timers-fire-late.md",
+      withExceptions = AssertionError.class)
+  void aTimerForThePastFiresInTheNextCutBesideALongRun() {
+    String prints =
+        """
+        param text: String
+        new loop, out(`rho:io:stdout`) in {
+          contract loop(@i) = { if (i > 0) { out!(text) | loop!(i - 1) } } | loop!(100000)
+        }""";
+    world.recounting(false).deploy("hog", prints, new Data.Text("x".repeat(60_000)));
+    for (int cut = 0; cut < 100; cut++) {
+      Hash timer = world.deploy("ann", "new out(`rho:io:stdout`) in { out!(1) at 0 }");
+      world.cutAt(world.timeMs + 3);
+      world.cutAt(world.timeMs + 3);
+      assertThat(world.outputOf(timer)).as("timer %d", cut).containsExactly("1");
+    }
   }
 
   @Test

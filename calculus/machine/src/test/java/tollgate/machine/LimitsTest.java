@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
@@ -25,6 +26,7 @@ import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Shape;
+import tollgate.kernel.Steps;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.primitive.Patterns;
@@ -37,21 +39,41 @@ class LimitsTest {
   @ParameterizedTest
   @ValueSource(strings = {"i", "x.slice(0, 248)", "x.slice(i, 32000)", "[i] ++ items", "items"})
   void aCutStoresLittleHoweverWideTheMessages(String field) {
-    String source =
-        """
-        param x: ByteArray, items: List
-        new loop in { contract loop(@i) = { if (i > 0) { @"d"!(%s) | loop!(i - 1) } } | loop!(40) }
-        """
-            .formatted(String.join(", ", Collections.nCopies(Limits.ARITY_MAX, field)));
     World world = new World();
-    Data items = new Data.ListOf(Collections.nCopies(3_000, new Data.Int(Long.MIN_VALUE)));
-    Hash id = world.deploy("a", source, new Data.Blob(Bytes.wrap(new byte[32_760])), items);
+    Hash id = parkWideMessages(field, world);
     do {
       long before = world.storedBytes();
       world.cut();
       assertThat(world.storedBytes() - before).isLessThanOrEqualTo(2 << 20);
     } while (world.machine.carried() > 0);
     assertThat(world.noticesOf(id)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"i", "x.slice(0, 248)", "x.slice(i, 32000)", "items.slice(i, 3000)"})
+  void aTokenStoresAtMostOneChunk(String field) {
+    World world = new World().recounting(false);
+    parkWideMessages(field, world);
+    world.settle();
+    assertThat(world.storedBytes() / world.machine.totals().spent())
+        .isLessThanOrEqualTo(Steps.BULK_CHUNK_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/pages-cost-more.md", withExceptions = AssertionError.class)
+  void soItDoesWithCopiesOfOneLargeValue() {
+    aTokenStoresAtMostOneChunk("items");
+  }
+
+  private static Hash parkWideMessages(String field, World world) {
+    String source =
+        """
+        param x: ByteArray, items: List
+        new loop in { contract loop(@i) = { if (i > 0) { @"d"!(%s) | loop!(i - 1) } } | loop!(40) }
+        """
+            .formatted(String.join(", ", Collections.nCopies(Limits.ARITY_MAX, field)));
+    Data items = new Data.ListOf(Collections.nCopies(3_000, new Data.Int(Long.MIN_VALUE)));
+    return world.deploy("a", source, new Data.Blob(Bytes.wrap(new byte[32_760])), items);
   }
 
   @Test

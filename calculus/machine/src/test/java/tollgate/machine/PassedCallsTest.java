@@ -268,7 +268,49 @@ class PassedCallsTest {
   }
 
   @Test
-  void norDoesOneInAnUpgradeHoldThePublishersOtherPrograms() {
+  void norIfItHasAnotherRowOfThatNameInHand() {
+    world.deploy(
+        "owner",
+        """
+        new work, status, out(`rho:io:stdout`) in {
+          publish work | status!(0) |
+          contract work(@n: Nat) = {
+            for (@0 <- status) {
+              new spin in { spin!(n) | contract spin(@i) = { if (i > 0) { spin!(i - 1) } else { status!(0) } } }
+            }
+          } |
+          for (@1 <- status) { Nil } until 500 else { status!(3) | out!("refunded") }
+        }""");
+    world.cut();
+    world.deploy("vandal", "import work\nwork!(500000000)");
+    world.cut();
+    world.cutAt(500 + Precedence.PATIENCE_MS);
+
+    assertThat(world.history).flatMap(Progress::output).containsExactly("\"refunded\"");
+  }
+
+  @Test
+  void aCallDoesNotWaitForAListenerThatComesLastInItsOwnRun() {
+    world = new World(Edition.NEWEST, Budget.DEFAULT, CollectorTest.SCARCE);
+    world.deploy(
+        "owner",
+        """
+        new visit, price, out(`rho:io:stdout`) in {
+          publish visit | for (@p <- @"news") { price!(p) } |
+          upgradable<40> contract visit() keeps price = { out!("served") }
+        }""");
+    world.deploy("feed", "new post in { publish post | contract post(@p) = { @\"news\"!(p) } }");
+    world.deploy("hog", CollectorTest.HOG, new Data.Text("x".repeat(9_000)));
+    world.settle();
+    world.takingDeposits();
+    world.deploy("ann", "import post\nimport visit\npost!(5) | visit!()");
+    world.cut();
+
+    assertThat(world.history).flatMap(Progress::output).containsExactly("\"served\"");
+  }
+
+  @Test
+  void aLoopInAnUpgradeHoldsNoneOfThePublishersOtherPrograms() {
     world.deploy(
         "owner",
         "new work, done in { publish work | upgradable<40> contract work(@fuel: Stack) keeps done = { done!() } }");

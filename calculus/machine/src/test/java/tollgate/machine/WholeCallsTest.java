@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.machine.edition.Edition;
@@ -170,6 +171,61 @@ class WholeCallsTest {
     assertThat(world.history).flatMap(Progress::output).containsExactly("false");
   }
 
+  /** A call is not a timer: it has no time to keep, and its payer can put up the room. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "60000, false"})
+  void aCloseThatLacksRoomTakesEffectWholeOnceItHasIt(long spareBytes, boolean isBidInTime) {
+    start(
+        Budget.DEFAULT,
+        """
+        new close, bid, archive, state, out(`rho:io:stdout`) in {
+          publish close | publish bid | state!(true) |
+          contract close() = { for (_ <- state) { state!(false) | archive!() } } |
+          contract archive() = { @"copies"!(text, text) } |
+          contract bid() = { for (@isOpen: Bool <- state) { state!(isOpen) | out!(isOpen) } }
+        }""");
+    String closes = "param spareBytes: Nat\nimport close\nclose!()";
+    Hash close = world.deploy("owner", closes, new Data.Int(spareBytes));
+    world.cut();
+    Hash early = world.deploy("bob", "import bid\nbid!()");
+    world.cut();
+    assertThat(world.progressOf(close).getLast().phase() == Progress.Phase.RUNNING)
+        .isEqualTo(isBidInTime);
+    finish();
+    Hash late = world.deploy("bob", "import bid\nbid!()");
+    world.cut();
+
+    assertThat(world.outputOf(early)).containsExactly("" + isBidInTime);
+    assertThat(world.outputOf(late)).containsExactly("false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunThatHasWaitedForRoomPassesNoCallThoughItBeganUnderRules4(boolean switches) {
+    start(
+        switches ? Edition.RULES_4 : Edition.NEWEST,
+        Budget.DEFAULT,
+        """
+        new archive, work, spin, out(`rho:io:stdout`) in {
+          publish archive | publish work |
+          contract archive() = { @"copies"!(text, text) | out!("archived") } |
+          contract work(@n: Nat) = { spin!(n) } |
+          contract spin(@i) = { if (i > 0) { spin!(i - 1) } else { out!("worked") } }
+        }""");
+    world.deploy("ann", "import archive\narchive!()");
+    world.cut();
+    if (switches) {
+      world.switchToRules5();
+    }
+    world.cutAt(world.timeMs + Precedence.PATIENCE_MS);
+    world.deploy("bob", "import work\nwork!(400000)");
+    finish();
+
+    assertThat(world.history)
+        .flatMap(Progress::output)
+        .containsExactly("\"worked\"", "\"archived\"");
+  }
+
   /** The first of the two receives would be cheap, but takes only a message with a caller. */
   @Test
   void aRehearsalPassesOverWhatTheCallWill() {
@@ -194,7 +250,11 @@ class WholeCallsTest {
 
   /** The program puts up nothing, so callers' deposits do not foresee its copies. */
   private Hash start(Budget budget, String source) {
-    world = new World(Edition.NEWEST, budget, CollectorTest.SCARCE).restartingAfterEachCut();
+    return start(Edition.NEWEST, budget, source);
+  }
+
+  private Hash start(Edition edition, Budget budget, String source) {
+    world = new World(edition, budget, CollectorTest.SCARCE).restartingAfterEachCut();
     Data text = new Data.Text("x".repeat(20_000));
     Hash owner = world.deploy("owner", "param text: String\n" + source, text);
     world.settle();

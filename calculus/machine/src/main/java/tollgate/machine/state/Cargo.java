@@ -35,8 +35,8 @@ public record Cargo(List<Message> messages, List<Name> owed) {
     return names;
   }
 
-  public boolean mayBring(Port port, Predicate<Message> test) {
-    return owed.stream().anyMatch(name -> isOn(name, port)) || has(port, test);
+  public boolean owes(Port port) {
+    return owed.stream().anyMatch(name -> isOn(name, port));
   }
 
   public boolean has(Port port, Predicate<Message> test) {
