@@ -11,6 +11,6 @@
 
 **Fix.** Each batch is synced before it counts as kept, so nothing that depends on what is kept can be early. A start also syncs the names that a killed process left.
 
-**Cost.** Up to three syncs for each batch of 440 KiB, where there was one for each MiB.
+**Cost.** Up to three syncs for each batch of 440 KiB, where there was one for each MiB. That was not measured: at 10 ms a sync it would add about two minutes to `ready` for 2 GiB, and nothing to serving.
 
 **Rejected.** One sync before `ready`. A fetch can end in several ways, and each would need it.
