@@ -13,7 +13,7 @@ It needed no archive at all: a follower that had fallen behind what anyone keeps
 **Fix.** One rule: a reader moves on only over heights that two or three validators have searched, or [that are proved by `/v1/cuts`](../pages-from-several.md#where-others-have-pruned). Otherwise the read fails, as `pruned` or `not-ready`.
 The rules for pauses, and for heeding a validator only so often, are gone.
 
-**Cost.** History that fewer than two or three validators keep is read whole: every receipt of the network in those heights. A page then covers about a second of that reading, and may be empty.
+**Cost.** History that fewer than two or three validators keep is read whole: every receipt of the network in those heights. A page then covers one to five seconds of that reading, and may be empty.
 `tollgate history` gives up after `--timeout` with no receipt, and prints its cursor. More archives, or `--validator`, bring the old speed back.
 
 On four real validators with one archive and 14,000 receipts, on a busy machine, one run each:
