@@ -29,3 +29,21 @@ The same runs, with `c7dfee02`, which also has the timeouts, the clocks, the lim
 | `bench merge`, 300 × 2,000, ms | 341, 287, 312 | 400, 315, 323 |
 
 The wait was longer in each pair of runs, by 26 to 54 ms at the p99. So was the merge, by 10 to 59 ms, though the two ranges overlap.
+
+## The release
+
+The same runs, with `c82e1099`, which has all of the release's code.
+
+| | 0.4.0, short receipts | `c82e1099`, full receipts |
+|---|---|---|
+| p50, ms | 347, 358, 350 | 387, 390, 389 |
+| p99, ms | 436, 440, 435 | 499, 501, 502 |
+| Unserved; violations | 0; 0 | 0; 0 |
+| The largest validator's peak memory, MiB | 689, 501, 509 | 510, 522, 507 |
+| `bench ledger`, a second | 23,145; 24,998; 21,824 | 20,590; 20,026; 21,840 |
+| `bench merge`, 300 × 2,000, ms | 305, 299, 342 | 309, 293, 306 |
+| CPU of a whole run, s | 1,114; 1,085; 1,060 | 1,131; 1,150; 1,140 |
+
+The wait is about 40 ms longer at the median and 65 ms at the p99, and a run takes 5% more CPU. The ledger's median rate is 11% lower; the ranges barely overlap, and we did not look for the cause.
+
+An earlier set, with `640eaeca`, had a busy host in its second pair. The p99 was 428, 513, 447 against 500, 552, 509, and the ledger's rate 23,783; 16,953; 21,979 against 20,479; 15,830; 21,554.

@@ -11,4 +11,4 @@
 
 **Fix (rules 5).** Such a call counts only for `until now()`.
 
-**Cost.** A look-up with a later deadline, such as `now() + 50`, misses an entry that a passed call has kept past its first body, as in 0.4.0.
+**Cost.** A look-up with a later deadline, such as `now() + 50`, misses an entry that a passed call has kept past its first body, as in 0.4.0. That is [an open bug](short-timeout-pays-twice.md).

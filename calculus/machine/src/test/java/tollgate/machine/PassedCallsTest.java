@@ -220,6 +220,43 @@ class PassedCallsTest {
     assertThat(world.history).flatMap(Progress::output).containsExactly("true", "true");
   }
 
+  @Test
+  void aLookUpWaitsForAnEntryThatALongCallHasInHand() {
+    assertThat(giftsBesideALongCall("now()")).containsExactly("\"gift\"");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/short-timeout-pays-twice.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneWithAShortTimeout() {
+    assertThat(giftsBesideALongCall("now() + 50")).containsExactly("\"gift\"");
+  }
+
+  private List<String> giftsBesideALongCall(String deadline) {
+    world.deploy(
+        "owner",
+        """
+        new visit, rows, out(`rho:io:stdout`) in {
+          publish visit |
+          contract visit(@key: Int, @turns: Nat) = {
+            for (@=key <- rows) {
+              new spin in { spin!(turns) | contract spin(@i) = { if (i > 0) { spin!(i - 1) } else { rows!(key) } } }
+            } until %s else { rows!(key) | out!("gift") }
+          }
+        }"""
+            .formatted(deadline));
+    for (int turns : List.of(0, 1_000_000, 0)) {
+      world.cutAt(world.timeMs + 100);
+      world.deploy("ann", "import visit\nvisit!(1, %d)".formatted(turns));
+      world.cutAt(world.timeMs + 100);
+    }
+    world.cutAt(world.timeMs + Precedence.PATIENCE_MS);
+    world.cutAt(world.timeMs + Precedence.PATIENCE_MS);
+    finish();
+    return world.history.stream().flatMap(it -> it.output().stream()).toList();
+  }
+
   private List<String> answersWhileAnEntryIsInHand(String call) {
     world.deploy("oracle", ORACLE);
     world.cut();
