@@ -17,4 +17,4 @@ The third lead was a caller's value in a map of stacks. The flow analysis hid it
 
 **Cost.** A queue that drops one item for each that it adds needs a test of its length, where something is at stake.
 
-**What remains.** The libraries do not run `deploy`'s checks of arguments. Replacing a map's entry counts as adding one, so a top-up of an item needs `try`. A built program does not say which names hold items, so `deploy` refuses one that keeps a caller's value beside a stack in one map, even under another key: deploy its source.
+**What remains.** The libraries do not run `deploy`'s checks of arguments. A built program does not say which names hold items, so `deploy` refuses one that keeps a caller's value beside a stack in one map, even under another key: deploy its source.

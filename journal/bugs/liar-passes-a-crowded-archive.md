@@ -28,3 +28,5 @@ On four real validators with one archive and 14,000 receipts, on a busy machine,
 None skipped a receipt. The first column was our first attempt.
 
 **Not taken.** To believe an archive once every other member has been heard would keep the speed. But a liar who is the only "archive" would still hide a hole, and of 300 validators one is always unheard.
+
+The tests of the rules for pauses went with those rules. `HistoryTest.norDoesItLeadAFollowerOverAnArchivesGap` stands in for them in Java; no TypeScript test pages through an archive with a gap in its middle.

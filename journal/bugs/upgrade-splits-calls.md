@@ -12,3 +12,5 @@
 **Fix (rules 5).** [The index of calls that are midway](old-calls-cut-in.md) spans the versions. Before a call begins in any version, it finishes those that are short or of its own run. Another's long call is passed as before.
 
 **Cost.** Each call to an upgradable contract looks into that index. An upgraded call begins only once it has been passed on, so a later call to a contract that was not upgraded may go before it.
+
+The generator of `PassedCallsTest` was narrowed when the [first fix](first-fix-of-missing-entries.md) was taken out. Only its wider form was seen to fail on the old code.

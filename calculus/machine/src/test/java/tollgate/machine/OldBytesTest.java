@@ -20,7 +20,9 @@ class OldBytesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/old-bytes-keep-their-flaws.md")
+  @ExpectedToFail(
+      value = "journal/bugs/old-bytes-keep-their-flaws.md",
+      withExceptions = AssertionError.class)
   void aStrangerDoesNotPassForTheDeployer() {
     world.deploy("eve", "import poke\npurse loot\npoke!(loot)");
     world.cut();

@@ -24,7 +24,7 @@ class OpenBugsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/try-skips-a-mark.md")
+  @ExpectedToFail(value = "journal/bugs/try-skips-a-mark.md", withExceptions = AssertionError.class)
   void aMarkThatACallerCanHaveSkippedIsRefused() {
     String source =
         """
@@ -36,7 +36,9 @@ class OpenBugsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/fault-bars-the-way.md")
+  @ExpectedToFail(
+      value = "journal/bugs/fault-bars-the-way.md",
+      withExceptions = AssertionError.class)
   void anIndexThatBarsTheWayToThePotIsRefused() {
     String source =
         """
@@ -48,7 +50,9 @@ class OpenBugsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/turnover-overflows.md")
+  @ExpectedToFail(
+      value = "journal/bugs/turnover-overflows.md",
+      withExceptions = AssertionError.class)
   void aTotalOfTokensThatGoRoundIsRefused() {
     String source =
         """

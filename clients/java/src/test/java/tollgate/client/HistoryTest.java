@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -387,6 +388,28 @@ class HistoryTest {
     ledger.serve(network.get(0), _ -> new History(List.of(), "5", false, 0));
     assertThat(problemOf(client.news(SUBJECT, "0", 0))).isEqualTo(ErrorCode.PRUNED);
     assertThat(problemOf(client.history(SUBJECT, "4.0", 20))).isEqualTo(ErrorCode.PRUNED);
+  }
+
+  /** Only the archive has heights 1 to 3, and no honest validator has height 4. */
+  @Test
+  void norDoesItLeadAFollowerOverAnArchivesGap() {
+    IntStream.range(0, 3).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    var above = network.get(0).routes;
+    ledger.serve(network.get(0), "ready", 3, it -> new History(it.items(), it.cursor(), true, 0));
+    var below = network.get(0).routes;
+    Pattern old = Pattern.compile("(cursor=[0-2]|from=[1-3]|checkpoints/[0-3])\\b");
+    network.get(0).routes = uri -> (old.matcher(uri.toString()).find() ? below : above).apply(uri);
+    ledger.serve(network.get(3), _ -> new History(List.of(), "5", false, 0));
+
+    List<String> heard = new ArrayList<>();
+    String cursor = "0";
+    for (int pages = 0; !cursor.equals("3") && pages < all.size(); pages++) {
+      History page = client.news(SUBJECT, cursor, 0).join();
+      heard.addAll(cursorsOf(page));
+      cursor = page.cursor();
+    }
+    assertThat(heard).isEqualTo(all.subList(0, 6));
+    assertThat(problemOf(client.news(SUBJECT, "3", 0))).isEqualTo(ErrorCode.PRUNED);
   }
 
   /** Height 2 has no receipt, so what it says of that one is true. */

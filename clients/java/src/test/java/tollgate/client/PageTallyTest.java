@@ -36,6 +36,7 @@ class PageTallyTest {
 
   @Test
   void aPageThatNeedsNoProofIsWholeAndMovesIfAnHonestValidatorKeepsWhatFollows() {
+    int pagesWithReceipts = 0;
     for (int round = 0; round < 20_000; round++) {
       List<Integer> lows = random.ints(3, 1, TOP).sorted().boxed().toList();
       Leg leg = new Leg(anyPlace(TOP - 1), random.nextBoolean());
@@ -58,6 +59,7 @@ class PageTallyTest {
 
       String story = "round " + round + ": " + leg + " with " + lows;
       Optional<History> page = tally.verdict(true).filter(_ -> !tally.needsProof());
+      pagesWithReceipts += page.filter(it -> !it.items().isEmpty()).isPresent() ? 1 : 0;
       Place reach = page.map(it -> Place.parse(it.cursor())).orElse(leg.from());
       assertThat(page.map(History::items).orElse(List.of()))
           .as(story)
@@ -72,6 +74,7 @@ class PageTallyTest {
         assertThat(reach.height()).as(story).isLessThanOrEqualTo(lows.get(2));
       }
     }
+    assertThat(pagesWithReceipts).isGreaterThan(2_000);
   }
 
   @Test
