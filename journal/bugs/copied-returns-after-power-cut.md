@@ -3,10 +3,10 @@
 - Ids: `record4/copied-returns-after-power-cut`
 - Status: fixed
 - Found by: a model tester
-- Test: [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java)
+- Test: none: the suite cannot cut a real folder's power, so only the tester's script shows it
 
 **How it showed.** A validator was moved with its data, and voted for 25 s. After a power cut everywhere, with one of four left off, it waited for that one and the network stalled.
 
-**Cause.** The deletion of `copied` was never synced. The tester's random run also showed a wiped folder taken for a copy: it had no birth noted before its first vote, and its logs had all been written at once.
+**Cause.** The deletion of `copied` was never synced. The tester's random run also showed [a wiped folder taken for a copy](wiped-folder-seems-copied.md).
 
-**Fix.** The deletion is synced, and a folder with no logs notes its birth at the start. The suite cannot cut a real folder's power, so only the tester's script shows the first.
+**Fix.** The deletion is synced.

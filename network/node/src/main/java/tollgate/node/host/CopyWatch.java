@@ -48,8 +48,6 @@ public final class CopyWatch {
         : births.stream().anyMatch(name -> !name.equals(nameFor(name)))) {
       TextFile.replace(verdict, "This folder was copied, and may lack its key's last votes.\n");
       noteBirth();
-    } else if (births.isEmpty() && logs().isEmpty()) {
-      noteBirth();
     }
     if (!Files.exists(verdict)) {
       return false;
@@ -93,7 +91,12 @@ public final class CopyWatch {
    * born.
    */
   private boolean hasCopiedLogs() {
-    List<BasicFileAttributes> logs = logs();
+    List<BasicFileAttributes> logs =
+        disk.names().stream()
+            .filter(name -> name.matches("(.*-)?(votes|cuts)-v1-[0-9]+"))
+            .map(this::attributesOf)
+            .filter(log -> log.size() > FORMATTED_BYTES_MAX)
+            .toList();
     return !logs.isEmpty()
         && logs.stream()
             .allMatch(
@@ -101,14 +104,6 @@ public final class CopyWatch {
                     log.lastModifiedTime()
                         .toInstant()
                         .isBefore(log.creationTime().toInstant().plus(COPYING_TIME_MAX)));
-  }
-
-  private List<BasicFileAttributes> logs() {
-    return disk.names().stream()
-        .filter(name -> name.matches("(.*-)?(votes|cuts)-v1-[0-9]+"))
-        .map(this::attributesOf)
-        .filter(log -> log.size() > FORMATTED_BYTES_MAX)
-        .toList();
   }
 
   private String nameFor(String file) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
@@ -78,7 +79,19 @@ class DataFolderTest {
     assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
   }
 
+  /**
+   * Only a validator that finds its store empty asks for a snapshot before building the genesis.
+   */
   @Test
+  void lookingForACopyLeavesAnEmptyStoreEmpty() throws Exception {
+    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
+    assertThat(DataFolder.isUnused(folder.resolve("data"))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/wiped-folder-seems-copied.md",
+      withExceptions = AssertionError.class)
   void aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce() throws Exception {
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
     shell("seq 99 > data/store/votes-v1-0");
