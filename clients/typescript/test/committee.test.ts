@@ -13,6 +13,7 @@ import { Decoder, Encoder, toHex } from "../src/codec.js";
 import { decodeCheckpoint } from "../src/committee.js";
 import { Devnet } from "./devnet.js";
 import { at } from "./vectors.js";
+import { fetchOnceReady } from "./waiting.js";
 
 const net = await Devnet.start();
 after(() => net.stop());
@@ -45,7 +46,9 @@ test("receipts verify on both sides of a handover, and a changed handover does n
 
 test("a chain of checkpoints rises, so that its last cannot choose a retired committee", async () => {
   const headers = { accept: "application/octet-stream" };
-  const answer = await fetch(`${at(net.network.validators, 1).api}/v1/checkpoints/1`, { headers });
+  const answer = await fetchOnceReady(`${at(net.network.validators, 1).api}/v1/checkpoints/1`, {
+    headers,
+  });
   const from = new Decoder(new Uint8Array(await answer.arrayBuffer()));
   from.nat();
   const [{ parent, hash }, bytes] = from.withBytes(decodeCheckpoint);

@@ -4,16 +4,27 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { promisify } from "node:util";
-import { type Call, Client, type Network, parseNetwork, Program } from "../src/index.js";
+import {
+  type Call,
+  Client,
+  type Deployment,
+  type Network,
+  parseNetwork,
+  Program,
+} from "../src/index.js";
+import { heightOnceReady, until } from "./waiting.js";
 
 /** Four real validators in a temporary folder, and the command line to go with them. */
 export class Devnet {
   readonly network: Network;
   readonly client: Client;
+  /** Those of the validators that have not left. */
+  #apis: readonly string[];
 
   private constructor(readonly folder: string) {
     this.network = parseNetwork(this.read("net/network.json"));
     this.client = new Client(this.network, { patienceMs: 60_000 });
+    this.#apis = this.network.validators.map(({ api }) => api);
   }
 
   static async start(): Promise<Devnet> {
@@ -37,12 +48,23 @@ export class Devnet {
     return tollgate(this.folder, ...words);
   }
 
-  /** Hands over to the others. */
+  /** Hands over to the others, and returns once all know it and the others have gone on. */
   async remove(validator: number): Promise<void> {
     await this.run("committee", "propose", "--remove", String(validator), "--out", "change.json");
     const keys = [0, 1, 2].flatMap((index) => ["--key", `net/validator-${index}/validator.key`]);
     await this.run("committee", "approve", "change.json", ...keys);
     await this.run("committee", "submit", "change.json");
+    await Promise.all(
+      this.#apis.map((api) => until(`${api} has a handover`, () => hasHandover(api))),
+    );
+    this.#apis = this.#apis.toSpliced(validator, 1);
+    const heights = await Promise.all(this.#apis.map((api) => heightOnceReady(api)));
+    await this.reach(Math.max(...heights) + 1);
+  }
+
+  /** Returns once every validator has a height. A receipt shows only that its sender has it. */
+  async reach(height: number): Promise<void> {
+    await Promise.all(this.#apis.map((api) => heightOnceReady(api, height)));
   }
 
   read(file: string): string {
@@ -60,11 +82,24 @@ export class Devnet {
     return Program.parse(this.read(`${name}.json`));
   }
 
-  async deploy(program: Program, call: Call) {
-    const fate = await this.client.submit(program.call(this.network, call));
+  deploy(program: Program, call: Call) {
+    return this.submit(program.call(this.network, call));
+  }
+
+  /** The final receipt, once every validator has it. So a test may ask any of them next. */
+  async submit(deployment: Deployment) {
+    const fate = await this.client.submit(deployment);
     assert.ok(fate.kind === "final", "problem" in fate ? fate.problem : fate.kind);
+    await this.reach(fate.receipt.height);
     return fate.receipt;
   }
+}
+
+function hasHandover(api: string): Promise<boolean> {
+  const headers = { accept: "application/octet-stream" };
+  return fetch(`${api}/v1/handovers?afterEpoch=0`, { headers })
+    .then(async (list) => list.ok && (await list.arrayBuffer()).byteLength > 1)
+    .catch(() => false);
 }
 
 async function tollgate(cwd: string, ...words: string[]): Promise<string> {

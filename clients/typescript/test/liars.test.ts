@@ -42,6 +42,7 @@ import {
   streamingOn,
 } from "./stand-ins.js";
 import { at } from "./vectors.js";
+import { fetchOnceReady } from "./waiting.js";
 
 const BINARY = { accept: "application/octet-stream" };
 const net = await Devnet.start();
@@ -57,11 +58,11 @@ const payment = (to = Purse.of(bob), more = {}) =>
   });
 
 // Sent together, so that cuts have several receipts, and paths that start to the right.
-await Promise.all(Array.from({ length: 7 }, () => net.client.submit(payment(payee))));
+await Promise.all(Array.from({ length: 7 }, () => net.submit(payment(payee))));
 const purse = `${at(net.network.validators, 0).api}/v1/purses/${payee.address}`;
-let all: News[] = [];
-while (all.length < 7) all = (await net.client.history(payee.address)).items.toReversed();
-const shown = (await (await fetch(`${purse}/history`)).json()) as {
+const all = (await net.client.history(payee.address)).items.toReversed();
+assert.equal(all.length, 7);
+const shown = (await (await fetchOnceReady(`${purse}/history`)).json()) as {
   receipts: { cursor: string }[];
 };
 const cursors = all.map(({ cursor }) => cursor);
@@ -97,7 +98,7 @@ async function heardBy(
 
 test("cursors are the validators' own", () => {
   const known = shown.receipts.map(({ cursor }) => cursor).toReversed();
-  assert.deepEqual(cursors.slice(0, known.length), known);
+  assert.deepEqual(cursors, known);
 });
 
 test("one liar neither repeats nor hides a receipt, nor leads a follower astray", async (t) => {
@@ -246,6 +247,28 @@ test("a liar who plays the archive does not hide that receipts are pruned", asyn
   await assert.rejects(listedBy(client, `${top}.0`), { code: "pruned" });
 });
 
+test("nor does it lead a follower over an archive's gap", async (t) => {
+  const paid = new Purse(1, [bob], "gap");
+  for (let i = 0; i < 3; i++) await net.submit(payment(paid));
+  const news = (await net.client.history(paid.address)).items.toReversed();
+  const [below, lost, above] = [at(news, 0), at(news, 1), at(news, 2)];
+  const [low, high] = [below.receipt.height, lost.receipt.height];
+  const archive = onlyAt(/history/, (response, asked) => {
+    const height = parseInt(asked.url.searchParams.get("cursor") ?? "");
+    if (height < low) return response.end(page([below], String(low), true));
+    return (height < high ? saying(410, "pruned", "gap") : passingOn)(response, asked);
+  });
+  const liar = onlyAt(/history/, sending(page([], String(high))));
+  const pruned = keepingFrom(high + 1);
+  const { client } = await clientOf(net.network, t, [archive, liar, pruned, pruned]);
+  const after = (height: number) =>
+    client.events(paid.address, height, AbortSignal.timeout(60_000));
+  const follower = after(low - 1);
+  assert.equal(((await follower.next()).value as News).cursor, below.cursor);
+  await assert.rejects(follower.next(), { code: "pruned", reason: "gap" });
+  assert.equal(((await after(high).next()).value as News).cursor, above.cursor);
+});
+
 test("a liar who ends a history in the middle of a cut does not end it", async (t) => {
   const last = all.findLast(({ cursor }) => !cursor.endsWith(".0"));
   if (last === undefined) {
@@ -297,7 +320,7 @@ test("the one archive is asked for fewer cuts once they do not come in time", as
 
 test("cuts that lack a receipt, or are of other heights, prove nothing", async (t) => {
   const forging = async (url: URL, forge: (cuts: Buffer) => Buffer) =>
-    forge(Buffer.from(await (await fetch(url, { headers: BINARY })).arrayBuffer()));
+    forge(Buffer.from(await (await fetchOnceReady(url, { headers: BINARY })).arrayBuffer()));
   const lies = [
     (url: URL) => forging(new URL("/v1/cuts?from=1&limit=1", url), (cuts) => cuts),
     (url: URL) =>
@@ -463,8 +486,7 @@ test("a liar who is ahead puts no hole in the newest page", async (t) => {
     (response, asked) =>
       isNewest(asked.url) ? response.end(page(items, "0.0")) : passingOn(response, asked);
   const standIns = [first([newest, oldest]), first([oldest]), first([oldest]), first([oldest])];
-  // If the liar were passed over as slow, those who are behind would rightly agree.
-  const { client } = await clientOf(net.network, t, standIns, { hedgeMs: 60_000 });
+  const { client } = await clientOf(net.network, t, standIns);
   const { items } = await client.history(payee.address);
   assert.deepEqual(items.map(({ cursor }) => cursor).toReversed(), cursors);
 });
@@ -476,13 +498,10 @@ test("one liar does not keep a run from ending", async (t) => {
   });
   const running = at((await net.client.run(last)).receipts, 0);
   assert.equal(running.status, "running");
-  const { client } = await clientOf(
-    net.network,
-    t,
-    [onlyAt(/deployments/, sending(running.proof))],
-    { hedgeMs: 60_000 },
-  );
+  const liar = t.mock.fn(sending(running.proof));
+  const { client } = await clientOf(net.network, t, [onlyAt(/deployments/, liar)]);
   assert.equal((await client.receipt(last.id)).status, "executed");
+  assert.equal(liar.mock.callCount(), 1);
 });
 
 test("a clock that is ahead stops no read, and lets no liar end a submission", async (t) => {
@@ -516,7 +535,7 @@ test("two stale validators do not bear each other out, and four are reported", a
   const denying: StandIn = (response, asked) =>
     (asked.url.pathname.includes("deployments") ? saying(404, "unknown") : stale)(response, asked);
   const { id } = at(all, 0).receipt;
-  const asker = await clientOf(net.network, t, [denying, denying], { hedgeMs: 60_000 });
+  const asker = await clientOf(net.network, t, [denying, denying]);
   assert.equal((await asker.client.receipt(id)).id, id);
 
   const onBehind = (problem: Error) => {
@@ -537,7 +556,9 @@ test("a cursor is checked at the oldest height that is kept too", async (t) => {
 });
 
 test("a stream moves on from a validator that hangs", async (t) => {
-  const { client } = await clientOf(net.network, t, [onlyAt(/history|events/, silent)]);
+  const { client } = await clientOf(net.network, t, [onlyAt(/history|events/, silent)], {
+    hedgeMs: 200,
+  });
   assert.deepEqual(await heardBy(client), cursors);
 });
 
@@ -645,7 +666,7 @@ test("a dry run shows a validator no signature", async (t) => {
     seen.push(Deployment.fromBytes(asked.body));
     return passingOn(response, asked);
   });
-  const { client } = await clientOf(net.network, t, [spy], { hedgeMs: 60_000 });
+  const { client } = await clientOf(net.network, t, [spy]);
   assert.equal((await client.dryRun(payment())).status, "executed");
   assert.deepEqual(at(seen, 0).awaitedSigners, [alice.publicKey]);
 });
@@ -655,7 +676,7 @@ test("a flood of answers is a false answer", async (t) => {
   frame.writeUInt32BE(frame.length - 4);
   frame[4] = 1;
   const flooding = onlyAt(/batches/, sending(frame));
-  const { client, asked } = await clientOf(net.network, t, [flooding], { hedgeMs: 60_000 });
+  const { client, asked } = await clientOf(net.network, t, [flooding]);
   assert.equal((await client.submit(payment())).kind, "final");
   await client.submit(payment());
   assert.deepEqual(asked, [1], "a liar is avoided");
@@ -665,7 +686,7 @@ test("a pin is not one validator's to choose", async (t) => {
   const source = net.write("desk.rho", "new desk in { publish desk | contract desk() = { Nil } }");
   const { id, height } = await net.deploy(await net.build("desk", source), { signers: [bob] });
   const liar = onlyAt(/names/, sending(JSON.stringify({ deployment: "11".repeat(32) })));
-  const { client } = await clientOf(net.network, t, [liar], { hedgeMs: 60_000 });
+  const { client } = await clientOf(net.network, t, [liar]);
   const name = { publisher: Purse.of(bob).address, label: "desk" };
   assert.equal((await client.published(name, height)).pin, id);
   await assert.rejects(client.state({ ...name, label: "." }), /no URL can hold/);
@@ -680,14 +701,14 @@ test("nor is a contract's state, or what a dry run foretells", async (t) => {
   const altering = onlyAt(/state|dry-runs/, async (response, asked) => {
     if (asked.body.length > 0)
       return passingOn(response, { ...asked, body: new Uint8Array(payment(payee).toBytes()) });
-    return response.end((await (await fetch(asked.url)).text()).replace('"5"', '"6"'));
+    return response.end((await (await fetchOnceReady(asked.url)).text()).replace('"5"', '"6"'));
   });
-  const { client } = await clientOf(net.network, t, [altering], { hedgeMs: 60_000 });
+  const { client } = await clientOf(net.network, t, [altering]);
   assert.deepEqual((await client.state(name, { minHeight })).messages[0]?.fields, [5n]);
   const passed = new EventEmitter();
   const hasPassed = once(passed, "on");
   const ahead = onlyAt(/state/, async (response, { url }) => {
-    const page = (await (await fetch(url)).json()) as object;
+    const page = (await (await fetchOnceReady(url)).json()) as object;
     await hasPassed;
     response.end(JSON.stringify({ ...page, height: 1e12 }));
   });
@@ -695,12 +716,14 @@ test("nor is a contract's state, or what a dry run foretells", async (t) => {
     await passingOn(response, asked);
     await sleep(100).then(() => passed.emit("on"));
   });
-  const misled = await clientOf(net.network, t, [ahead, first], { hedgeMs: 60_000 });
+  const misled = await clientOf(net.network, t, [ahead, first]);
   assert.ok((await misled.client.state(name, { minHeight })).height < 1e12);
   const behind = onlyAt(/state/, async (response, { url }) => {
-    response.end(JSON.stringify({ ...((await (await fetch(url)).json()) as object), height: 1 }));
+    response.end(
+      JSON.stringify({ ...((await (await fetchOnceReady(url)).json()) as object), height: 1 }),
+    );
   });
-  const lowered = await clientOf(net.network, t, [behind], { hedgeMs: 60_000 });
+  const lowered = await clientOf(net.network, t, [behind]);
   assert.ok((await lowered.client.state(name, { minHeight })).height >= minHeight);
   const tried = payment();
   assert.equal((await client.dryRun(tried)).id, tried.id);
@@ -739,16 +762,12 @@ test("a file with a signature that does not hold is refused", () => {
   assert.throws(() => Deployment.parse(altered.toText()), /no signature/);
 });
 
-const hasAny = async (list: Response) => list.ok && (await list.arrayBuffer()).byteLength > 1;
-
 test("one that has left is no witness, and a client finds the validators that remain", async (t) => {
   const paid = payment();
-  assert.equal((await net.client.submit(paid)).kind, "final");
+  await net.submit(paid);
   await net.remove(0);
-  for (const { api } of net.network.validators) {
-    const handovers = () => fetch(`${api}/v1/handovers?afterEpoch=0`, { headers: BINARY });
-    while (!(await handovers().then(hasAny, () => false))) await sleep(100);
-  }
+  // A client that hears no validator within a second can be misled so soon after a handover.
+  t.mock.method(AbortSignal, "timeout", () => new AbortController().signal);
   // The same bytes, to a client that takes their window for closed.
   const closed = Object.create(paid, {
     intent: { value: { ...paid.intent, untilMs: paid.intent.fromMs } },
@@ -760,7 +779,7 @@ test("one that has left is no witness, and a client finds the validators that re
   const expired = saying(410, "expired");
   for (const other of [saying(429, "not-admitted"), silent]) {
     const standIns = [expired, expired, other, other].map((each) => onlyAt(/batches/, each));
-    const { client } = await clientOf(net.network, t, standIns, { hedgeMs: 30_000 });
+    const { client } = await clientOf(net.network, t, standIns);
     assert.equal((await client.submit(closed)).kind, "final");
   }
 });

@@ -24,6 +24,7 @@ import {
 } from "../src/index.js";
 import { Encoder } from "../src/codec.js";
 import { encodeArguments } from "../src/data.js";
+import { Peer } from "../src/peer.js";
 import { Devnet } from "./devnet.js";
 import {
   clientOf,
@@ -36,6 +37,7 @@ import {
   type StandIn,
 } from "./stand-ins.js";
 import { at } from "./vectors.js";
+import { fetchOnceReady, until } from "./waiting.js";
 
 const net = await Devnet.start();
 after(() => net.stop());
@@ -88,9 +90,10 @@ test("a purse's history comes in pages, newest first, and another's is not belie
   const older = await net.deploy(transfer, paying(payee));
   const newer = await net.deploy(transfer, paying(payee));
   const purses = `${at(net.network.validators, 1).api}/v1/purses`;
-  await fetch(`${purses}/${payee}?minHeight=${newer.height}`);
   const headers = { accept: "application/octet-stream" };
-  const others = await fetch(`${purses}/${addressOf(alice)}/history?limit=50`, { headers });
+  const others = await fetchOnceReady(`${purses}/${addressOf(alice)}/history?limit=50`, {
+    headers,
+  });
   const { client } = await clientWith(t, [sending(new Uint8Array(await others.arrayBuffer()))]);
   assert.deepEqual((await client.history(newPayee())).items, []);
   const first = await client.history(formatAddress(payee), { limit: 1 });
@@ -107,6 +110,7 @@ test("a payment runs once however often it is sent, and the command line accepts
     [0, 1, 2].map((i) => new Client(net.network, { prefer: [i] }).submit(payment)),
   );
   await net.run("submit", net.write("once.json", payment.toText()));
+  for (const fate of fates) if (fate.kind === "final") await net.reach(fate.receipt.height);
   const receipt = await net.client.receipt(payment.id);
   assert.equal(receipt.status, "executed");
   assert.deepEqual(
@@ -118,19 +122,20 @@ test("a payment runs once however often it is sent, and the command line accepts
 });
 
 test("a short receipt is borne out by the full one, and the command line verifies it", async () => {
-  const client = new Client(net.network, { form: "short", patienceMs: 60_000 });
-  const forms = new Set<string>();
-  for (let tries = 0; tries < 20 && !forms.has("short"); tries++) {
+  // A validator that lags gets both forms at once, and gives the full one. So they take turns.
+  let turns = 0;
+  const next = () => turns++ % net.network.validators.length;
+  await until("a short receipt comes first", async () => {
+    const client = new Client(net.network, { form: "short", patienceMs: 60_000, prefer: [next()] });
     const payment = transfer.call(net.network, paying(newPayee()));
     const fate = await client.submit(payment);
     assert.ok(fate.kind === "final");
-    forms.add(formOf(fate.receipt));
     verifyReceipt(fate.receipt.proof, new Committee(net.network), payment.intent);
-    await net.client.balance(addressOf(alice), fate.receipt.height);
+    await net.reach(fate.receipt.height);
     const full = await net.client.receipt(fate.receipt.id);
     assert.deepEqual({ ...fate.receipt, proof: full.proof }, full);
-  }
-  assert.ok(forms.has("short"));
+    return formOf(fate.receipt) === "short";
+  });
   for (let tries = 0; tries < 5; tries++) {
     assert.equal(formOf(await net.deploy(transfer, paying(newPayee()))), "full");
   }
@@ -141,14 +146,14 @@ test("a short receipt is borne out by the full one, and the command line verifie
   const full = fates.filter((fate) => fate.kind === "final" && formOf(fate.receipt) === "full");
   assert.ok(full.length >= crowd.length - 4, "a busy client asks for the full form");
 
-  let saved = "";
-  for (let tries = 0; tries < 20 && !saved.includes('"form":"short"'); tries++) {
+  const saved = await until("a short receipt comes as JSON", async () => {
     const deployment = base64.encode(transfer.call(net.network, paying(newPayee())).toBytes());
-    const url = `${at(net.network.validators, 1).api}/v1/deployments?waitMs=30000&form=short`;
+    const url = `${at(net.network.validators, next()).api}/v1/deployments?waitMs=30000&form=short`;
     const headers = { "content-type": "application/json" };
     const body = JSON.stringify({ deployment });
-    saved = await (await fetch(url, { method: "POST", headers, body })).text();
-  }
+    const text = await (await fetchOnceReady(url, { method: "POST", headers, body })).text();
+    return text.includes('"form":"short"') && text;
+  });
   const verify = (text: string, ...words: string[]) =>
     net.run("verify", net.write("short.json", text), ...words);
   await assert.rejects(verify(saved), /Fetch the full one/);
@@ -331,7 +336,7 @@ test("a deployment gets past validators that fail or lie", async (t) => {
     [sending(other.proof), sending("junk"), saying(202, "pending")],
   ];
   for (const standIns of rounds) {
-    const { client, asked } = await clientWith(t, standIns);
+    const { client, asked } = await clientWith(t, standIns, { hedgeMs: 200 });
     const payment = transfer.call(net.network, paying(newPayee()));
     const fate = await client.submit(payment);
     assert.equal(fate.kind === "final" && fate.receipt.id, payment.id);
@@ -353,7 +358,7 @@ test("nor with its window closed, when only the count of witnesses stands in the
   const liar: StandIn = (...asked) => (lies++, saying(410, "expired")(...asked));
   const late: StandIn = (...asked) => (lies < 3 ? hangingUp : passingOn)(...asked);
   const standIns = [liar, late, late, late].map((each) => onlyAt(/batches/, each));
-  const { client } = await clientWith(t, standIns, { hedgeMs: 60_000 });
+  const { client } = await clientWith(t, standIns);
   const window = { fromMs: Date.now() - 90_000, untilMs: Date.now() - 60_000 };
   await client.submit(transfer.call(net.network, { ...paying(newPayee()), window }));
   assert.ok(lies >= 3, "it took the liar's word");
@@ -372,18 +377,16 @@ test("a balance that is another purse's, too low a height or too old is not beli
     net.client.balance(addressOf(bob)),
   ]);
   const { height } = await net.deploy(transfer, paying(payee, 7n));
-  const { client, asked } = await clientWith(t, [sending(others.proof), sending(before.proof)], {
-    hedgeMs: 30_000,
-  });
+  const { client, asked } = await clientWith(t, [sending(others.proof), sending(before.proof)]);
   assert.equal((await client.balance(payee, height)).tokens, 7n);
   await client.balance(payee, height);
   assert.deepEqual(asked, [1, 1], "a liar is avoided");
 
-  const stale = await clientWith(t, Array<StandIn>(4).fill(sending(before.proof)), {
-    patienceMs: 3_000,
-  });
+  // With no request to wait for, the answers come before patience can run out.
+  t.mock.method(Peer.prototype, "fetch", () => Promise.resolve(before.proof));
+  const hasty = new Client(net.network, { patienceMs: 3_000 });
   t.mock.method(Date, "now", () => before.timeMs + 30_001);
-  await assert.rejects(stale.client.balance(payee), { reason: "stale" });
+  await assert.rejects(hasty.balance(payee), { reason: "stale" });
 });
 
 test("a stream resumes on another validator with no gap, repeat or stranger", async (t) => {

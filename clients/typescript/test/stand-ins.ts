@@ -1,4 +1,4 @@
-// Servers on loopback that take the place of a devnet's first validators.
+// Servers on loopback that take the place of a devnet's validators.
 import { once } from "node:events";
 import { createServer, get, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -6,6 +6,7 @@ import { buffer } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 import { Client, type Network, type Options } from "../src/index.js";
 import { at } from "./vectors.js";
+import { fetchOnceReady } from "./waiting.js";
 
 export interface Asked {
   /** At the real validator. */
@@ -27,9 +28,13 @@ export const sending =
 export const silent: StandIn = () => undefined;
 export const hangingUp: StandIn = (response) => response.destroy();
 
+/** Honest, and never stale. */
 export const passingOn: StandIn = async (response, { url, accept, body }) => {
   const headers = { accept, "content-type": "application/octet-stream" };
-  const answer = await fetch(url, { headers, ...(body.length > 0 && { method: "POST", body }) });
+  const answer = await fetchOnceReady(url, {
+    headers,
+    ...(body.length > 0 && { method: "POST", body }),
+  });
   response.writeHead(answer.status).end(new Uint8Array(await answer.arrayBuffer()));
 };
 
@@ -46,7 +51,10 @@ export const onlyAt =
   (response, asked) =>
     (path.test(asked.url.pathname) ? standIn : passingOn)(response, asked);
 
-/** A client that tries the stand-ins first, in place of the first validators. */
+/**
+ * A client that tries the stand-ins first, in place of the first validators. The others are honest.
+ * It passes over none for being slow, so whom it hears is not left to luck.
+ */
 export async function clientOf(
   network: Network,
   t: TestContext,
@@ -55,9 +63,11 @@ export async function clientOf(
 ) {
   const validators = [...network.validators];
   const asked = standIns.map(() => 0);
-  for (const [index, standIn] of standIns.entries()) {
-    const server = createServer((request, response) => {
-      asked[index] = at(asked, index) + 1;
+  for (const index of validators.keys()) {
+    const standIn = standIns[index] ?? passingOn;
+    // A connection that timed out just as it was used would pass for a validator that is down.
+    const server = createServer({ keepAliveTimeout: 0 }, (request, response) => {
+      if (index < asked.length) asked[index] = at(asked, index) + 1;
       const url = new URL(request.url ?? "", at(network.validators, index).api);
       const accept = request.headers.accept ?? "";
       buffer(request)
@@ -69,6 +79,6 @@ export async function clientOf(
     const { port } = server.address() as AddressInfo;
     validators[index] = { ...at(validators, index), api: `http://127.0.0.1:${port}` };
   }
-  const settings = { prefer: [0, 1, 2, 3], hedgeMs: 200, patienceMs: 60_000, ...options };
+  const settings = { prefer: [0, 1, 2, 3], hedgeMs: 60_000, patienceMs: 60_000, ...options };
   return { client: new Client({ ...network, validators }, settings), asked };
 }

@@ -2,9 +2,10 @@
 // each test leaves its last page there.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 import {
   address,
+  Client,
   type News,
   formatAddress,
   formatPublicKey,
@@ -12,9 +13,11 @@ import {
   SigningKey,
 } from "../../../../../clients/typescript/src/index.js";
 import { Devnet } from "../../../../../clients/typescript/test/devnet.js";
+import { fetchOnceReady, until } from "../../../../../clients/typescript/test/waiting.js";
 import { launchChromium } from "./chromium.js";
 
 const MARKUP = "<img src=x onerror=alert(1)></pre><script>alert(2)</script>&amp;";
+const LOOK_UPS = /\/v1\/(deployments|programs|purses|names|cuts)/;
 
 const browser = await launchChromium();
 after(() => browser.close());
@@ -24,6 +27,14 @@ const origin = net.network.validators[0]?.api ?? "";
 const transfer = await net.build("transfer");
 const alice = SigningKey.development(0);
 const publisher = Purse.of(alice).address;
+
+/** A page looks things up only once, so it must not meet a stall. */
+async function lookUpOnceReady(route: Route): Promise<void> {
+  const request = route.request();
+  const answer = await fetchOnceReady(request.url(), { headers: request.headers() });
+  const [status, headers] = [answer.status, Object.fromEntries(answer.headers)];
+  await route.fulfill({ status, headers, body: Buffer.from(await answer.arrayBuffer()) });
+}
 
 /** Runs a visit, which fails on any script error, dialog, breach of the policy or other host. */
 function visit(name: string, steps: (page: Page) => Promise<void>): void {
@@ -42,6 +53,9 @@ function visit(name: string, steps: (page: Page) => Promise<void>): void {
       "console",
       (line) => /Content Security|Trusted/.test(line.text()) && mishaps.push(line.text()),
     );
+    // One that fails leaves the page waiting, and so fails the visit, unless that has ended.
+    await page.context().route(LOOK_UPS, (route) => lookUpOnceReady(route).catch(String));
+    await page.addInitScript(() => (AbortSignal.timeout = () => new AbortController().signal));
     await steps(page);
     const folder = process.env.SCREENSHOTS;
     if (folder)
@@ -50,9 +64,7 @@ function visit(name: string, steps: (page: Page) => Promise<void>): void {
   });
 }
 
-/** Searches once the page's validator has the height, which another may have reached first. */
-async function search(page: Page, query: string, height = 1): Promise<void> {
-  await fetch(`${origin}/v1/purses/${publisher}?minHeight=${height}`);
+async function search(page: Page, query: string): Promise<void> {
   if (!page.url().startsWith(origin)) await page.goto(origin);
   await page.getByRole("searchbox").fill(query);
   await page.keyboard.press("Enter");
@@ -78,21 +90,37 @@ visit("the overview follows live traffic", async (page) => {
   await page.getByText("Certified height").waitFor();
   assert.equal(await page.evaluate(markedPixels), 0);
   const load = "load --dir net --history load.jsonl --rate 40 --seconds 8 --seed 1";
-  await Promise.all([
-    net.run(...load.split(" ")),
-    page.waitForFunction(markedPixels),
-    page.locator(".figure", { hasText: /Median wait here[\d,]+ ms/ }).waitFor(),
-    page.locator(".figure", { hasText: /Deployments a second[1-9]/ }).waitFor(),
-    page.locator(".cell.active").nth(3).waitFor(),
-  ]);
+  const samples = cardOf(page, "Recent deployments, sampled").getByRole("link");
+  const signs = [
+    page.locator(".figure", { hasText: /Median wait here[\d,]+ ms/ }),
+    page.locator(".figure", { hasText: /Deployments a second[1-9]/ }),
+    page.locator(".cell.active").nth(3),
+    page.locator('path.executed[d*="L"]'),
+    samples.first(),
+  ];
+  await net.run(...load.split(" "));
+  // Most signs pass in seconds, and the load avoids a validator that is slow. So all get more.
+  const clients = [0, 1, 2, 3].map((index) => new Client(net.network, { prefer: [index] }));
+  const call = {
+    signers: [SigningKey.development(20)] as const,
+    arguments: { to: address(new Purse(1, [alice], "traffic")), amount: 1n },
+  };
+  await until("the overview shows the traffic", async () => {
+    const counts = await Promise.all([
+      page.evaluate(markedPixels),
+      ...signs.map((it) => it.count()),
+    ]);
+    if (!counts.includes(0)) return true;
+    await Promise.all(clients.map((client) => client.submit(transfer.call(net.network, call))));
+    return false;
+  });
   assert.deepEqual(await page.locator(".region strong").allTextContents(), [
     "us-east",
     "us-west",
     "europe",
     "asia",
   ]);
-  assert.match((await page.locator("path.executed").getAttribute("d")) ?? "", /L/);
-  await cardOf(page, "Recent deployments, sampled").getByRole("link").first().click();
+  await samples.first().click();
   await cardOf(page, "Bound and charge").waitFor();
   await page.goBack();
   await cardOf(page, "Lanes and cuts").waitFor();
@@ -104,7 +132,7 @@ visit("a payment is found by its id, purse and height", async (page) => {
     signers: [alice],
     arguments: { to: formatAddress(payee), amount: 12_345n },
   });
-  await search(page, payee.toUpperCase(), paid.height);
+  await search(page, payee.toUpperCase());
   await page.locator(".figure", { hasText: "Balance12,345" }).waitFor();
   await cardOf(page, "History").getByRole("cell", { name: "+12,345" }).waitFor();
   await search(page, String(paid.height));
@@ -125,7 +153,7 @@ visit(
       signers: [alice],
       arguments: { to: payee, amount: 77n },
     });
-    await search(page, payee, paid.height);
+    await search(page, payee);
     const row = cardOf(page, "History").getByRole("row", { name: "+77" });
     await row.getByTitle(formatAddress(publisher)).waitFor();
     await row.getByText(new Date(paid.timeMs).toISOString().slice(11, 19)).waitFor();
@@ -143,7 +171,7 @@ visit("a long history comes in pages", async (page) => {
   const payee = new Purse(1, [alice], "busy").address;
   const call = { signers: [alice] as const, arguments: { to: formatAddress(payee), amount: 1n } };
   const receipts = await Promise.all(Array.from({ length: 30 }, () => net.deploy(transfer, call)));
-  await search(page, payee, Math.max(...receipts.map(({ height }) => height)));
+  await search(page, payee);
   await page.getByRole("button", { name: "Older" }).click();
   await page.getByText("Nothing more since").waitFor();
   const ids = await page
@@ -158,7 +186,7 @@ visit("a refusal says why, to the last digit", async (page) => {
     arguments: { to: formatAddress(publisher), amount: 2n ** 60n + 1n },
     purses: { wallet: new Purse(1, [alice], "empty") },
   });
-  await search(page, refused.id, refused.height);
+  await search(page, refused.id);
   const why = await cardOf(page, "Why it was refused").textContent();
   assert.match(why ?? "", /short-of-funds.*Short by1,152,921,504,606,846,977/);
 });
@@ -181,7 +209,7 @@ new name, out(\`rho:io:stdout\`), err(\`rho:io:stderr\`), later in {
     assert.equal(await page.locator("main img, main script").count(), 0);
   }
 
-  await search(page, MARKUP, receipt.height);
+  await search(page, MARKUP);
   await showsAsText("Nothing to show");
   await search(page, publisher);
   await showsAsText("History");
@@ -242,6 +270,9 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
     route.fulfill({ contentType: "text/event-stream", body: events.join("") }),
   );
   await page.goto(origin);
+  // The marks leave the timeline in 15 s.
+  await page.waitForFunction(markedPixels);
+  await page.locator(".figure", { hasText: "Certified height1,200" }).waitFor();
   await page.getByText("201 make a quorum").waitFor();
   await page
     .getByText("75 validators are down, or cut off from this one. 24 more can go.")
@@ -249,9 +280,9 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
   await page.locator(".region", { hasText: `${MARKUP}0 of 75 up` }).waitFor();
   assert.equal(await page.locator(".cell").count(), 300);
   assert.equal(await page.locator(".cell.active").count(), 225);
-  await page.waitForFunction(markedPixels);
   for (const width of [390, 1280]) {
     await page.setViewportSize({ width, height: 900 });
+    await page.waitForFunction((width) => innerWidth === width, width);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
   }
 });
@@ -269,8 +300,8 @@ visit("a purse says how much its list of holdings leaves out", async (page) => {
       contract post(@i) = { if (i > 0) { kept!(i) | post!(i - 1) } } }`;
   const keep = await net.build("keep", net.write("keep.rho", source));
   const owner = SigningKey.development(7);
-  const kept = await net.deploy(keep, { signers: [owner], arguments: { n: 150n } });
-  await search(page, Purse.of(owner).address, kept.height);
+  await net.deploy(keep, { signers: [owner], arguments: { n: 150n } });
+  await search(page, Purse.of(owner).address);
   await page.getByText(/Only 100 places are listed. [\d,]+ more tokens/).waitFor();
 });
 
@@ -278,9 +309,9 @@ visit("an ended program's name shows its result on a phone, and a slip does not"
   const source = `new bid in { publish bid as "bid/9" | contract bid() = { Nil } |
     emit(("won", "a lot with a long name", 12345)) | retire() }`;
   const sale = await net.build("sale", net.write("sale.rho", source));
-  const sold = await net.deploy(sale, { signers: [alice], arguments: {} });
+  await net.deploy(sale, { signers: [alice], arguments: {} });
   await page.setViewportSize({ width: 390, height: 800 });
-  await search(page, `${publisher}/bid/99`, sold.height);
+  await search(page, `${publisher}/bid/99`);
   await page.getByText("Check its spelling").waitFor();
   await search(page, `${publisher}/bid/9`);
   await page.locator(".heading", { hasText: "retired" }).waitFor();
@@ -293,7 +324,7 @@ visit("a purse's history names no one who did not pay, and no deposit's program"
   const [shipper, consignee] = [SigningKey.development(11), SigningKey.development(12)];
   const carrier = formatAddress(new Purse(1, [alice], "carrier").address);
   const [escrow, confirm] = await Promise.all([net.build("escrow"), net.build("confirm")]);
-  const { id: pin, height } = await net.deploy(escrow, {
+  const { id: pin } = await net.deploy(escrow, {
     signers: [shipper],
     arguments: {
       shipment: "s",
@@ -303,16 +334,16 @@ visit("a purse's history names no one who did not pay, and no deposit's program"
       deadline: 2n ** 50n,
     },
   });
-  await search(page, Purse.of(shipper).address, height);
+  await search(page, Purse.of(shipper).address);
   await cardOf(page, "Where it is held").getByRole("cell", { name: "deposit" }).first().waitFor();
   assert.equal(await page.getByTitle("00".repeat(32)).count(), 0);
 
-  const confirmed = await net.deploy(confirm, {
+  await net.deploy(confirm, {
     signers: [consignee],
     arguments: { shipment: "s" },
     imports: { confirm: { publisher: Purse.of(shipper).address, label: "confirm/s", pin } },
   });
-  await search(page, carrier, confirmed.height);
+  await search(page, carrier);
   const row = cardOf(page, "History").getByRole("row", { name: "+5,000" });
   assert.equal(await row.locator(".parties").textContent(), "");
 });
@@ -334,20 +365,23 @@ visit("a name shows how its auction ended, and not a late bidder's fault", async
     imports: { close: { publisher, label: "close/b", pin: opened.id } },
   });
   await page.route("**/bid%2Fb/history?limit=25", async (route) => {
-    const json = (await (await route.fetch()).json()) as { receipts: object[] };
+    const json = (await (await fetchOnceReady(route.request().url())).json()) as {
+      receipts: object[];
+    };
     const fault = { kind: "bounce", code: "no-contract", message: "late", program: opened.program };
     const late = { id: "11".repeat(32), status: "faulted", height: closed.height, faults: [fault] };
     await route.fulfill({
       json: { ...json, receipts: [{ ...json.receipts[0], ...late }, ...json.receipts] },
     });
   });
-  await search(page, `${publisher}/bid/b`, closed.height);
+  await search(page, `${publisher}/bid/b`);
   await cardOf(page, "Output").getByText('("unsold", "b")').waitFor();
   assert.equal(await cardOf(page, "Faults").count(), 0);
 
   const ending = net.client.events({ deployment: expiring.id }, expiring.height);
   const { receipt } = (await ending.next()).value as News;
-  await search(page, `${publisher}/bid/a`, receipt.height);
+  await net.reach(receipt.height);
+  await search(page, `${publisher}/bid/a`);
   await cardOf(page, "Output").getByText('("unsold", "a")').waitFor();
 });
 
@@ -357,10 +391,10 @@ visit("a deployment says that it has more follow-ups than it shows", async (page
     arguments: { to: formatAddress(publisher), amount: 2n },
   });
   await page.route(`**/v1/deployments/${paid.id}`, async (route) => {
-    const json = (await (await route.fetch()).json()) as object;
+    const json = (await (await fetchOnceReady(route.request().url())).json()) as object;
     await route.fulfill({ json: { ...json, moreFollowUps: true } });
   });
-  await search(page, paid.id, paid.height);
+  await search(page, paid.id);
   await page.getByText("It may have more follow-ups").waitFor();
   await cardOf(page, "History").getByTitle(paid.id).waitFor();
 });
@@ -387,6 +421,7 @@ visit(
     });
     const kill = (index: number) =>
       process.kill(Number(net.read(`net/validator-${index}/pid`)), "SIGKILL");
+    await page.context().unrouteAll();
     await page.goto(origin);
     await page.getByText("4 of 4").waitFor();
     kill(3);
