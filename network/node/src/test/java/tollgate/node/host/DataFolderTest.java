@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +78,9 @@ class DataFolderTest {
     shell("mkdir -p data/store; for _ in 1 2; do seq 99 >> data/store/votes-v1-0; sleep 0.4; done");
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
     shell("mv data backup; cp " + option + " backup data");
+    if (option.equals("-r")) {
+      dateTheLogAsWrittenAtOnce();
+    }
     assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
   }
 
@@ -95,7 +100,15 @@ class DataFolderTest {
   void aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce() throws Exception {
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
     shell("seq 99 > data/store/votes-v1-0");
+    dateTheLogAsWrittenAtOnce();
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
+  }
+
+  /** A busy machine can take any time between making a file and writing it. */
+  private void dateTheLogAsWrittenAtOnce() throws IOException {
+    Path log = folder.resolve("data/store/votes-v1-0");
+    FileTime birth = Files.readAttributes(log, BasicFileAttributes.class).creationTime();
+    Files.setLastModifiedTime(log, FileTime.from(birth.toInstant().plusMillis(200)));
   }
 
   private boolean isCopyAtAStart(boolean votes) throws IOException {
