@@ -51,7 +51,8 @@ public final class Founding {
     return Tariff.lockingHalfOf(supply, capacityBytes);
   }
 
-  private static void checkDistinct(List<Seat> seats) {
+  /** Of two validators with one peer address, at most one could be reached. */
+  public static void checkDistinct(List<Seat> seats) {
     Set<Object> taken = new HashSet<>();
     for (Seat seat : seats) {
       for (Object own : List.of(seat.member().identity(), Addresses.parse(seat.peer()))) {

@@ -17,12 +17,12 @@ import tollgate.cli.Failure;
 import tollgate.crypto.Committee;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
-import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.config.RecoveryOrder;
 import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.genesis.Card;
+import tollgate.node.genesis.Founding;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Lineup;
 import tollgate.schema.Json;
@@ -249,7 +249,7 @@ final class CommitteeCommand {
     Committee committee = network.newCommittee();
     change.checkLineup(committee);
     network.checkRoomFor(change.next());
-    change.next().seats().forEach(seat -> Addresses.parse(seat.peer()));
+    Founding.checkDistinct(NetworkFile.seatsOf(change.next()));
     return committee;
   }
 
