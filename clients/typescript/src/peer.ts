@@ -105,7 +105,7 @@ export class Peer {
     { path, accept = BINARY, body }: Request,
     signal: AbortSignal,
   ): Promise<AsyncIterable<Uint8Array>> {
-    const response = await fetch(this.validator.api + path, {
+    const response = await fetch(this.validator.api.replace(/\/$/, "") + path, {
       headers: { accept, "content-type": BINARY },
       // The network file says where validators are, and a validator does not.
       // With "error", Node.js 20 and 22 lose the signal once the body has begun.

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.JsonValue;
 import tollgate.schema.MediaType;
 
@@ -22,7 +23,7 @@ final class ApiQuery {
   private final int silenceMsMax;
 
   ApiQuery(URI api, Duration silenceMax) {
-    this.api = api;
+    this.api = BaseUrl.of(api);
     this.silenceMsMax = Math.toIntExact(silenceMax.toMillis());
   }
 

@@ -21,6 +21,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.MediaType;
 
 /** One server, and the connections that are kept open to it. */
@@ -34,6 +35,7 @@ public final class Endpoint {
 
   private final Transport transport;
   private final URI base;
+  private final String basePath;
   private final int connectionsMax;
   private final SequencedSet<Link> idle = new LinkedHashSet<>();
   private final Queue<Queued> queued = new ArrayDeque<>();
@@ -43,6 +45,7 @@ public final class Endpoint {
   Endpoint(Transport transport, URI base, int connectionsMax) {
     this.transport = transport;
     this.base = base;
+    this.basePath = BaseUrl.of(base).getRawPath();
     this.connectionsMax = connectionsMax;
   }
 
@@ -172,7 +175,7 @@ public final class Endpoint {
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
             hasBody ? HttpMethod.POST : HttpMethod.GET,
-            base.getRawPath() + call.target(),
+            basePath + call.target(),
             Unpooled.wrappedBuffer(call.body().array()));
     request.headers().set(HttpHeaderNames.HOST, base.getRawAuthority());
     request.headers().set(HttpHeaderNames.ACCEPT, call.accepts());

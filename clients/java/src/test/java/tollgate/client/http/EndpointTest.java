@@ -89,6 +89,18 @@ class EndpointTest {
     assertThat(fetch(endpoint, "/").join().isOk()).isTrue();
   }
 
+  @Test
+  void aFinalSlashOfTheBaseChangesNoPath() {
+    server.createContext(
+        "/a/teapot",
+        exchange -> {
+          exchange.sendResponseHeaders(418, -1);
+          exchange.close();
+        });
+    URI base = URI.create("http://alive.invalid:" + server.getAddress().getPort() + "/a/");
+    assertThat(fetch(transport.endpoint(base, 1), "/teapot").join().status()).isEqualTo(418);
+  }
+
   private Endpoint endpoint(String host, int connectionsMax) {
     URI base = URI.create("http://" + host + ":" + server.getAddress().getPort());
     return transport.endpoint(base, connectionsMax);

@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import tollgate.codec.MalformedException;
+import tollgate.schema.BaseUrl;
 
 /** Addresses written as {@code host:port}. */
 public final class Addresses {
@@ -30,7 +31,7 @@ public final class Addresses {
   /** Parses the base URL of an API. */
   public static URI parseUrl(String text) {
     try {
-      URI url = new URI(text.replaceFirst("/$", ""));
+      URI url = BaseUrl.of(new URI(text));
       if (url.getHost() != null && text.matches("https?://.*")) {
         return url;
       }
