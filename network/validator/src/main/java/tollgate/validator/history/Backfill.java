@@ -177,7 +177,7 @@ public final class Backfill {
     }
   }
 
-  /** Parts cannot be checked, so their sender gives way in time, unless no one else is left. */
+  /** Parts cannot be checked, so their sender gives way in time, unless no one else may serve. */
   private void onPart(int peer, Batch batch, int size) {
     if (batch.aim() == Aim.TOP && isTurnOver(peer, denialsOf(batch.top()))) {
       fetcher.onAnswer(batch, 0);
@@ -191,7 +191,7 @@ public final class Backfill {
 
   private boolean isTurnOver(int peer, Denials denials) {
     return loop.nowMicros() - askedMicros > denials.turnTimeouts() * timeoutMicros
-        && denials.unasked(peers.linked()).stream().anyMatch(other -> other != peer);
+        && peers.linked().stream().anyMatch(other -> other != peer && denials.mayYetServe(other));
   }
 
   private void onDenial(Denials denials, int peer, long top, Denial denial) {

@@ -109,9 +109,14 @@ final class Denials {
     return linked.stream().filter(peer -> !asked.get(peer) && !isPassedOver(peer)).toList();
   }
 
+  /** It is still to be asked in this round, or was asked and has denied nothing. */
+  boolean mayYetServe(int peer) {
+    return !denied.get(peer) && !isPassedOver(peer);
+  }
+
   boolean areComplete(List<Integer> linked) {
     return denied.cardinality() == committee.size() - 1
-        || (isPruned() && linked.stream().allMatch(peer -> denied.get(peer) || isPassedOver(peer)));
+        || (isPruned() && linked.stream().noneMatch(this::mayYetServe));
   }
 
   /** Forgets all but the answers that cannot change. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -395,21 +396,48 @@ class BackfillTest {
   @Test
   void aLiarThatDripsAnEndlessBatchGivesWayToTheOthers() {
     joinAll(records, 99, 0);
+    dripFrom(1);
+
+    runSeconds(3);
+    assertThat(backfills.getFirst().isDone()).as("the liar is asked first").isFalse();
+    runUntilDone(4);
+  }
+
+  @Test
+  void soDoesOneThatIsAskedLastBecauseTheOthersWereSilent() {
+    joinAll(records, 99, 0);
+    dripFrom(3);
+    links.setConditions((from, _, _) -> from % 3 == 0 ? 1_000 : FakeLinks.LinkConditions.LOST);
+    runSeconds(5);
+    links.setConditions((_, _, _) -> 1_000);
+
+    runUntilDone(20);
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/liar-plays-the-slow-holder.md",
+      withExceptions = AssertionError.class)
+  void norIsOneWaitedForWhenAllTheOthersHaveDenied() {
+    joinAll(records, 40, 40);
+    dripFrom(3);
+
+    runUntilDone(60);
+  }
+
+  private void dripFrom(int liar) {
     FakeLoop loop = new FakeLoop(world);
     Bytes junk = Bytes.wrap(new byte[HistoryServer.SLICE_BYTES_MAX]);
     links.attach(
-        1,
+        liar,
         loop,
         (peer, frame) -> {
           var asked = (Message.HistoryRequest) Decoder.whole(frame, Message::decode);
           Message slice =
               new Message.HistorySlice(asked.top(), asked.offset(), Backfill.BATCH_BYTES_MAX, junk);
-          loop.after(1_900_000, () -> links.networkOf(1).send(peer, slice.toFrame()));
+          loop.after(1_900_000, () -> links.networkOf(liar).send(peer, slice.toFrame()));
         });
-
-    runSeconds(3);
-    assertThat(backfills.getFirst().isDone()).as("the liar is asked first").isFalse();
-    runUntilDone(4);
   }
 
   @ParameterizedTest
