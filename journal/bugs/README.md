@@ -39,6 +39,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | none | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
 | [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
+| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | none | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
@@ -67,6 +68,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A TypeScript stream of one busy purse fell behind without bound](busy-purse-outruns-typescript.md) | `exchange4/busy-purse-outruns-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [A stranger voids a proved contract with an ordinary value](caller-can-fault-missed.md) | `programs/escrow-voided-by-a-stranger`, `programs/caller-can-fault-missed`, `programs/long-text-voids-state`, `programs/sort-in-let-is-not-tested` | [`RewritesTest.noCallerVoidsAnEscrowThatProves`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Dismissing a censor gave the next leader more time](censor-stretches-timeouts.md) | F | [`BoundsUnderFaultsTest.aCensorBuysTheNextLeaderNoTime`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [A change of committee could give two validators one peer address](change-repeats-an-address.md) | none | [`SharedAddressTest`](../../tools/cli/src/test/java/tollgate/cli/user/SharedAddressTest.java) |
 | [A cheap read waits behind a whole crowd of dear ones](cheap-reads-wait-behind-dear.md) | none | [`FloodTest.aCheapReadOvertakesACrowdOfDearOnesThatCameTogether`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [The prover finds a proof that the checker refuses](checker-refuses-and.md) | N56 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Clients failed at a handover, called honest validators liars, and never moved to the new committee](clients-at-a-handover.md) | `clients/reads-die-at-handover`, `clients/slow-link-cannot-follow-handover`, `clients/java-follow-committee-freezes`, D | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -76,6 +78,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Events to chosen addresses freeze the API of every validator that has a follower](colliding-topics.md) | `guards/colliding-topics-stall-api` | [`SubjectTest`](../../network/validator/src/test/java/tollgate/validator/history/SubjectTest.java) |
 | [A power cut brought back the mark of a copied folder](copied-returns-after-power-cut.md) | `record4/copied-returns-after-power-cut` | none: the suite cannot cut a real folder's power, so only the tester's script shows it |
+| [Two tests of copied folders could fail on a busy machine](copy-tests-need-a-quick-disk.md) | none | [`DataFolderTest.aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [`count` of an item depends on the order of `|`](count-beside-payment.md) | `break-programs/count-beside-payment-is-zero` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [`count` of a stack in a collection is taken too early](count-of-item-too-early.md) | `programs/count-of-collected-stack` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [One crash as a recovery ends leaves the network halted](crash-at-end-of-recovery.md) | `upkeep/crash-at-end-of-recovery-halts` | [`HandoverCrashTest.aLostDiskThatCrashesAsARecoveryEndsVotesInTheNextEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
@@ -116,6 +119,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A caller faulted one activation of its call, and kept what the others had done](fault-undoes-half-a-call.md) | `programs4/buyer-voids-auto-release`, `programs4/paid-before-marked`, `break-prover4/imported-gift-paid-twice`, `break-prover4/tuple-voids-release` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aCallToAnImportWithTokensMayPay`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aPaymentIsAtStakeInsideATupleToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A run that prints much loses faults from its receipts](faults-lost-from-receipts.md) | `ledger/faults-lost-from-receipts`, X16 | [`ToldFaultsTest`](../../ledger/state/src/test/java/tollgate/state/ToldFaultsTest.java) |
 | [Sound keyed escrows were refused, with advice that locked their tokens](filed-entry-taken-for-empty.md) | `break-prover4/turn-advice-locks-escrow` | [`AbsencesTest.anEntryIsAskedForWithNoOtherInHandOrWithATurn`](../../calculus/prover/src/test/java/tollgate/prover/AbsencesTest.java) |
+| [An API whose URL ended in a slash could not be reached](final-slash-hides-an-api.md) | none | [`EndpointTest.aFinalSlashOfTheBaseChangesNoPath`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`ApiQueryTest`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts) |
 | [An epoch's first cut went through relays that might still be starting](first-cut-relayed.md) | G | [`FirstCutTest`](../../network/consensus/src/test/java/tollgate/consensus/FirstCutTest.java) |
 | [The first fix for missing entries broke sound contracts](first-fix-of-missing-entries.md) | `break-machine4/else-at-once-pays-twice`, `break-machine4/else-at-once-misses-answer`, `break-machine4/held-else-takes-late-call`, `break-machine4/other-contract-locks`, `break-machine4/locked-calls-stall-network`, `break-machine4/lock-holds-close`, `break-machine4/rationed-call-spins` | [`PassedCallsTest.anEntryThatIsOnItsWayThroughOthersIsStillWaitedFor`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopHoldsNoLaterDeadlineThoughBothBranchesSendOnItsName`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopInAnUpgradeHoldsNoneOfThePublishersOtherPrograms`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallDoesNotWaitForAListenerThatComesLastInItsOwnRun`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [After an upgrade, any fault in the first version destroys the state](first-version-loses-upgrades-state.md) | `contracts/first-version-loses-upgrades-state` | [`RightPartyTest.andOneInTheFirstVersionPutsBackWhatAnUpgradeLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -167,7 +171,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [After a reboot, `host start` leaves out an archive that its successor still needs](left-archive-stays-down.md) | `break-saved/host-skips-moved-leaver` | [`FoundingCommandsTest.aHostStartsAnArchiveThatHasLeft`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [One liar and two slow validators make a history seem empty, or replay an old payment](liar-and-slow-link-empty-history.md) | `break-clients/liar-and-slow-link-empty-history` | [`HistoryTest.oneLiarAndTwoSlowValidatorsDoNotEndAHistory`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A liar could choose the height of an agreed page of state](liar-chooses-height-of-state.md) | none | [`OneValidatorsWordTest.aLiarDoesNotRaiseTheHeightOfAPageOfState`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "nor is a contract's state" |
-| [A liar could hold one batch of old receipts for two minutes](liar-drips-a-batch.md) | none | [`BackfillTest.aLiarThatDripsAnEndlessBatchGivesWayToTheOthers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.aLargeRecordStillComesFromASlowSoleHolderThatHasGivenWay`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [A liar could hold one batch of old receipts for two minutes](liar-drips-a-batch.md) | none | [`BackfillTest.aLiarThatDripsAnEndlessBatchGivesWayToTheOthers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.aLargeRecordStillComesFromASlowSoleHolderThatHasGivenWay`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.soDoesOneThatIsAskedLastBecauseTheOthersWereSilent`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [One liar hid all that only the archive keeps](liar-ends-archive-history.md) | `users/liar-ends-archive-history` | [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`HistoryTest.oneLiarHidesNothingThatTheOneArchiveHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar hides nothing that the one archive has" and the next |
 | [One liar ended a history in the middle of a cut, while the archive was crowded](liar-ends-history-mid-cut.md) | `break-clients4/liar-ends-history-mid-cut` | [`HistoryTest.norByEndingInTheMiddleOfACut`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar froze a TypeScript process, with a long page or with fast streams](liar-freezes-typescript.md) | `apps/long-page-freezes-typescript`, `apps/bell-flood-starves-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |

@@ -12,4 +12,5 @@
 **What failed.** Noting the birth at the start. The store was then no longer empty, so every wiped founder built the whole genesis before it asked for a snapshot. No test saw that. An old script did, which needs such a fetch to set its scene.
 That change was undone, and `DataFolderTest.lookingForACopyLeavesAnEmptyStoreEmpty` guards against it.
 
-**Not tried.** Noting the birth just after the validator has looked at its store.
+**Rejected.** Noting the birth just after the validator has looked at its store. A backup of 0.4.0 that was then laid over that store, before its first vote, would bring no birth of its own and would be trusted.
+That would trade a wait for a risk of voting twice.
