@@ -18,7 +18,8 @@ import tollgate.node.config.NodeConfig;
 
 /** Asks a validator on this machine whether it is ready. */
 final class ReadyProbe {
-  private static final int MILLIS_MAX = 1_000;
+  /** A cold validator on a busy machine can take seconds, and is not unready for that. */
+  private static final int MILLIS_MAX = 5_000;
 
   private ReadyProbe() {}
 
