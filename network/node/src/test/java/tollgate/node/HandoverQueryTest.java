@@ -12,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,20 +23,26 @@ class HandoverQueryTest {
   @ValueSource(strings = {"Header-With-No-End: ", "Content-Length: 4000000\r\n\r\n"})
   void anAnswerThatDripsIsGivenUpAndItsConnectionClosed(String start) throws Exception {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-      FutureTask<Boolean> wasHungUpOn = new FutureTask<>(() -> drip(server, start));
+      AtomicBoolean hasCaller = new AtomicBoolean();
+      FutureTask<Boolean> wasHungUpOn = new FutureTask<>(() -> drip(server, start, hasCaller));
       Thread.ofPlatform().daemon().start(wasHungUpOn);
       URI api = URI.create("http://127.0.0.1:" + server.getLocalPort());
 
-      assertThatThrownBy(() -> HandoverQuery.ask(api, 0, Duration.ofMillis(1_500)))
-          .isInstanceOf(IOException.class)
-          .hasCauseInstanceOf(TimeoutException.class);
+      // A cold JVM can spend all of that time before it connects.
+      while (!hasCaller.get() && !wasHungUpOn.isDone()) {
+        assertThatThrownBy(() -> HandoverQuery.ask(api, 0, Duration.ofMillis(1_500)))
+            .isInstanceOf(IOException.class)
+            .hasCauseInstanceOf(TimeoutException.class);
+      }
       assertThat(wasHungUpOn.get()).isTrue();
     }
   }
 
-  private static boolean drip(ServerSocket server, String start) throws Exception {
+  private static boolean drip(ServerSocket server, String start, AtomicBoolean hasCaller)
+      throws Exception {
     server.setSoTimeout(30_000);
     try (Socket client = server.accept()) {
+      hasCaller.set(true);
       try {
         client.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + start).getBytes(US_ASCII));
         for (int i = 0; i < DRIPS_MAX; i++) {

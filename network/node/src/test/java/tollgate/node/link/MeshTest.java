@@ -326,10 +326,9 @@ class MeshTest {
   @ValueSource(booleans = {false, true})
   void aLinkOutlivesAHandoverAndNoFrameCrosses(boolean isSecondLate) throws Exception {
     Roster old = Station.roster(2);
-    Station first = station(old, 0).start();
-    Station second = station(old, 1).start();
-    first.awaitLinked(1, true);
-    second.awaitLinked(0, true);
+    List<Station> pair = linkedPair(old);
+    Station first = pair.get(0);
+    Station second = pair.get(1);
     Committee swapped =
         Committee.of(new Domain(Station.NETWORK, 1), old.committee().members().reversed());
     Roster next = new Roster(swapped, Hash.ZERO, Station.roster(2).addresses());

@@ -56,13 +56,20 @@ final class Station implements AutoCloseable {
     List<ServerSocket> sockets = new ArrayList<>();
     List<InetSocketAddress> addresses = new ArrayList<>();
     for (int i = 0; i < size; i++) {
-      sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      sockets.add(new ServerSocket(0, 1, ownLoopback()));
       addresses.add((InetSocketAddress) sockets.getLast().getLocalSocketAddress());
     }
     for (ServerSocket socket : sockets) {
       socket.close();
     }
     return new Roster(committee(NETWORK, IntStream.range(0, size)), Hash.ZERO, addresses);
+  }
+
+  /** A roster's ports lie unbound for a while, and on 127.0.0.1 any process could take one. */
+  private static InetAddress ownLoopback() throws IOException {
+    long pid = ProcessHandle.current().pid();
+    return InetAddress.getByAddress(
+        new byte[] {127, (byte) (1 + (pid >> 16)), (byte) (pid >> 8), (byte) pid});
   }
 
   Station start() {
@@ -121,5 +128,6 @@ final class Station implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+    loop.awaitClosed();
   }
 }
