@@ -266,7 +266,7 @@ public final class Devnet {
 
   private static Seat seat(Member member, LoopbackPorts ports) {
     String host = LoopbackPorts.HOST + ":";
-    return new Seat(member, host + ports.take(), URI.create("http://" + host + ports.take()));
+    return new Seat(member, host + ports.take(1), URI.create("http://" + host + ports.take(1)));
   }
 
   /** Once the committee has changed, only a folder's key tells whose it is. */

@@ -12,13 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.launch.LoopbackPorts;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.protocol.Amount;
@@ -138,7 +138,7 @@ class FoundingCommandsTest {
 
   @Test
   void aHostStartsAnArchiveThatHasLeft() throws IOException {
-    inventory("host,region\nlocalhost,here\n", freePortPair(), 2);
+    inventory("host,region\nlocalhost,here\n", new LoopbackPorts().take(4), 2);
     Path data = dir.resolve("data");
     Path logs = dir.resolve("logs");
     host("format", "--data", data);
@@ -216,7 +216,7 @@ class FoundingCommandsTest {
 
   @Test
   void aHostRefusesNewSettingsForThoseThatRunAndMakesAnArchivesSuccessorOne() throws IOException {
-    inventory("host,region\nlocalhost,here\n", freePortPair(), 2);
+    inventory("host,region\nlocalhost,here\n", new LoopbackPorts().take(4), 2);
     Path data = dir.resolve("data");
     Path logs = dir.resolve("logs");
     List<Object> start =
@@ -357,18 +357,7 @@ class FoundingCommandsTest {
         Stream.of(command, List.of(more), List.of("--json")).flatMap(List::stream).toArray());
   }
 
-  /** Below the range that the kernel gives to outgoing connections, which could take one. */
-  static int freePortPair() throws IOException {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    for (int attempt = 0; attempt < 100; attempt++) {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 32_767);
-      try (ServerSocket _ = new ServerSocket(port, 1, loopback);
-          ServerSocket _ = new ServerSocket(port + 1, 1, loopback)) {
-        return port;
-      } catch (IOException _) {
-        // One of them is taken.
-      }
-    }
-    throw new IOException("no two free ports in a row");
+  static int freePortPair() {
+    return new LoopbackPorts().take(2);
   }
 }
