@@ -177,7 +177,17 @@ test("one liar hides nothing that the one archive has", async (t) => {
   assert.deepEqual(await heardBy(client), cursors);
 });
 
+/**
+ * A proof that has taken a second gives what it has so far. A liar's first heights are true, so a
+ * slow reader would go on from there, and rightly be told `pruned`.
+ */
+function proveInNoTime(t: TestContext): void {
+  const nowMs = performance.now();
+  t.mock.method(performance, "now", () => nowMs);
+}
+
 test("a liar who plays the archive skips nothing that others keep", async (t) => {
+  proveInNoTime(t);
   const pruned = keepingFrom(heightAt(0));
   const standIns = [lying([], "999999999999"), pruned, pruned, pruned];
   const { client } = await clientOf(net.network, t, standIns);
@@ -185,6 +195,7 @@ test("a liar who plays the archive skips nothing that others keep", async (t) =>
 });
 
 test("nor what only one of them keeps", async (t) => {
+  proveInNoTime(t);
   const pruned = keepingFrom(heightAt(all.length - 1) + 1);
   const standIns = [lying([], "999999999999"), keepingFrom(heightAt(0)), pruned, pruned];
   const { client } = await clientOf(net.network, t, standIns);
