@@ -4,7 +4,7 @@
 - Status: open
 - Found by: a model tester, and generated histories
 - Test: [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) passes
-- Exposed: running contracts that wait `until now()` with another entry in hand, even on an idle network, or that send an empty entry with no state in hand, once a long call is passed. A one-time payment can be made again. The prover now refuses most such programs
+- Exposed: running contracts that wait `until now()` with another entry in hand, even on an idle network, or that send an empty entry with no state in hand, once a long call is passed. A one-time payment can be made again. The prover refuses a new one, unless the look-up and the wait are in different versions of a contract, or its `else` neither adds the entry nor pays
 - Meanwhile: prove the source again. Take a turn first, and test with an empty entry, as `examples/large/registry.rho` does
 
 **How it showed.** A bank's `transfer` took the sender's account and looked for the payee's, both with `until now()`. Three transfers to a missing payee and an `open` in one cut paid the sender's welcome gift again.
@@ -12,7 +12,11 @@
 **Cause.** A look-up that finds nothing is parked until the next cut, with the first entry in hand, and other calls go on meanwhile. An empty entry is taken by any call that comes in between. The manual's forms have neither flaw.
 
 **Refused.** The prover refuses both shapes as `caller-can-fault`, in a source or a built program ([`AbsencesTest`](../../calculus/prover/src/test/java/tollgate/prover/AbsencesTest.java)).
-It does not see keys that are only literals, an empty entry that a helper sends, a look-up that only another version makes, or a deadline such as `now() + 1`.
+At first it missed keys that are only literals, an empty entry that a helper sends, and a second wait with a deadline such as `now() + 1`, or with none.
+So where an `else` adds the entry or pays from the state, it now refuses any wait with that entry in hand that is not shown to end at once ([`GapsTest`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java)).
+An empty entry is also known by the second `for`, which throws it away. None of some 1,700 sources that proved is refused for either.
+
+It still does not see a wait that only another version makes, or an `else` that only answers "missing" or writes other state, beyond the two first shapes. It trusts that an entry is there under a key that came from the state, or under the key of the entry in hand.
 
 **Narrowed (rules 5).** A look-up with no entry in hand now waits for one that stands in the body of a `for` that took an entry, which ends the tester's case. Two of the second kind cannot wait for each other, since each may have what the other wants. Nor is an entry seen that a private contract was handed.
 

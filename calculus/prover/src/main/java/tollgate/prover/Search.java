@@ -115,7 +115,7 @@ final class Search {
       IntFunction<ChannelType> imports = it -> Objects.requireNonNull(linker.types.get(it));
       CertainFaults.check(found.flow(), found.routes(), solution::shape, imports);
       CallerFaults.check(found.flow(), found.routes(), solution::shape, imports, publishers);
-      Absences.check(found.flow(), found.routes());
+      Absences.check(found.flow(), found.routes(), publishers);
       found.routes().strangers().check(solution::shape, solution::cost);
     }
     return found.proof();

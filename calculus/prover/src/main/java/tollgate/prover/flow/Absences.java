@@ -1,14 +1,7 @@
 package tollgate.prover.flow;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
@@ -17,8 +10,9 @@ import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 
 /**
- * Objects to the two ways of asking for a keyed entry in which calls that overlap get a wrong
- * answer: it seems missing while another call has it, or one call takes another's empty entry.
+ * Objects to the ways of asking for an entry in which calls that overlap get a wrong answer: it
+ * seems missing while another call has it, as in the {@link Gaps}, or one call takes another's
+ * empty entry.
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class Absences {
@@ -29,40 +23,55 @@ public final class Absences {
   private final Routes routes;
   private final Custody custody;
   private final Waits waits;
+  private final Sequels sequels;
+  private final Gaps gaps;
 
-  private Absences(Flow flow, Routes routes) {
+  private Absences(Flow flow, Routes routes, Publishers publishers) {
+    Triggers triggers = new Triggers(flow, routes, _ -> false);
     this.flow = flow;
     this.routes = routes;
     this.custody = new Custody(flow, routes);
-    this.waits = new Waits(flow, routes, custody, new Triggers(flow, routes, _ -> false));
+    this.waits = new Waits(flow, routes, custody, triggers);
+    this.sequels = new Sequels(flow, routes, custody, triggers);
+    this.gaps = new Gaps(flow, routes, custody, triggers, publishers);
   }
 
-  public static void check(Flow flow, Routes routes) {
-    List<Flow.Listener> keyed =
+  public static void check(Flow flow, Routes routes, Publishers publishers) {
+    List<Flow.Listener> takers =
         flow.listeners.stream()
-            .filter(it -> isKeyed(it.bind()))
             .filter(
                 it ->
                     flow.nesting().takers(it.receive()).stream().anyMatch(Proc.Receive::persistent))
             .toList();
-    if (!keyed.isEmpty()) {
-      Absences absences = new Absences(flow, routes);
-      keyed.forEach(absences::checkStandIn);
-      keyed.stream()
-          .filter(it -> absences.isALookUp(it.receive()))
+    List<Flow.Listener> askers =
+        flow.listeners.stream().filter(it -> it.receive().deadline() != null).toList();
+    if (!takers.isEmpty() || !askers.isEmpty()) {
+      Absences absences = new Absences(flow, routes, publishers);
+      takers.forEach(absences::checkStandIn);
+      takers.stream()
+          .filter(it -> isKeyed(it.bind()) && absences.isALookUp(it.receive()))
           .map(it -> routes.of(it.bind()))
           .distinct()
           .forEach(absences::checkLookUps);
+      askers.forEach(absences.gaps::check);
     }
   }
 
-  private static boolean isKeyed(Proc.Bind bind) {
-    List<Integer> keys = new ArrayList<>();
-    bind.patterns().forEach(it -> Terms.forEachUse(it, keys::add));
-    return !keys.isEmpty();
+  static boolean isKeyed(Proc.Bind bind) {
+    return !keysOf(bind).isEmpty();
+  }
+
+  static List<Expr> keysOf(Proc.Bind bind) {
+    List<Expr> keys = new ArrayList<>();
+    bind.patterns().forEach(it -> Terms.forEachUse(it, key -> keys.add(new Expr.Var(key))));
+    return keys;
   }
 
   private boolean isALookUp(Proc proc) {
+    return isALookUp(flow, proc);
+  }
+
+  static boolean isALookUp(Flow flow, Proc proc) {
     return proc instanceof Proc.Receive wait
         && wait.deadline() != null
         && flow.nesting().resolve(wait.deadline().timeMs()) instanceof Expr.Apply time
@@ -71,31 +80,60 @@ public final class Absences {
 
   private void checkStandIn(Flow.Listener taker) {
     Route route = routes.of(taker.bind());
-    boolean hasATurn =
-        custody.at(taker.receive()).stillHeld().stream()
-            .filter(custody::isState)
-            .anyMatch(it -> it.binds().stream().noneMatch(Absences::isKeyed));
     // A join merges two entries, or waits for something else.
-    if (!hasATurn
+    if (custody.turnsAt(taker.receive()).isEmpty()
         && custody.isState(route)
         && taker.receive().binds().size() == 1
-        && custody.standInsFor(taker.receive(), route).stream()
-            // An entry that is put by for later asks nothing.
-            .filter(it -> longWaitsAround(it) == longWaitsAround(taker.receive()))
-            .anyMatch(it -> !custody.differ(taker.bind().patterns(), it.arguments(), true))) {
+        && (followsItsOwnEntry(taker) || (dropsASecond(taker) && followsASend(taker)))) {
       throw objection(
           taker.receive(), "another call may take the entry that this one has sent on `%s`", route);
     }
   }
 
+  private boolean followsItsOwnEntry(Flow.Listener taker) {
+    return isKeyed(taker.bind())
+        && custody.standInsFor(taker.receive(), routes.of(taker.bind())).stream()
+            // An entry that is put by for later asks nothing.
+            .filter(it -> longWaitsAround(it) == longWaitsAround(taker.receive()))
+            .anyMatch(it -> !custody.differ(taker.bind().patterns(), it.arguments(), true));
+  }
+
+  /** Whether it reads a message, and may go on to throw away another with the same key. */
+  private boolean dropsASecond(Flow.Listener taker) {
+    Route route = routes.of(taker.bind());
+    return reads(taker.receive())
+        && !taker.bind().peek()
+        && sequels.of(List.of(taker.receive().body().proc()), it -> sendsOn(it, route)).stream()
+            .anyMatch(it -> gaps.asksAgain(it, taker) && !reads(it));
+  }
+
+  private static boolean reads(Proc wait) {
+    return Terms.patterns(wait).stream().anyMatch(it -> !Terms.binders(it).isEmpty());
+  }
+
+  /** Whether its call sends on its name beside it, through any private contracts. */
+  private boolean followsASend(Flow.Listener taker) {
+    Route route = routes.of(taker.bind());
+    return sequels.beside(taker.receive()).stream()
+        .anyMatch(it -> it instanceof Proc.Send send && routes.of(send) == route);
+  }
+
   private long longWaitsAround(Proc proc) {
     return flow.nesting().around(proc).stream()
-        .filter(it -> waits.mayLast(it) || awaitsAKey(it.taker()))
+        .filter(it -> waits.mayLast(it) || awaitsOthers(it.taker()))
         .count();
   }
 
-  private boolean awaitsAKey(Proc.@Nullable Receive wait) {
-    return wait != null && !isALookUp(wait) && wait.binds().stream().anyMatch(Absences::isKeyed);
+  /** For a key, or for another program's answer. */
+  private boolean awaitsOthers(Proc.@Nullable Receive wait) {
+    return wait != null
+        && !isALookUp(wait)
+        && wait.binds().stream().anyMatch(it -> isKeyed(it) || isAnswered(it, wait));
+  }
+
+  private boolean isAnswered(Proc.Bind bind, Proc.Receive wait) {
+    Route route = routes.of(bind);
+    return route.sends.isEmpty() && custody.at(wait).local().containsAll(route.channels);
   }
 
   /** A look-up that finds nothing waits for the next cut, and other calls go on meanwhile. */
@@ -106,11 +144,10 @@ public final class Absences {
       owing.addAll(taker.bind().peek() ? List.of() : branches.subList(0, 1));
       owing.addAll(isALookUp(taker.receive()) ? branches.subList(1, 2) : List.of());
     }
-    for (Proc proc : reach(owing, it -> sendsOn(it, entries) ? List.of() : next(it))) {
+    for (Proc proc : sequels.of(owing, it -> sendsOn(it, entries))) {
       if (proc instanceof Proc.Receive wait
           && isALookUp(wait)
-          && reach(List.of(wait), this::next).stream()
-              .anyMatch(it -> sendsAnother(it, entries, wait))) {
+          && sequels.of(wait).stream().anyMatch(it -> sendsAnother(it, entries, wait))) {
         throw objection(
             wait,
             "while this waits, other calls may find an entry of `%s` missing which is in hand, or has yet to be added",
@@ -129,30 +166,7 @@ public final class Absences {
   }
 
   private boolean sendsOn(Proc proc, Route route) {
-    Set<Route> sent = new HashSet<>();
-    custody.addSent(proc, sent);
-    return sent.contains(route);
-  }
-
-  /** What is inside a process, or is set off by it as a private call or an answer. */
-  private List<Proc> next(Proc proc) {
-    if (proc instanceof Proc.Send send && !custody.isState(routes.of(send))) {
-      return routes.of(send).receives().stream().map(it -> it.body().proc()).toList();
-    }
-    return Terms.children(proc);
-  }
-
-  private static List<Proc> reach(List<Proc> from, Function<Proc, List<Proc>> next) {
-    List<Proc> found = new ArrayList<>();
-    Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (Deque<Proc> due = new ArrayDeque<>(from); !due.isEmpty(); ) {
-      Proc proc = due.remove();
-      if (seen.add(proc)) {
-        found.add(proc);
-        due.addAll(next.apply(proc));
-      }
-    }
-    return found;
+    return custody.sentBy(proc).stream().anyMatch(it -> routes.of(it) == route);
   }
 
   private static Objection objection(Proc.Receive where, String how, Route route) {

@@ -56,7 +56,7 @@ public final class Audit {
     Declines.check(audit.flow, audit.routes, false);
     CertainFaults.check(audit.flow, audit.routes, Route::builtShape, audit.parts::type);
     CallerFaults.check(audit.flow, audit.routes, Route::builtShape, audit.parts::type, publishers);
-    Absences.check(audit.flow, audit.routes);
+    Absences.check(audit.flow, audit.routes, publishers);
   }
 
   /** Objects to an upgrade that calls its first version for a stranger, under any import's name. */

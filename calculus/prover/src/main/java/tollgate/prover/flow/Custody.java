@@ -82,6 +82,13 @@ final class Custody {
     return state.contains(route);
   }
 
+  /** The state with no key that stays in hand beyond a process, and so keeps other calls out. */
+  List<Route> turnsAt(Proc proc) {
+    return at(proc).stillHeld().stream()
+        .filter(it -> isState(it) && it.binds().stream().noneMatch(Absences::isKeyed))
+        .toList();
+  }
+
   /** State does, and so does what is only peeked at. */
   boolean outlastsACall(Route route) {
     return isState(route) || route.binds().stream().anyMatch(Proc.Bind::peek);
@@ -100,7 +107,7 @@ final class Custody {
     switch (proc) {
       case Proc.Par par -> {
         Set<Route> returned = new HashSet<>(place.returned());
-        addSent(par, returned);
+        sentBy(par).forEach(it -> returned.add(routes.of(it)));
         Place beside = new Place(place.held(), place.earlier(), returned, place.local());
         par.parts().forEach(part -> walk(part, beside));
       }
@@ -129,12 +136,12 @@ final class Custody {
     }
   }
 
-  void addSent(Proc proc, Set<Route> sent) {
-    if (proc instanceof Proc.Send send && !isAnotherEntry(send)) {
-      sent.add(routes.of(send));
-    } else if (proc instanceof Proc.Par || proc instanceof Proc.New) {
-      Terms.children(proc).forEach(child -> addSent(child, sent));
+  /** What a process sends whichever way it goes, but for entries beside the one in hand. */
+  List<Proc.Send> sentBy(Proc proc) {
+    if (proc instanceof Proc.Par || proc instanceof Proc.New) {
+      return Terms.children(proc).stream().flatMap(it -> sentBy(it).stream()).toList();
     }
+    return proc instanceof Proc.Send send && !isAnotherEntry(send) ? List.of(send) : List.of();
   }
 
   /** Whether each entry in hand was taken by its key, and this message has another. */

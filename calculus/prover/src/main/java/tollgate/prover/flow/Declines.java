@@ -161,7 +161,7 @@ public final class Declines {
 
   private void check(Proc.Split draw, boolean allowsFaults) {
     Set<Route> putBack = new LinkedHashSet<>();
-    custody.addSent(draw.tooFew(), putBack);
+    custody.sentBy(draw.tooFew()).forEach(it -> putBack.add(routes.of(it)));
     for (Route route : putBack) {
       if (!allowances.contains(route)
           && isTakenAround(draw, route)

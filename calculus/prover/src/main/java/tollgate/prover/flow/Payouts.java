@@ -20,6 +20,7 @@ final class Payouts {
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
+  private final Triggers triggers;
   private final Publishers publishers;
   private final IdentityHashMap<Proc, Boolean> paying = new IdentityHashMap<>();
 
@@ -32,6 +33,7 @@ final class Payouts {
   Payouts(Flow flow, Routes routes, Custody custody, Triggers triggers, Publishers publishers) {
     this.publishers = publishers;
     this.custody = custody;
+    this.triggers = triggers;
     this.flow = flow;
     this.routes = routes;
     List<Route> calls = routes.all().stream().filter(triggers::isCall).toList();
@@ -83,13 +85,54 @@ final class Payouts {
             .anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == Op.STACK_REHOME);
   }
 
+  /** Whether it pays or splits tokens that its caller did not bring. */
+  boolean givesAway(Proc proc) {
+    return (isOne(proc) || proc instanceof Proc.Split)
+        && Terms.uses(proc).stream()
+            .filter(it -> routes.isStack(it) && Terms.moves(Proc.operandsOf(proc), it))
+            .anyMatch(it -> !isBrought(it, proc, new HashSet<>()));
+  }
+
+  private boolean isBrought(int stack, Proc where, Set<Integer> seen) {
+    Proc binder =
+        flow.nesting().around(where).stream()
+            .map(Nesting.Step::around)
+            .filter(it -> Terms.bound(it).contains(stack))
+            .findFirst()
+            .orElse(null);
+    if (binder == null || !seen.add(stack)) {
+      return binder != null;
+    }
+    if (!(binder instanceof Proc.Receive receive)) {
+      return isBrought(Proc.operandsOf(binder).getFirst(), binder, seen);
+    }
+    for (Proc.Bind bind : receive.binds()) {
+      int field = Terms.fieldOf(new Expr.Var(stack), bind);
+      if (field >= 0) {
+        return triggers.outsideCalls(receive).contains(bind)
+            || (!custody.outlastsACall(routes.of(bind))
+                && routes.of(bind).sends.stream()
+                    .allMatch(it -> isBrought(it.arguments().get(field), it, seen)));
+      }
+    }
+    return false;
+  }
+
+  private boolean isBrought(Expr stacks, Proc where, Set<Integer> seen) {
+    return Terms.uses(where).stream()
+        .filter(it -> routes.isStack(it) && Terms.moves(List.of(stacks), it))
+        .allMatch(it -> isBrought(it, where, seen));
+  }
+
   /** Whether some call of this program goes on to one that may pay for it. */
   boolean areAskedFor() {
     return flow.sends.stream().anyMatch(this::asksForOne);
   }
 
-  private boolean asksForOne(Proc.Send send) {
-    return !flow.nesting().takers(send).isEmpty()
+  /** Whether a process calls an import that handles tokens. */
+  boolean asksForOne(Proc proc) {
+    return proc instanceof Proc.Send send
+        && !flow.nesting().takers(send).isEmpty()
         && flow.values(send.channel()).stream()
             .anyMatch(
                 it ->

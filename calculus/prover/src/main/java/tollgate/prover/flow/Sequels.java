@@ -1,0 +1,103 @@
+package tollgate.prover.flow;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Proc;
+import tollgate.prover.draft.Nesting;
+import tollgate.prover.draft.Terms;
+
+/**
+ * What a call may go on to: the code inside a process, and its private calls, answers and quotes.
+ */
+final class Sequels {
+  private final Flow flow;
+  private final Routes routes;
+  private final Custody custody;
+  private final Triggers triggers;
+
+  Sequels(Flow flow, Routes routes, Custody custody, Triggers triggers) {
+    this.flow = flow;
+    this.routes = routes;
+    this.custody = custody;
+    this.triggers = triggers;
+  }
+
+  /** A process, and all that it leads to. */
+  List<Proc> of(Proc proc) {
+    return of(List.of(proc), _ -> false);
+  }
+
+  /** The same for several, but nothing beyond those that pass a test. */
+  List<Proc> of(List<Proc> from, Predicate<Proc> isLast) {
+    List<Proc> found = new ArrayList<>();
+    Set<Proc> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Deque<Proc> due = new ArrayDeque<>(from); !due.isEmpty(); ) {
+      Proc proc = due.remove();
+      if (seen.add(proc)) {
+        found.add(proc);
+        due.addAll(isLast.test(proc) ? List.of() : next(proc));
+      }
+    }
+    return found;
+  }
+
+  /** What the calls that come to a process may do as well, on the way and beside it. */
+  List<Proc> beside(Proc proc) {
+    Set<Proc> way = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Proc> others = new ArrayList<>();
+    for (Deque<Proc> due = new ArrayDeque<>(List.of(proc)); !due.isEmpty(); ) {
+      Proc inner = due.remove();
+      List<Nesting.Step> around = flow.nesting().around(inner);
+      if (way.add(inner) && around.stream().anyMatch(Nesting.Step::leavesTheActivation)) {
+        Nesting.Step step = around.getFirst();
+        others.addAll(step.around() instanceof Proc.Par par ? par.parts() : List.of());
+        due.addAll(before(step));
+      }
+    }
+    return of(others, way::contains).stream().filter(it -> !way.contains(it)).toList();
+  }
+
+  /** The processes that lead straight to a step's inner one, in the same call. */
+  private List<Proc> before(Nesting.Step step) {
+    if (step.quote() != null) {
+      return flow.procs.stream()
+          .filter(it -> it instanceof Proc.Eval eval && runs(eval, step.quote()))
+          .toList();
+    }
+    Proc.Receive taker = step.taker();
+    if (taker == null || !taker.persistent()) {
+      return List.of(step.around());
+    }
+    return taker.binds().stream()
+        .map(routes::of)
+        .filter(triggers::isCall)
+        .<Proc>flatMap(it -> it.sends.stream())
+        .toList();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+  private boolean runs(Proc.Eval eval, Expr.@Nullable Quote quote) {
+    return flow.quotes(eval.code()).stream().anyMatch(it -> it == quote);
+  }
+
+  private List<Proc> next(Proc proc) {
+    return switch (proc) {
+      case Proc.Send send when setsOff(routes.of(send)) ->
+          routes.of(send).receives().stream().map(it -> it.body().proc()).toList();
+      case Proc.Eval eval -> flow.quotes(eval.code()).stream().map(it -> it.body().proc()).toList();
+      default -> Terms.children(proc);
+    };
+  }
+
+  private boolean setsOff(Route route) {
+    return !custody.isState(route) || triggers.isCall(route);
+  }
+}

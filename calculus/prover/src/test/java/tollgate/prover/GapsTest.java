@@ -1,0 +1,115 @@
+package tollgate.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An `else` may add an entry, or pay, only if no call can have that entry out of sight. */
+class GapsTest {
+  private static final String GIFT =
+      "for (@p <- pot) { split p at 9 into gift, rest { deposit(gift, me) | pot!(rest) } else { pot!(p) } }";
+
+  /** Neither of {@code keep} and {@code blank} is there unless it is called. */
+  private static void check(String visit, String other, String verdict) {
+    String bodies = visit + other;
+    String source =
+        """
+        new visit, other, rows, oks, keep, blank, turn, pot in {
+          publish visit | publish other | turn!() | pot!(draw(payer, 900)) | %s %s
+          contract visit(@to: Address, ret) = { let @me <- caller() in { %s } } |
+          contract other(@to: Address) = { let @me <- caller() in { %s } } }"""
+            .formatted(
+                bodies.contains("keep") ? "contract keep(@k) = { rows!(k, 1) } |" : "",
+                bodies.contains("blank") ? "contract blank(@k, r) = { rows!(k, 0) | r!() } |" : "",
+                visit,
+                other)
+            .replace("ROW", "for (@=me, _ <- rows)")
+            .replace("PEEK", "for (@=me, _ <<- rows)")
+            .replace("PUT", "rows!(me, 1)")
+            .replace("SOON", "until now() + 50 else")
+            .replace("NOW", "until now() else")
+            .replace("GIFT", GIFT);
+    Attempt attempt = Prover.prove(source);
+    assertThat(attempt instanceof Unproved why ? why.message() : "proves").contains(verdict);
+    Proof built = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
+    assertThat(Inspection.objectionToBuilt(built.program(), List.of()).isEmpty())
+        .isEqualTo(attempt instanceof Proof);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          ROW { keep!(me) } SOON { PUT | GIFT }; Nil; adds what
+          ROW { keep!(me) } until 5000 else { PUT }; Nil; adds what
+          ROW { for (<- turn) { turn!() | PUT } } SOON { PUT }; Nil; adds what
+          ROW { rows!(me, 1) at now() + 99 } SOON { PUT }; Nil; adds what
+          ROW { PUT } SOON { keep!(me) }; Nil; adds what
+          PEEK { Nil } SOON { for (<- turn) { turn!() | PUT } }; Nil; adds what
+          PEEK { Nil } SOON { let job <- { PUT } in *job }; Nil; adds what
+          PEEK { Nil } SOON { PUT }; ROW { PUT }; adds what
+          for (@=me, _ <<- rows & <<- turn) { Nil } SOON { PUT }; Nil; adds what
+          for (@"a", _ <- rows) { keep!("a") } SOON { rows!("a", 1) }; Nil; adds what
+          for (<- oks) { for (<- turn) { turn!() | oks!() } } SOON { oks!() }; Nil; adds what
+          PEEK { Nil } SOON { GIFT }; ROW { keep!(me) }; `else` pays
+          for (<- turn) { ROW { turn!() | keep!(me) } SOON { PUT | turn!() } }; Nil; adds what
+          ROW { PUT } SOON { PUT | GIFT }; Nil; proves
+          PEEK { Nil } SOON { PUT | GIFT }; ROW { Nil }; proves
+          ROW { keep!(me) } NOW { PUT | GIFT }; Nil; proves
+          ROW { keep!(me) } SOON { ROW { keep!(me) } NOW { PUT | GIFT } }; Nil; proves
+          ROW { keep!(me) } SOON { ret!("busy") }; PUT; proves
+          for (@who, _ <- rows) { emit(who) } SOON { keep!(me) }; Nil; proves
+          PEEK { Nil } SOON { GIFT }; ROW { PUT } NOW { PUT }; proves
+          for (@=me, @1 <- rows) { keep!(me) } SOON { rows!(me, 2) }; PUT; proves
+          for (<- turn) { ROW { PUT | turn!() } SOON { for (<<- oks) { PUT | turn!() } } }; oks!(); proves
+          """)
+  void aTimeoutShowsNothingIfACallMayKeepTheEntry(String visit, String other, String verdict) {
+    check(visit, other, verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          ROW { for (@=to, @n <- rows) { PUT | rows!(to, n) } until now() + 1 else { PUT } }; missing
+          ROW { for (@=to, @n <- rows) { PUT | rows!(to, n) } }; missing
+          ROW { for (<- oks) { PUT } }; missing
+          ROW { rows!(me, 1) at now() + 99 }; missing
+          ROW { keep!(me) at now() + 99 }; missing
+          ROW { new r in { @"oracle"!(*r) | for (<- r) { PUT } } }; missing
+          ROW { PUT | new r in { @"oracle"!(*r) | for (<- r) { ROW { PUT } } } }; proves
+          ROW { for (<- turn) { turn!() | keep!(me) } }; proves
+          ROW { for (@=me, @n <- oks) { oks!(me, n) | PUT } } | oks!(me, 1); proves
+          ROW { new r in { r!() | for (<- r) { PUT } } }; proves
+          ROW { for (<- oks) { emit(me) } }; proves
+          """)
+  void noCallWaitsWithAnEntryThatIsAddedIfItIsMissing(String other, String verdict) {
+    check("ROW { PUT } NOW { PUT | GIFT }", other, verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          for (@"a", _ <<- rows) { Nil } NOW { rows!("a", 1) }; for (@"a", @n <- rows) { for (@"b", _ <<- rows) { rows!("a", n) } NOW { rows!("a", n) } }; missing
+          for (<<- oks) { Nil } NOW { oks!() }; for (<- oks) { PEEK { oks!() } NOW { oks!() } }; missing
+          PEEK { Nil } NOW { ret!("none") }; ROW { keep!(me) at now() + 99 }; proves
+          for (<- turn) { PEEK { turn!() } NOW { PUT | turn!() } }; for (<- turn) { ROW { new t in { t!() at now() + 9 | for (<- t) { PUT | turn!() } } } }; proves
+          new r in { blank!(me, *r) | for (<- r) { for (@=me, @n <- rows) { if (n == 0) { PUT } else { ROW { PUT } } } } }; Nil; another call may take
+          rows!("a", 0) | for (@"a", @n <- rows) { if (n == 0) { rows!("a", 1) } else { for (@"a", _ <- rows) { rows!("a", 1) } } }; Nil; another call may take
+          for (<- turn) { new r in { blank!(me, *r) | for (<- r) { for (@=me, @n <- rows) { if (n == 0) { PUT | turn!() } else { ROW { PUT | turn!() } } } } } }; Nil; proves
+          PEEK { Nil } NOW { PUT | new r in { @"oracle"!(*r) | for (<- r) { ROW { PUT } } } }; Nil; proves
+          rows!(me, 0) | new r in { @"oracle"!(*r) | for (<- r) { for (@=me, @n <- rows) { if (n == 0) { PUT } else { ROW { PUT } } } } }; Nil; another call may take
+          ROW { PUT } NOW { if (to != me) { PUT } | for (<- oks) { ROW { PUT } } }; Nil; proves
+          keep!(to) | for (@=me, @n <- rows) { for (@=to, _ <- rows) { PUT | rows!(to, n) } }; Nil; proves
+          keep!(me) | for (@a, _ <- rows) { for (@b, _ <- rows) { emit((a, b)) } }; Nil; proves
+          """)
+  void thatHoldsWithAnyKeyAndThroughHelpers(String visit, String other, String verdict) {
+    check(visit, other, verdict);
+  }
+}
