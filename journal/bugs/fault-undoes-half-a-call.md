@@ -24,4 +24,4 @@ The general advice, `try`, would have skipped the mark and kept the bug, so thes
 
 **Cost.** None of about 1,000 other sources changed its verdict. Of the tester's own one did, rightly: it deleted a key from one map before it added to another. A caller's text in the event of a timer that pays now needs a limit or `try`.
 
-**What remains.** An event that one activation emitted stays if the next one faults at once. The same receipt shows the fault. [`try` around a mark can skip it](try-skips-a-mark.md).
+**What remains.** An event that one activation emitted stays if the next one faults at once. The same receipt shows the fault. [`try` around a mark](try-skips-a-mark.md) has a file of its own.

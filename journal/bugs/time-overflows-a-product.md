@@ -21,4 +21,4 @@ Checking every doubt on the way to tokens, and not only products, refused the or
 
 **Cost.** With no test of the time, a factor of over about 2.9 million on elapsed milliseconds is refused, even in a program that retires sooner.
 
-**What remains.** [Most other faults](fault-bars-the-way.md) on the state alone are looked for only while tokens are in hand. The libraries do not run `deploy`'s checks of arguments.
+**What remains.** [Other faults on the way to the tokens](fault-bars-the-way.md) have a file of their own. The libraries do not run `deploy`'s checks of arguments.

@@ -3,10 +3,15 @@
 - Ids: `prover/try-skips-a-mark`
 - Status: open
 - Found by: a model, while it mended [half a call](fault-undoes-half-a-call.md)
-- Test: [`OpenBugsTest.aMarkThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java)
-- Exposed: a contract that pays in one activation, and records that under `try` in another
-- Meanwhile: pay and record in one activation, by a join, with the payment inside the `try`
+- Test: [`OpenBugsTest.aMarkInAnotherProgramThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) passes
+- Exposed: running contracts that pay outside a `try`, and record that inside it. The prover refuses a new one, unless another program keeps the mark, or only another version tests it
+- Meanwhile: prove the source again. Pay and record in one activation, by a join, with the payment inside the `try`
 
-**Cause.** The prover checks nothing under `try`. A caller fills the map, the `else` puts it back unmarked, and the gift stands. It was seen to prove, and not run.
+**Cause.** The prover checked nothing under `try`. A caller fills the map, the `else` puts it back unmarked, and the gift stands. It was seen to prove, and not run.
 
-**Why it is open.** The same code is the way to keep a log that may be skipped beside a payment. Telling them apart means showing that no test before a payment reads what is skipped. That was not tried.
+**Refused.** The same code is the way to keep a log that may be skipped, so the prover follows the fields in which the two branches differ, through the state and private calls. If they reach a test before a payment, its amount or its payee,
+and the call pays whichever branch runs, it refuses the source or the built program as `caller-can-fault`. An entry that only one branch sends counts too. A payment is of tokens that the caller did not bring, a call to an import with tokens, or a write that a later `split` gives out.
+
+**Cost.** Any `try` is taken to be able to fault. A log that shares one map or tuple with what is tested needs a field of its own. Of some 1,700 sources that proved, only this bug's own is refused.
+
+**What remains.** A call to an import under `try` may be a mark or a notice, and only that program's code tells which.

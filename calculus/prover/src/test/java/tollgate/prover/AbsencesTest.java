@@ -33,6 +33,11 @@ class AbsencesTest {
           contract ask(ret) = { for (<- other) { other!() | ret!(1) } until now() else { ret!(0) } } |
           contract go(@to: Address) = { let @me <- caller() in { %s } } }"""
             .formatted(body);
+    assertVerdict(source, verdict);
+  }
+
+  /** The refusal has these words, or it "proves". The built program gets the same answer. */
+  static void assertVerdict(String source, String verdict) {
     Attempt attempt = Prover.prove(source);
     assertThat(attempt instanceof Unproved why ? why.message() : "proves").contains(verdict);
     Proof built = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();

@@ -1,14 +1,11 @@
 package tollgate.prover;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An `else` may add an entry, or pay, only if no call can have that entry out of sight. */
 class GapsTest {
-  private static final String GIFT =
+  static final String GIFT =
       "for (@p <- pot) { split p at 9 into gift, rest { deposit(gift, me) | pot!(rest) } else { pot!(p) } }";
 
   /** Neither of {@code keep} and {@code blank} is there unless it is called. */
@@ -31,11 +28,7 @@ class GapsTest {
             .replace("SOON", "until now() + 50 else")
             .replace("NOW", "until now() else")
             .replace("GIFT", GIFT);
-    Attempt attempt = Prover.prove(source);
-    assertThat(attempt instanceof Unproved why ? why.message() : "proves").contains(verdict);
-    Proof built = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
-    assertThat(Inspection.objectionToBuilt(built.program(), List.of()).isEmpty())
-        .isEqualTo(attempt instanceof Proof);
+    AbsencesTest.assertVerdict(source, verdict);
   }
 
   @ParameterizedTest

@@ -85,6 +85,52 @@ class LocksTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          n; deposit(pot, caller()) | state!(n + count(pot), open, ()); sum
+          n; state!(n + count(pot), open, ()); sum
+          n + count(m); emit(n * 3 / 100) | deposit(pot, caller()) | state!(n, open, ()); product
+          n + count(m); if (count(pot) > 0) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; product
+          n + count(m); emit(n * 3) | deposit(pot, caller()) | state!(n - count(pot), open, ()); deploys
+          n + count(m); emit(n * 3) | deposit(pot, caller()) | state!(0, open, ()); deploys
+          n + count(m); deposit(pot, caller()) | state!(n, open, ()); deploys
+          n; deposit(pot, caller()) | if (n < 1000000000000000000) state!(n + count(pot), open, ()) else state!(n, open, ()); deploys
+          n; deposit(pot, deployer()) | state!(n + count(pot), open, ()); deploys
+          n + count(m); if (caller() == deployer()) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; deploys
+          n + count(m); emit(n * 3) | if (count(pot) == 0) state!(n, open, ()) else KEEP; deploys
+          n + count(m); emit(n * 3) | split pot at 10 into due, rest { deposit(due, caller()) | state!(n, open, rest) } else { KEEP }; deploys
+          n + count(m); KEEP | for (@own <- gifts) { emit(n * 3) | deposit(own, caller()) }; deploys
+          n + count(m); emit(n * 3) | deposit(pot, caller()) | retire(); deploys
+          n + count(m); if (now() > 9000) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; deploys
+          n + count(m); if (open) KEEP else { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) }; deploys
+          """)
+  void tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows(
+      String onSaving, String onTaking, String verdict) {
+    String source =
+        """
+        new save, take, state, gifts in { publish save | publish take | state!(0, true, ()) | gifts!(draw(payer, 9)) |
+          contract save(@m: Stack) = { for (@n, @open, @pot <- state) { state!(%s, open, join(pot, m)) } } |
+          contract take() = { for (@n, @open, @pot <- state) { %s } } }"""
+            .formatted(onSaving, onTaking.replace("KEEP", "state!(n, open, pot)"));
+    assertThat(verdict(source)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"due, deploys", "m, product"})
+  void changeGoesRoundOnlyIfItWasCounted(String counted, String verdict) {
+    String source =
+        """
+        new buy, sweep, state in { publish buy | publish sweep | state!(0, ()) |
+          contract buy(@price: Nat, @m: Stack) = { for (@sold, @till <- state) { split m at price into due, change {
+            deposit(change, caller()) | state!(sold + count(%s), join(till, due)) } else { deposit(m, caller()) | state!(sold, till) } } } |
+          contract sweep() = { for (@sold, @till <- state) { emit(sold * 2 / 100) | deposit(till, deployer()) | state!(sold, ()) } } }"""
+            .formatted(counted);
+    assertThat(verdict(source)).isEqualTo(verdict);
+  }
+
+  @ParameterizedTest
   @CsvSource({"count(m), deploys", "now() * 1000000, sum"})
   void aLoopMayAddUpPayments(String item, String verdict) {
     String source =
@@ -187,6 +233,39 @@ class LocksTest {
         new claim, left, pot in { publish claim | left!(2) | pot!(draw(payer, 500)) |
           contract claim() = { for (@n <<- left) { let @due <- 100 / (n - 2) in for (@p <- pot) { emit(due) | deposit(p, caller()) } } } }""";
     assertThat(verdict(source)).isEqualTo("be 0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          let @prize <- ["gold", "silver"].nth(n) in PAY; out of range
+          let @prize <- ["gold", "silver"].nth(n) in pay!(prize); out of range
+          emit(log.nth(0)) | for (@p <- pot) { deposit(p, caller()) }; out of range
+          match pair { (a, _) => let @prize <- ["gold", "silver"].nth(a) in PAY }; out of range
+          let @prize <- {0: 5, 1: 7}.get(n) + 1 in PAY; not in its map
+          let @prize <- (n, log) in PAY; too large
+          let @prize <- ([0] ++ few.toList()).nth(log.length()) in PAY; out of range
+          let @prize <- ([] ++ few.toList()).nth(few.size()) in PAY; out of range
+          let @prize <- log.nth(log.length() - 1) in PAY; out of range
+          if (log.length() > 0) { let @prize <- log.nth(log.length() - 0) in PAY }; out of range
+          if (log.length() > 0) { let @prize <- log.nth(log.length() - 1) in PAY }; proves
+          let @prize <- ([0] ++ few.toList()).nth(few.size()) in PAY; proves
+          let @all <- ["gold", "silver"] in if (n < all.length()) { let @prize <- all.nth(n) in PAY }; proves
+          let @prize <- {0: 5, 1: 7}.getOrElse(n, 0) + 1 in PAY; proves
+          let @prize <- ["gold", "silver"].nth(pick) in PAY; proves
+          let @prize <- ["gold", "silver"].nth(n) in emit(prize); proves
+          """)
+  void soMayAnIndexAKeyOrASize(String claim, String verdict) {
+    String source =
+        """
+        new claim, next, round, pay, pot in { publish claim | publish next | round!(0, (0, 0), [], Set()) | pot!(draw(payer, 500)) |
+          contract next() = { for (@n, _, @log, @few <- round) { round!(n + 1, (n, 0), log ++ [n], few.add(1)) } } |
+          contract claim(@pick: Nat) = { for (@n, @pair, @log, @few <<- round) { %s } } %s }"""
+            .formatted(claim, claim.contains("pay!") ? "| contract pay(@prize) = { PAY }" : "")
+            .replace("PAY", "for (@p <- pot) { emit(prize) | deposit(p, caller()) }");
+    AbsencesTest.assertVerdict(source, verdict);
   }
 
   @Test

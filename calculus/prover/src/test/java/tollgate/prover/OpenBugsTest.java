@@ -25,27 +25,36 @@ class OpenBugsTest {
 
   @Test
   @ExpectedToFail(value = "journal/bugs/try-skips-a-mark.md", withExceptions = AssertionError.class)
-  void aMarkThatACallerCanHaveSkippedIsRefused() {
+  void aMarkInAnotherProgramThatACallerCanHaveSkippedIsRefused() {
+    String book =
+        """
+        new has, mark, seen in { publish has | publish mark | seen!(Set()) |
+          contract has(@who: Address, ret) = { for (@all <<- seen) { ret!(all.contains(who)) } } |
+          contract mark(@who: Address, @n: Int) = { for (@all <- seen) { seen!(all.add(who)) } } }""";
     String source =
         """
-        new claim, seen, pot in { publish claim | seen!({}) | pot!(draw(payer, 10000)) |
-          contract claim(@note: String) = { let @me <- caller() in for (@before <<- seen) { if (not before.contains(me)) {
+        import has from "book"
+        import mark from "book"
+        new claim, pot in { publish claim | pot!(draw(payer, 10000)) |
+          contract claim(@n: Int) = { let @me <- caller() in new r in { has!(me, *r) | for (@false <- r) {
             for (@p <- pot) { split p at 100 into gift, rest { deposit(gift, me) | pot!(rest) } else { pot!(p) } } |
-            for (@all <- seen) { try { seen!(all.set(me, note)) } else { seen!(all) } } } } } }""";
-    assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
+            try { mark!(me, 100 / n) } else { Nil } } } } }""";
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> book));
+    assertThat(Prover.prove(source, options)).isInstanceOf(Unproved.class);
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/fault-bars-the-way.md",
       withExceptions = AssertionError.class)
-  void anIndexThatBarsTheWayToThePotIsRefused() {
+  void anIndexUnderTheCallersKeyThatBarsTheWayToThePotIsRefused() {
     String source =
         """
-        new claim, next, round, pot in { publish claim | publish next | round!(0) | pot!(draw(payer, 500)) |
-          contract next() = { for (@n <- round) { round!(n + 1) } } |
-          contract claim() = { for (@n <<- round) { let @prize <- ["gold", "silver"].nth(n) in
-            for (@p <- pot) { emit(prize) | deposit(p, caller()) } } } }""";
+        new claim, next, rounds, pot in { publish claim | publish next | rounds!({payer: 0}) | pot!(draw(payer, 500)) |
+          contract next() = { for (@all <- rounds) { rounds!(all.set(payer, all.getOrElse(payer, 0) + 1)) } } |
+          contract claim() = { if (caller() == payer) { for (@all <<- rounds) {
+            let @prize <- ["gold", "silver"].nth(all.getOrElse(caller(), 0)) in
+              for (@p <- pot) { emit(prize) | deposit(p, payer) } } } } }""";
     assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
   }
 
@@ -53,13 +62,13 @@ class OpenBugsTest {
   @ExpectedToFail(
       value = "journal/bugs/turnover-overflows.md",
       withExceptions = AssertionError.class)
-  void aTotalOfTokensThatGoRoundIsRefused() {
+  void aTotalOfTokensThatGoRoundAfterSomeTimeIsRefused() {
     String source =
         """
         new save, take, state in { publish save | publish take | state!(0, ()) |
           contract save(@m: Stack) = { for (@paid, @pot <- state) { state!(paid, join(pot, m)) } } |
-          contract take() = { for (@paid, @pot <- state) {
-            deposit(pot, caller()) | state!(paid + count(pot), ()) } } }""";
+          contract take() = { if (now() > 9000) { for (@paid, @pot <- state) {
+            deposit(pot, caller()) | state!(paid + count(pot), ()) } } } }""";
     Instance call =
         Prover.prove(source)
             .orThrow()

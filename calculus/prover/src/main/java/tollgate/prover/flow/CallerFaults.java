@@ -20,8 +20,8 @@ import tollgate.prover.draft.Terms;
  * {@link Hazards} of a caller's own values count. Where more is among the {@link Stakes} in a
  * program that handles tokens, so do those of any other deployment's values, the {@link Dealings},
  * the {@link Sizes} and the {@link Doubts}. Those three also count where state with tokens goes
- * back, if the state alone causes the fault, or if a payout must add to it: the fault would come
- * again on every call.
+ * back or has yet to be taken, if the state alone causes the fault, or if a payout must add to it:
+ * the fault would come again on every call.
  */
 public final class CallerFaults {
   private static final String ADVICE =
@@ -38,6 +38,7 @@ public final class CallerFaults {
   private final Dealings dealings;
   private final Doubts doubts;
   private final Sizes sizes;
+  private final Marks marks;
   private final boolean handlesTokens;
   private final boolean asksOthersToPay;
 
@@ -59,6 +60,7 @@ public final class CallerFaults {
     this.dealings = new Dealings(flow, routes, entries, origins, publishers);
     this.doubts = new Doubts(flow, routes, others, origins);
     this.sizes = new Sizes(flow, entries, others, origins, triggers);
+    this.marks = new Marks(flow, routes, custody, triggers, payouts);
     this.handlesTokens = routes.handleTokens();
     this.asksOthersToPay = payouts.areAskedFor();
   }
@@ -77,6 +79,9 @@ public final class CallerFaults {
       flow.procs.stream()
           .filter(it -> !flow.isTried(it) && !Terms.isUnreachable(it))
           .forEach(faults::check);
+      flow.procs.stream()
+          .filter(Proc.Try.class::isInstance)
+          .forEach(it -> faults.marks.check((Proc.Try) it));
     }
   }
 
@@ -176,13 +181,18 @@ public final class CallerFaults {
 
   private void checkForLocks(Proc proc, Supplier<Stream<Hazards.Hazard>> hazards, String advice) {
     stakes
-        .lockedAt(proc)
+        .barredAt(proc)
         .ifPresent(
-            what ->
-                object(
-                    hazards.get().filter(it -> chances.comesAgain(it.cause(), proc)),
-                    what,
-                    advice));
+            what -> {
+              boolean isInHand = stakes.lockedAt(proc).isPresent();
+              object(
+                  hazards
+                      .get()
+                      .filter(it -> isInHand || chances.readsOwnMessages(it.cause(), proc))
+                      .filter(it -> chances.comesAgain(it.cause(), proc)),
+                  what,
+                  advice);
+            });
   }
 
   private static void object(Stream<Hazards.Hazard> found, String held, String advice) {

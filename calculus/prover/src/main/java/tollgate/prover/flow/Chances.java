@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Function;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
+import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.prover.draft.Nesting;
@@ -135,6 +136,29 @@ final class Chances {
             && isOfTheStateAlone(((Expr.Apply) cause).operands().getFirst(), proc)
             && !Collections.disjoint(flow.values(cause), filled)
             && paysOutBeside((Expr.Apply) cause, proc));
+  }
+
+  /** Whether a value is made from the program's own messages. An import may answer better. */
+  boolean readsOwnMessages(Expr value, Proc proc) {
+    return flow.nesting().mentions(value, it -> isFromOwnMessage(it, proc));
+  }
+
+  private boolean isFromOwnMessage(Expr part, Proc proc) {
+    if (!(part instanceof Expr.Var(int variable))) {
+      return false;
+    }
+    for (Nesting.Step step : flow.nesting().around(proc)) {
+      if (step.around() instanceof Proc.Match match && binds(Terms.patterns(match), variable)) {
+        return !Terms.bound(match).contains(variable) && readsOwnMessages(match.target(), match);
+      }
+    }
+    return flow.nesting().takers(proc).stream()
+        .flatMap(it -> it.binds().stream())
+        .anyMatch(it -> binds(it.patterns(), variable) && !routes.of(it).sends.isEmpty());
+  }
+
+  private static boolean binds(List<Pattern> patterns, int variable) {
+    return patterns.stream().anyMatch(it -> Terms.binders(it).contains(variable));
   }
 
   /** Whether its path pays from the state, and it does more than replace an entry that was read. */

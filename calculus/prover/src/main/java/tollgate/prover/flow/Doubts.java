@@ -353,13 +353,39 @@ final class Doubts {
             .allMatch(it -> Store.length(it) > literal)) {
       return !mayBeMissing(sequence);
     }
-    Expr length = new Expr.Apply(Position.NONE, Op.LENGTH, List.of(sequence.expr()));
-    boolean isRemainder =
-        nesting.resolve(index.expr()) instanceof Expr.Apply it
-            && it.op() == Op.REMAINDER
-            && nesting.isSame(it.operands().getLast(), length);
+    Expr length = lengthOf(sequence.expr());
     return numbers.isNatural(index)
-        && (isRemainder || numbers.isBelow(index, it -> nesting.isSame(it, length), false));
+        && (isMadeBelow(index.expr(), length)
+            || isPastAFirstItem(sequence.expr(), index.expr())
+            || numbers.isBelow(index, it -> nesting.isSame(it, length), false));
+  }
+
+  private static Expr lengthOf(Expr sequence) {
+    return new Expr.Apply(Position.NONE, Op.LENGTH, List.of(sequence));
+  }
+
+  /** As {@code n % length} and {@code length - 1} are. */
+  private boolean isMadeBelow(Expr index, Expr length) {
+    return nesting.resolve(index) instanceof Expr.Apply(_, Op op, List<Expr> operands)
+        && ((op == Op.REMAINDER && nesting.isSame(operands.getLast(), length))
+            || (op == Op.SUBTRACT
+                && nesting.isSame(operands.getFirst(), length)
+                && nesting.resolve(operands.getLast()) instanceof Expr.Const(Data.Int(long back))
+                && back > 0));
+  }
+
+  /** Whether it is the last of {@code [first] ++ rest}, by the length of the rest. */
+  private boolean isPastAFirstItem(Expr sequence, Expr index) {
+    if (!(nesting.resolve(sequence) instanceof Expr.Apply(_, Op op, List<Expr> halves))
+        || op != Op.CONCAT
+        || flow.values(halves.getFirst()).stream().anyMatch(it -> Store.length(it) < 1)) {
+      return false;
+    }
+    Expr rest = halves.getLast();
+    return nesting.isSame(index, lengthOf(rest))
+        || (nesting.resolve(rest) instanceof Expr.Apply list
+            && list.op() == Op.TO_LIST
+            && nesting.isSame(index, lengthOf(list.operands().getFirst())));
   }
 
   private Optional<Hazard> unless(boolean isShown, int at, Site operand, String how) {

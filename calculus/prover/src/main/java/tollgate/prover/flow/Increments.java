@@ -20,12 +20,12 @@ import tollgate.prover.flow.Origins.Site;
 
 /**
  * What all the steps of one running total come to, whatever their signs. A step counts 2^32 times
- * over, unless it is shown to be new each time: tokens on their way in or out, which are taken to
- * come to the supply at most, what has been gained since the last time, or an item in one walk.
+ * over, unless it is shown to be new each time: tokens on their way in or out, which come to the
+ * {@link Ranges#turnover}, what has been gained since the last time, or an item in one walk.
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 final class Increments {
-  private static final BigInteger CALLS_MAX = BigInteger.TWO.pow(32);
+  static final BigInteger CALLS_MAX = BigInteger.TWO.pow(32);
 
   private final Flow flow;
   private final Nesting nesting;
@@ -153,7 +153,7 @@ final class Increments {
       Proc binder = step.around();
       if (Terms.bound(binder).contains(variable)) {
         if (isStack(site) && leaves(variable, Terms.children(binder).get(step.branch()))) {
-          return Optional.of(ranges.supply());
+          return Optional.of(ranges.turnover(total));
         }
         return binder instanceof Proc.Receive receive
             ? asAField(site, receive)
@@ -180,7 +180,7 @@ final class Increments {
           && (routes.isClosed(route) || isStack(site))) {
         BigInteger own =
             sumOf(route.sends.stream().map(it -> new Site(it.arguments().get(field), it)).toList());
-        return Optional.of(routes.isClosed(route) ? own : own.add(ranges.supply()));
+        return Optional.of(routes.isClosed(route) ? own : own.add(ranges.turnover(total)));
       }
     }
     return Optional.empty();

@@ -1,5 +1,6 @@
 package tollgate.prover.flow;
 
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,6 +18,11 @@ import tollgate.prover.draft.Terms;
  * Writing state counts as paying, since it may be a credit.
  */
 final class Payouts {
+  private enum Source {
+    CALLER,
+    PROGRAM
+  }
+
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
@@ -87,41 +93,66 @@ final class Payouts {
 
   /** Whether it pays or splits tokens that its caller did not bring. */
   boolean givesAway(Proc proc) {
-    return (isOne(proc) || proc instanceof Proc.Split)
-        && Terms.uses(proc).stream()
-            .filter(it -> routes.isStack(it) && Terms.moves(Proc.operandsOf(proc), it))
-            .anyMatch(it -> !isBrought(it, proc, new HashSet<>()));
+    return (isOne(proc) || proc instanceof Proc.Split) && movesOthers(proc);
   }
 
-  private boolean isBrought(int stack, Proc where, Set<Integer> seen) {
-    Proc binder =
-        flow.nesting().around(where).stream()
-            .map(Nesting.Step::around)
-            .filter(it -> Terms.bound(it).contains(stack))
-            .findFirst()
-            .orElse(null);
-    if (binder == null || !seen.add(stack)) {
-      return binder != null;
-    }
-    if (!(binder instanceof Proc.Receive receive)) {
-      return isBrought(Proc.operandsOf(binder).getFirst(), binder, seen);
-    }
-    for (Proc.Bind bind : receive.binds()) {
-      int field = Terms.fieldOf(new Expr.Var(stack), bind);
-      if (field >= 0) {
-        return triggers.outsideCalls(receive).contains(bind)
-            || (!custody.outlastsACall(routes.of(bind))
-                && routes.of(bind).sends.stream()
-                    .allMatch(it -> isBrought(it.arguments().get(field), it, seen)));
+  boolean movesOthers(Proc proc) {
+    Set<Source> found = EnumSet.noneOf(Source.class);
+    trace(stacksIn(Proc.operandsOf(proc), proc), proc, false, new HashSet<>(), found);
+    return found.contains(Source.PROGRAM);
+  }
+
+  /** Whether a stack may hold tokens that some caller paid in. */
+  boolean mayHoldPayments(int stack, Proc where) {
+    Set<Source> found = EnumSet.noneOf(Source.class);
+    trace(List.of(stack), where, true, new HashSet<>(), found);
+    return found.contains(Source.CALLER);
+  }
+
+  /** The stacks whose tokens a process moves, as far back as its call has had them. */
+  Set<Integer> stacksBehind(Proc proc) {
+    Set<Integer> seen = new HashSet<>();
+    trace(stacksIn(Proc.operandsOf(proc), proc), proc, false, seen, EnumSet.noneOf(Source.class));
+    return seen;
+  }
+
+  /** The stacks that some of a process's operands move. */
+  List<Integer> stacksIn(List<Expr> operands, Proc proc) {
+    return Terms.uses(proc).stream()
+        .filter(it -> routes.isStack(it) && Terms.moves(operands, it))
+        .toList();
+  }
+
+  private void trace(
+      List<Integer> stacks, Proc where, boolean entersState, Set<Integer> seen, Set<Source> found) {
+    for (int stack : stacks.stream().filter(seen::add).toList()) {
+      Proc binder =
+          flow.nesting().around(where).stream()
+              .map(Nesting.Step::around)
+              .filter(it -> Terms.bound(it).contains(stack))
+              .findFirst()
+              .orElse(null);
+      if (binder == null) {
+        found.add(Source.PROGRAM);
+      } else if (binder instanceof Proc.Receive receive) {
+        Expr held = new Expr.Var(stack);
+        Proc.Bind bind =
+            receive.binds().stream().filter(it -> Terms.fieldOf(held, it) >= 0).toList().getFirst();
+        Route route = routes.of(bind);
+        if (triggers.outsideCalls(receive).contains(bind) && !custody.isState(route)) {
+          found.add(Source.CALLER);
+        } else if (route.sends.isEmpty() || (custody.outlastsACall(route) && !entersState)) {
+          found.add(Source.PROGRAM);
+        } else {
+          for (Proc.Send send : route.sends) {
+            List<Expr> sent = List.of(send.arguments().get(Terms.fieldOf(held, bind)));
+            trace(stacksIn(sent, send), send, entersState, seen, found);
+          }
+        }
+      } else {
+        trace(stacksIn(Proc.operandsOf(binder), binder), binder, entersState, seen, found);
       }
     }
-    return false;
-  }
-
-  private boolean isBrought(Expr stacks, Proc where, Set<Integer> seen) {
-    return Terms.uses(where).stream()
-        .filter(it -> routes.isStack(it) && Terms.moves(List.of(stacks), it))
-        .allMatch(it -> isBrought(it, where, seen));
   }
 
   /** Whether some call of this program goes on to one that may pay for it. */

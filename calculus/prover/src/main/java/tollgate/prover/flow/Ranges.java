@@ -10,6 +10,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
@@ -28,10 +29,10 @@ import tollgate.prover.flow.Origins.Site;
  */
 final class Ranges {
   static final String PRODUCT_ADVICE =
-      "Divide first, or keep the other factor small with a test such as `if (now() < end)`.";
+      "Divide first, or keep the other factor small with a test such as `if (now() < end)`. A total of tokens must fall by what is paid out.";
 
   static final String SUM_ADVICE =
-      "Add only what is new: the count of a payment, or `now() - last` with `now()` put in the same message as the next `last`. Or test the total first, as in `if (total < 1000000000000000000)`, or `if (amount <= total)` before taking from it.";
+      "Add only what is new: the count of a payment, if what is paid out is taken off again, or `now() - last` with `now()` put in the same message as the next `last`. Or test the total first, as in `if (total < 1000000000000000000)`, or `if (amount <= total)` before taking from it.";
 
   private static final long CENTURY_MS = 36_525L * 24 * 3600 * 1000;
 
@@ -56,6 +57,10 @@ final class Ranges {
   private final IdentityHashMap<Expr, Boolean> ofArgumentsAndTimes = new IdentityHashMap<>();
 
   private final IdentityHashMap<Expr, Boolean> naturals = new IdentityHashMap<>();
+
+  private final IdentityHashMap<Expr, BigInteger> turnovers = new IdentityHashMap<>();
+
+  private @Nullable Turnover turnover;
 
   Ranges(Flow flow, Routes routes, long supply, long nowMs) {
     this.flow = flow;
@@ -92,6 +97,35 @@ final class Ranges {
 
   BigInteger supply() {
     return BigInteger.valueOf(supply);
+  }
+
+  /** The most tokens that pass a total's term. */
+  BigInteger turnover(Site total) {
+    return turnovers.getOrDefault(total.expr(), supply());
+  }
+
+  /**
+   * If nothing lowers a cycle of sums or starts it afresh, tokens that go round count each time.
+   * Otherwise they are taken to lower it as they leave.
+   */
+  private void noteTurnover(List<Site> cycle, Set<Expr> terms) {
+    boolean onlyGrows =
+        cycle.stream().allMatch(it -> ((Expr.Apply) it.expr()).op() == Op.ADD)
+            && cycle.stream()
+                .flatMap(it -> it.operands().stream())
+                .map(origins::behind)
+                .filter(it -> it.stream().anyMatch(by -> terms.contains(by.expr())))
+                .flatMap(List::stream)
+                .allMatch(
+                    it -> terms.contains(it.expr()) || flow.nesting().takers(it.proc()).isEmpty());
+    if (onlyGrows) {
+      turnover = turnover == null ? new Turnover(flow, routes, triggers, origins) : turnover;
+      BigInteger all =
+          turnover.waysOutPast(cycle).stream()
+              .map(it -> tokensIn(it).high().multiply(Increments.CALLS_MAX))
+              .reduce(supply(), BigInteger::add);
+      terms.forEach(it -> turnovers.put(it, all));
+    }
   }
 
   /** Of a value where it is used, after the tests that it passed on each way there. */
@@ -241,6 +275,7 @@ final class Ranges {
     Set<Expr> terms = Collections.newSetFromMap(new IdentityHashMap<>());
     cycle.forEach(it -> terms.add(it.expr()));
     boolean isOfOneWalk = !isKept(terms);
+    noteTurnover(cycle, terms);
     List<Site> starts = new ArrayList<>();
     Range drift = Range.ZERO;
     boolean turnsOver = false;

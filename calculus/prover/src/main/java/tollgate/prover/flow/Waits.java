@@ -76,7 +76,7 @@ final class Waits {
                 && route.sends.stream().anyMatch(it -> flow.nesting().takers(it).isEmpty())));
   }
 
-  private static boolean asksForAValue(List<Pattern> patterns) {
+  static boolean asksForAValue(List<Pattern> patterns) {
     return patterns.stream()
         .anyMatch(it -> Terms.matched(it) != null || asksForAValue(Terms.children(it)));
   }

@@ -1,0 +1,53 @@
+package tollgate.prover;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A `try` may skip a log beside a payment, but not what keeps it from being made again. */
+class MarksTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          for (@before <<- seen) { if (not before.contains(me)) { GIFT | for (@all <- seen) { TRY } } }; skip
+          for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { GIFT | TRY } }; skip
+          for (@all <- seen) { match all.contains(me) { true => seen!(all)  _ => { give!(me) | TRY } } }; skip
+          for (@before <<- seen) { if (not before.contains(me)) { GIFT | mark!(me, note) } }; skip
+          for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { GIFT | try { put!(all.set(me, note)) } else { put!(all) } } }; skip
+          new r in { for (@all <<- seen) { r!(all.contains(me)) } | for (@has <- r) { if (not has) { GIFT | mark!(me, note) } } }; skip
+          for (@=me, _ <<- rows) { Nil } until now() else { GIFT | try { rows!(me, (0, note)) } else { Nil } }; skip
+          for (@=me, _ <- tickets) { GIFT | try { emit((0, note)) } else { tickets!(me, 0) } }; skip
+          for (@all <- seen & @p <- pot) { if (all.contains(me)) { seen!(all) | pot!(p) } else { split p at 9 into gift, rest { pot!(rest) | try { deposit(gift, me) | seen!(all.set(me, note)) } else { deposit(gift, me) | seen!(all) } } else { seen!(all) | pot!(p) } } }; skip
+          for (@all <- seen & _ <- owed) { if (all.contains(me)) { seen!(all) | owed!(0) } else { owed!(9) | TRY } }; skip
+          for (@all <- seen & @p <- pot) { if (all.contains(me)) { seen!(all) | pot!(p) } else { try { split p at 9 into gift, rest { deposit(gift, me) | pot!(rest) | seen!(all.set(me, note)) } else { seen!(all) | pot!(p) } } else { seen!(all) | pot!(p) } } }; proves
+          GIFT | for (@all <- seen) { TRY }; proves
+          GIFT | for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { TRY } }; proves
+          GIFT | try { rows!(me, (0, note)) } else { Nil }; proves
+          for (@n, @log <- both) { if (n < 9) { GIFT | try { both!(n + 1, log ++ [note]) } else { both!(n + 1, log) } } else { both!(n, log) } }; proves
+          for (@n, @log <- both) { if (n < 9) { GIFT | try { both!(n + 1, log ++ [note]) } else { both!(n, log) } } else { both!(n, log) } }; skip
+          for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { deposit(fee, payer) | TRY } }; proves
+          for (@all <- seen) { if (all.contains(me)) { seen!(all) | GIFT } else { TRY } }; proves
+          for (@all <- seen & @n, @log <- both) { if (all.contains(me)) { seen!(all) | both!(n, log) } else { both!(n + 1, log) | TRY } }; proves
+          """)
+  void whatATrySkipsBesideAPaymentDecidesNoPayment(String body, String verdict) {
+    String helpers =
+        (body.contains("give!") ? "contract give(@me) = { GIFT } |" : "")
+            + (body.contains("put!") ? "contract put(@all) = { seen!(all) } |" : "")
+            + (body.contains("mark!")
+                ? "contract mark(@me, @note) = { for (@all <- seen) { TRY } } |"
+                : "");
+    String source =
+        """
+        new claim, cash, give, put, mark, seen, rows, tickets, both, owed, pot in {
+          publish claim | publish cash | %s
+          seen!({}) | tickets!(payer, 0) | both!(0, []) | owed!(0) | pot!(draw(payer, 10000)) |
+          contract cash() = { for (@n <- owed & @p <- pot) { owed!(0) |
+            split p at n into due, rest { deposit(due, caller()) | pot!(rest) } else { pot!(p) } } } |
+          contract claim(@note: String, @fee: Stack) = { let @me <- caller() in { %s } } }"""
+            .formatted(helpers, body)
+            .replace("GIFT", GapsTest.GIFT)
+            .replace("TRY", "try { seen!(all.set(me, note)) } else { seen!(all) }");
+    AbsencesTest.assertVerdict(source, verdict);
+  }
+}
