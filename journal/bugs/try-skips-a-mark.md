@@ -12,6 +12,8 @@
 **Refused.** The same code is the way to keep a log that may be skipped, so the prover follows the fields in which the two branches differ, through the state and private calls. If they reach a test before a payment, its amount or its payee,
 and the call pays whichever branch runs, it refuses the source or the built program as `caller-can-fault`. An entry that only one branch sends counts too. A payment is of tokens that the caller did not bring, a call to an import with tokens, or a write that a later `split` gives out.
 
+**A wrong guess.** That any payment beside the `try` stands whichever branch runs. One that waits for a signal which only the `try` sends, or tests what it was told, does not.
+
 **Cost.** Any `try` is taken to be able to fault. A log that shares one map or tuple with what is tested needs a field of its own. Of some 1,700 sources that proved, only this bug's own is refused.
 
 **What remains.** A call to an import under `try` may be a mark or a notice, and only that program's code tells which.

@@ -15,6 +15,7 @@
 At first it missed keys that are only literals, an empty entry that a helper sends, and a second wait with a deadline such as `now() + 1`, or with none.
 So where an `else` adds the entry or pays from the state, it now refuses any wait with that entry in hand that is not shown to end at once ([`GapsTest`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java)).
 An empty entry is also known by the second `for`, which throws it away. None of some 1,700 sources that proved is refused for either.
+A first version took a stack in a collection for such a wait in a built program, where its name is like any other.
 
 It still does not see a wait that only another version makes, or an `else` that only answers "missing" or writes other state, beyond the two first shapes. It trusts that an entry is there under a key that came from the state, or under the key of the entry in hand.
 

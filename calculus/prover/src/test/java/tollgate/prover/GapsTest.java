@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -104,5 +105,17 @@ class GapsTest {
           """)
   void thatHoldsWithAnyKeyAndThroughHelpers(String visit, String other, String verdict) {
     check(visit, other, verdict);
+  }
+
+  @Test
+  void aStackInACollectionIsThereAtOnceInABuiltProgramToo() {
+    AbsencesTest.assertVerdict(
+        """
+        new save, take, rows in { publish save | publish take |
+          contract save(@pay: Stack) = { let @me <- caller() in
+            for (@=me, _ <<- rows) { Nil } until now() else { rows!(me, {"a": pay}) } } |
+          contract take() = { let @me <- caller() in for (@=me, @all <- rows) {
+            if (all.contains("a")) { let @s <- all.get("a") in split s at 3 into due, rest { deposit(due, me) | rows!(me, all.set("a", rest)) } else { rows!(me, all) } } else { rows!(me, all) } } } }""",
+        "proves");
   }
 }

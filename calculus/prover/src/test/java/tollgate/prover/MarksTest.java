@@ -21,6 +21,10 @@ class MarksTest {
           for (@all <- seen & @p <- pot) { if (all.contains(me)) { seen!(all) | pot!(p) } else { split p at 9 into gift, rest { pot!(rest) | try { deposit(gift, me) | seen!(all.set(me, note)) } else { deposit(gift, me) | seen!(all) } } else { seen!(all) | pot!(p) } } }; skip
           for (@all <- seen & _ <- owed) { if (all.contains(me)) { seen!(all) | owed!(0) } else { owed!(9) | TRY } }; skip
           for (@all <- seen & @p <- pot) { if (all.contains(me)) { seen!(all) | pot!(p) } else { try { split p at 9 into gift, rest { deposit(gift, me) | pot!(rest) | seen!(all.set(me, note)) } else { seen!(all) | pot!(p) } } else { seen!(all) | pot!(p) } } }; proves
+          for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { GIFT | seen!(all.set(me, note)) } else { GIFT | seen!(all) } } }; skip
+          new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(note) | seen!(all.set(me, note)) } else { r!("") | seen!(all) } } } | for (@n <- r) { emit(n) | GIFT } }; skip
+          new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(true) | seen!(all.set(me, note)) } else { r!(false) | seen!(all) } } } | for (@ok <- r) { if (ok) { GIFT } } }; proves
+          new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!() | seen!(all.set(me, note)) } else { seen!(all) } } } | for (<- r) { GIFT } }; proves
           GIFT | for (@all <- seen) { TRY }; proves
           GIFT | for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { TRY } }; proves
           GIFT | try { rows!(me, (0, note)) } else { Nil }; proves

@@ -168,9 +168,7 @@ final class Gaps {
     if (route.sends.stream().anyMatch(it -> it.timeMs() != null)) {
       return true;
     }
-    if (route.channels.stream().anyMatch(flow::isBox)
-        || custody.at(wait).local().containsAll(route.channels)
-        || custody.hasAStandIn(wait, route)) {
+    if (custody.at(wait).local().containsAll(route.channels) || custody.hasAStandIn(wait, route)) {
       return false;
     }
     // The program answers for a key that it has stored, and for the key of what is in hand.
@@ -186,7 +184,17 @@ final class Gaps {
     List<Proc.Receive> own = flow.nesting().takers(send);
     List<Proc.Receive> outer =
         flow.nesting().takers(wait).stream().dropWhile(it -> !it.persistent()).skip(1).toList();
-    return own.isEmpty() || outer.stream().anyMatch(it -> it == own.getFirst());
+    return own.isEmpty() || outer.stream().anyMatch(it -> it == own.getFirst()) || isBorn(send);
+  }
+
+  /** Whether its own activation has made its name, as for a stack in a collection. */
+  private boolean isBorn(Proc.Send send) {
+    return flow.nesting().around(send).stream()
+        .takeWhile(it -> !it.leavesTheActivation())
+        .anyMatch(
+            it ->
+                it.around() instanceof Proc.New fresh
+                    && send.channel().equals(new Expr.Var(fresh.slot())));
   }
 
   /** Whether a process is a receive that asks for the same message once more. */

@@ -37,6 +37,11 @@ final class Influence {
     add(route, field, false);
   }
 
+  /** The same, for a field whose tests count at once. */
+  void addAsStored(Route route, int field) {
+    add(route, field, true);
+  }
+
   private void add(Route route, int field, boolean wasStored) {
     boolean isStored = wasStored || custody.outlastsACall(route);
     for (Flow.Listener listener : route.listeners) {

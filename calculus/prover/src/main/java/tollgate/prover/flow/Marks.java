@@ -1,7 +1,10 @@
 package tollgate.prover.flow;
 
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.Expr;
@@ -36,8 +39,7 @@ final class Marks {
   void check(Proc.Try choice) {
     List<Proc> tried = sequels.of(choice.attempt());
     List<Proc> instead = sequels.of(choice.otherwise());
-    if (sequels.beside(choice).stream().noneMatch(this::pays)
-        && instead.stream().noneMatch(it -> payouts.givesAway(it) && isAmong(it, tried))) {
+    if (!paysBeside(choice, tried, instead) && !paysInBoth(choice, tried)) {
       return;
     }
     Influence skipped = new Influence(flow, routes, custody);
@@ -87,12 +89,46 @@ final class Marks {
     return isAlike(one.arguments().get(field), other.arguments().get(field));
   }
 
-  /** Whether the same payment stands among some processes. */
-  private boolean isAmong(Proc payment, List<Proc> procs) {
-    return payouts.isOne(payment)
-        && procs.stream()
-            .filter(it -> it.getClass() == payment.getClass())
-            .anyMatch(it -> areAlike(Proc.operandsOf(it), Proc.operandsOf(payment)));
+  /** A payment that only a branch can set off is that branch's. */
+  private boolean paysBeside(Proc.Try choice, List<Proc> tried, List<Proc> instead) {
+    Set<Proc> inside = Collections.newSetFromMap(new IdentityHashMap<>());
+    inside.addAll(tried);
+    inside.addAll(instead);
+    Predicate<Route> isItsSignal =
+        it -> !custody.outlastsACall(it) && !it.sends.isEmpty() && inside.containsAll(it.sends);
+    Predicate<Proc> awaitsIt =
+        it ->
+            it instanceof Proc.Receive wait
+                && wait.deadline() == null
+                && wait.binds().stream().map(routes::of).anyMatch(isItsSignal);
+    return sequels.beside(choice, awaitsIt).stream().anyMatch(this::pays);
+  }
+
+  /** The {@code else} may pay the same party, unless it tells a private contract otherwise. */
+  private boolean paysInBoth(Proc.Try choice, List<Proc> tried) {
+    return sequels
+        .of(
+            List.of(choice.otherwise()),
+            it -> it instanceof Proc.Send send && tellsOtherwise(send, twinsOf(send, tried)))
+        .stream()
+        .filter(it -> payouts.isOne(it) && payouts.givesAway(it))
+        .anyMatch(one -> tried.stream().anyMatch(it -> haveOnePayee(one, it)));
+  }
+
+  /** Whether a send differs from its twins in a field that its receiver tests. */
+  private boolean tellsOtherwise(Proc.Send send, List<Proc.Send> twins) {
+    Influence told = new Influence(flow, routes, custody);
+    changedBy(send)
+        .filter(i -> twins.stream().noneMatch(it -> agree(send, it, i)))
+        .forEach(i -> told.addAsStored(routes.of(send), i));
+    return told.tests().anyMatch(it -> sequels.of(it).stream().anyMatch(this::pays));
+  }
+
+  private boolean haveOnePayee(Proc one, Proc other) {
+    return (one instanceof Proc.Deposit first && other instanceof Proc.Deposit second)
+        ? isAlike(first.address(), second.address()) && payouts.givesAway(other)
+        : one.getClass() == other.getClass()
+            && areAlike(Proc.operandsOf(one), Proc.operandsOf(other));
   }
 
   /** In one activation the time and the caller are the same too. */

@@ -51,6 +51,11 @@ final class Sequels {
 
   /** What the calls that come to a process may do as well, on the way and beside it. */
   List<Proc> beside(Proc proc) {
+    return beside(proc, _ -> false);
+  }
+
+  /** The same, but nothing beyond those that pass a test. */
+  List<Proc> beside(Proc proc, Predicate<Proc> isLast) {
     Set<Proc> way = Collections.newSetFromMap(new IdentityHashMap<>());
     List<Proc> others = new ArrayList<>();
     for (Deque<Proc> due = new ArrayDeque<>(List.of(proc)); !due.isEmpty(); ) {
@@ -62,7 +67,7 @@ final class Sequels {
         due.addAll(before(step));
       }
     }
-    return of(others, way::contains).stream().filter(it -> !way.contains(it)).toList();
+    return of(others, isLast.or(way::contains)).stream().filter(it -> !way.contains(it)).toList();
   }
 
   /** The processes that lead straight to a step's inner one, in the same call. */
