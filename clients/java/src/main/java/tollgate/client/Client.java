@@ -217,6 +217,10 @@ public final class Client implements AutoCloseable {
     }
   }
 
+  Dispatch dispatch() {
+    return dispatch;
+  }
+
   private <T> CompletableFuture<T> readUntil(
       Function<ValidatorApi, CompletableFuture<T>> question, Agreement<T> agreement) {
     return dispatch

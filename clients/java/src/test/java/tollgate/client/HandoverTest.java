@@ -140,7 +140,7 @@ class HandoverTest {
           LockSupport.parkNanos(uri.getPath().endsWith("handovers") ? 1_500_000_000L : 0);
           return Optional.empty();
         };
-    IntStream.range(1, 4).forEach(i -> network.get(i).server.stop(0));
+    IntStream.range(1, 4).forEach(i -> network.get(i).stop());
     assertThat(client.validator(0).checkpoint(MockNetwork.HEIGHT_AFTER_HANDOVER).join())
         .isNotNull();
   }

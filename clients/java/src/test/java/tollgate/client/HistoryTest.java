@@ -39,10 +39,13 @@ class HistoryTest {
   /** A client picks its validators at random, so this many all but surely meet the bad one. */
   private static final int CLIENTS = 16;
 
+  /** It waits for each validator that it asks. One that gave up might rightly end a page early. */
+  private static final Options PATIENT = Options.DEFAULT.withSilenceMs(600_000);
+
   private final MockNetwork network = new MockNetwork(4);
   private final MockLedger ledger = new MockLedger(network, 1, 0, 5, 2, 7);
   private final List<String> all = ledger.items.stream().map(History.Item::cursor).toList();
-  private final Client client = Client.open(network.file);
+  private final Client client = Client.open(network.file, PATIENT);
 
   @BeforeEach
   void serve() {
@@ -135,7 +138,7 @@ class HistoryTest {
     ledger.serve(network.get(0), "ready", 3, identity());
     ledger.serve(network.get(1), "ready", 3, identity());
     for (int i = 0; i < 2 * CLIENTS; i++) {
-      try (Client reader = Client.open(network.file)) {
+      try (Client reader = Client.open(network.file, PATIENT)) {
         assertThat(cursorsOf(reader.history(SUBJECT, "5.1", 2).join()))
             .containsExactly("5.0", "4.1");
       }
@@ -151,7 +154,7 @@ class HistoryTest {
     }
     network.get(3).onRead = paid.encode(new Encoder()).toArray();
     for (int i = 0; i < CLIENTS; i++) {
-      try (Client reader = Client.open(network.file)) {
+      try (Client reader = Client.open(network.file, PATIENT)) {
         assertThat(reader.receipt(paid.receipt().id(), 0).join()).isEqualTo(paid);
       }
     }
@@ -166,7 +169,7 @@ class HistoryTest {
           asked.addAndGet(uri.getPath().equals("/v1/status") ? 1 : 0);
           return routes.apply(uri);
         };
-    try (Client reader = Client.open(network.file, Options.DEFAULT.withOnly(List.of(0)))) {
+    try (Client reader = Client.open(network.file, PATIENT.withOnly(List.of(0)))) {
       long startNanos = System.nanoTime();
       var pages = Stream.generate(() -> reader.news(SUBJECT, "5", 0)).limit(200).toList();
       assertThat(pages).allMatch(HistoryTest::isBelieved);
@@ -315,7 +318,7 @@ class HistoryTest {
     MockLedger late = new MockLedger(network, 0, 0, 0, 0, 2);
     IntStream.range(1, 4).forEach(i -> late.serveFrom(network.get(i), 5));
     late.serve(network.get(0), identity());
-    try (Client reader = Client.open(network.file, Options.DEFAULT.withSilenceMs(600_000))) {
+    try (Client reader = Client.open(network.file, PATIENT)) {
       for (int i = 0; i < CLIENTS; i++) {
         History page = reader.news(SUBJECT, "0.0", 0).join();
         assertThat(page.items()).hasSize(2);
@@ -339,7 +342,7 @@ class HistoryTest {
     assertThat(followed("0.0")).isEqualTo(all);
 
     left.set(Integer.MAX_VALUE);
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
+    try (Client hasty = hastyClientThatHasHeardFrom(0)) {
       assertThat(hasty.news(SUBJECT, "0.0", 0).handle((page, _) -> page).join()).isNull();
     }
   }
@@ -376,7 +379,7 @@ class HistoryTest {
     network.get(0).routes =
         uri -> routes.apply(uri).filter(_ -> !uri.getPath().endsWith("history"));
     network.get(0).refuseReads(new Problem(ErrorCode.BUSY, "so I say"));
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
+    try (Client hasty = hastyClientThatHasHeardFrom(0)) {
       assertThat(isBelieved(hasty.news(SUBJECT, "0.0", 0))).isTrue();
     }
   }
@@ -477,7 +480,7 @@ class HistoryTest {
     network.get(0).routes =
         uri -> whole.apply(uri).filter(_ -> !uri.toString().matches("/v1/cuts.*limit=(?![12]$).*"));
     assertThat(followed("0")).isEqualTo(all);
-    try (Client reader = Client.open(network.file)) {
+    try (Client reader = Client.open(network.file, PATIENT)) {
       assertListsThemAll(reader);
     }
   }
@@ -518,7 +521,7 @@ class HistoryTest {
     AtomicInteger index = new AtomicInteger();
     late.serve(network.get(0), identity());
     late.serve(network.get(3), _ -> new History(List.of(), "1." + index.addAndGet(1), true, 0));
-    try (Client reader = Client.open(network.file, Options.DEFAULT.withSilenceMs(600_000))) {
+    try (Client reader = Client.open(network.file, PATIENT)) {
       assertThat(reader.news(SUBJECT, "0", 0).join().items()).hasSize(2);
       late.serveFrom(network.get(0), 5);
       assertThat(reader.news(SUBJECT, "0", 0).join().cursor()).isEqualTo("1");
@@ -538,13 +541,13 @@ class HistoryTest {
     var routes = network.get(3).routes;
     network.get(3).routes = uri -> routes.apply(uri).filter(_ -> uri.getQuery() == null);
     network.get(3).refuseReads(new Problem(ErrorCode.INTERNAL, "it broke"));
-    client.news(SUBJECT, "0", 0).join();
     CompletableFuture<Optional<byte[]>> paused = new CompletableFuture<>();
-    network.get(3).routes =
-        uri -> uri.getPath().endsWith("history") ? paused.join() : routes.apply(uri);
-    try {
+    try (Client reader = Client.open(network.file)) {
+      reader.news(SUBJECT, "0", 0).join();
+      network.get(3).routes =
+          uri -> uri.getPath().endsWith("history") ? paused.join() : routes.apply(uri);
       // Its request would time out only after this wait.
-      assertThat(client.news(SUBJECT, "0", 600_000).get(1, TimeUnit.MINUTES).items()).isNotEmpty();
+      assertThat(reader.news(SUBJECT, "0", 600_000).get(1, TimeUnit.MINUTES).items()).isNotEmpty();
     } finally {
       paused.complete(Optional.empty());
     }
@@ -563,7 +566,7 @@ class HistoryTest {
   void aLiarWhoIsAheadPutsNoHoleInTheNewestPage() {
     History.Item newest = ledger.items.getLast();
     ledger.serve(network.get(0), _ -> new History(List.of(newest), "0.0", false, 0));
-    try (Client two = Client.open(network.file, Options.DEFAULT.withOnly(List.of(0, 1)))) {
+    try (Client two = Client.open(network.file, PATIENT.withOnly(List.of(0, 1)))) {
       // The honest witness has caught up by the time that it is asked again.
       ledger.serve(
           network.get(1),
@@ -601,10 +604,17 @@ class HistoryTest {
   @Test
   void anOldCheckpointNeedsAQuorumsWord() {
     ledger.skewMs = 3_600_000;
-    IntStream.range(2, 4).forEach(i -> network.get(i).server.stop(0));
+    IntStream.range(2, 4).forEach(i -> network.get(i).stop());
     try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
       assertThat(isBelieved(hasty.history(SUBJECT, "", 20))).isFalse();
     }
+  }
+
+  /** A validator that had said nothing for all of its patience would rightly be taken for down. */
+  private Client hastyClientThatHasHeardFrom(int validator) {
+    Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000));
+    hasty.validator(validator).status().join();
+    return hasty;
   }
 
   private List<String> followed(String cursor) {
@@ -640,7 +650,7 @@ class HistoryTest {
 
   private void assertEachReaderGetsThemAll() {
     for (int i = 0; i < CLIENTS; i++) {
-      try (Client reader = Client.open(network.file)) {
+      try (Client reader = Client.open(network.file, PATIENT)) {
         History page = assertListsThemAll(reader);
         assertThat(page).extracting(History::more, History::retainedFromHeight).contains(false, 0L);
 

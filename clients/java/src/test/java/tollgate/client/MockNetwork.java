@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -58,6 +59,9 @@ import tollgate.schema.Problem;
 final class MockNetwork implements AutoCloseable {
   static final long HEIGHT_AFTER_HANDOVER = 100;
 
+  /** A burst of connections that overflowed it would wait for seconds. */
+  private static final int BACKLOG = 4096;
+
   private static final VerifiedProgram NIL =
       (VerifiedProgram)
           Checker.check(ProgramCodec.encode(new Program(Header.PLAIN, Linear.of(1), Proc.NIL, "")));
@@ -67,7 +71,8 @@ final class MockNetwork implements AutoCloseable {
 
   final class Mock {
     final List<Deployment> received = new CopyOnWriteArrayList<>();
-    final HttpServer server;
+    private final HttpServer server;
+    private final Socket portHolder = new Socket();
     volatile Script onSubmit = gives(deployment -> receipt(deployment.id(), quorum()));
     volatile byte[] onRead = new byte[0];
     volatile boolean admitsFirst;
@@ -79,11 +84,33 @@ final class MockNetwork implements AutoCloseable {
     volatile Function<URI, Optional<byte[]>> routes = _ -> Optional.empty();
 
     Mock() throws IOException {
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server =
+          HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), BACKLOG);
       server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
       server.createContext("/v1/batches", this::submit);
       server.createContext("/", this::read);
       server.start();
+    }
+
+    /** Refuses connections, and keeps its port, on which another test's mock might answer. */
+    void stop() {
+      InetSocketAddress address = server.getAddress();
+      server.stop(0);
+      try {
+        portHolder.setReuseAddress(true);
+        portHolder.bind(address);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private void close() {
+      server.stop(0);
+      try {
+        portHolder.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     void refuseReads(Problem problem) {
@@ -300,6 +327,6 @@ final class MockNetwork implements AutoCloseable {
 
   @Override
   public void close() {
-    mocks.forEach(mock -> mock.server.stop(0));
+    mocks.forEach(Mock::close);
   }
 }

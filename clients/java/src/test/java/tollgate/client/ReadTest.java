@@ -114,7 +114,7 @@ class ReadTest {
 
   @Test
   void aReadFindsTheOneHonestValidator() {
-    network.get(0).server.stop(0);
+    network.get(0).stop();
     network.get(1).onRead = new byte[] {1, 2, 3};
     CertifiedCheckpoint current =
         certify(proof(PURSE, 70), System.currentTimeMillis(), network.quorum());
@@ -187,7 +187,7 @@ class ReadTest {
 
   @Test
   void aReadFailsOnceEveryValidatorHasForAllItsPatience() {
-    network.close();
+    IntStream.range(0, 4).forEach(i -> network.get(i).stop());
     try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(300))) {
       assertThat(problemOf(hasty.balance(PURSE, 0))).isEqualTo(ErrorCode.UNREACHABLE);
     }

@@ -12,6 +12,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +74,7 @@ class SubmitTest {
 
   @Test
   void aDeadValidatorIsPassedOverAndThenAvoided() {
-    network.get(0).server.stop(0);
+    network.get(0).stop();
     assertThat(submit()).extracting(Result::validator, Result::attempts).containsExactly(1, 2);
     assertThat(submit()).extracting(Result::validator, Result::attempts).containsExactly(1, 1);
   }
@@ -81,8 +84,10 @@ class SubmitTest {
     reopen(PATIENT.withSilenceMs(200));
     network.get(0).onSubmit = _ -> Optional.empty();
     Deployment deployment = deployment();
-    receiptOf(client.submit(deployment, List.of(0, 2, 1)).join());
-    assertThat(network.get(1).received).extracting(Deployment::id).contains(deployment.id());
+    Result result = client.submit(deployment, List.of(0, 2, 1)).join();
+    assertThat(receiptOf(result).receipt().id()).isEqualTo(deployment.id());
+    // If validator 1 is slow as well, a later copy may be the first to be answered.
+    assertThat(result).matches(it -> it.validator() == 1 || it.attempts() > 2);
   }
 
   @Test
@@ -122,6 +127,7 @@ class SubmitTest {
         .forEach(index -> network.get(index).onSubmit = _ -> Optional.of(Answer.Pending::new));
     List<Integer> neighbourNext = List.of(0, 2, 1, 3);
     for (int round = 0; round < 3; round++) {
+      teachRegion0(Dispatch.Waits::admission, NEVER_MS);
       Stream.generate(this::deployment)
           .limit(100)
           .map(each -> client.submit(each, neighbourNext))
@@ -134,14 +140,26 @@ class SubmitTest {
   @Test
   void aValidatorThatLeavesItsWorkToCopiesIsPassedOver() {
     reopen(PATIENT.withOnly(List.of(0, 2)).withPatienceMs(30_000));
-    network.get(0).admitsFirst = true;
-    network.get(2).admitsFirst = true;
-    network.get(2).onSubmit = network.get(0).onSubmit = after(100, network.get(0).onSubmit);
-    for (int i = 0; i < UsualWait.SAMPLES_MIN; i++) {
-      submit();
-    }
+    network.get(2).onSubmit = after(200, network.get(2).onSubmit);
     network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
-    assertThat(Stream.generate(this::submit).limit(20).map(Result::attempts)).contains(1);
+    Supplier<Result> asUsual =
+        () -> {
+          teachRegion0(Dispatch.Waits::admission, NEVER_MS);
+          teachRegion0(Dispatch.Waits::receipt, 500);
+          return submit();
+        };
+    assertThat(Stream.generate(asUsual).limit(20).anyMatch(it -> it.attempts() == 1)).isTrue();
+  }
+
+  /** Replaces the waits that the client has measured, which any stall of this machine skews. */
+  private void teachRegion0(Function<Dispatch.Waits, UsualWait> kind, long waitMs) {
+    Dispatch dispatch = client.dispatch();
+    Runnable lesson =
+        () -> {
+          UsualWait usual = kind.apply(dispatch.waitsAt(dispatch.roster().peers().getFirst()));
+          IntStream.range(0, UsualWait.SAMPLES_MAX).forEach(_ -> usual.add(waitMs));
+        };
+    CompletableFuture.runAsync(lesson, dispatch.threads().loop()).join();
   }
 
   private static MockNetwork.Script after(long delayMs, MockNetwork.Script script) {
