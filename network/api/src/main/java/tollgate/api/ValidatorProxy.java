@@ -77,7 +77,7 @@ final class ValidatorProxy {
     this.validatorLoop = validatorLoop;
     this.apiLoop = apiLoop;
     this.crossing = new Crossing(validatorLoop);
-    this.copy = new Copy(validator.status(), System.nanoTime());
+    this.copy = new Copy(validator.status(), nowNanos());
     this.refresher =
         validatorLoop.scheduleWithFixedDelay(
             this::refresh, REFRESH_MS, REFRESH_MS, TimeUnit.MILLISECONDS);
@@ -94,7 +94,7 @@ final class ValidatorProxy {
   /** The status's phase, unless the validator has been too busy to renew it. */
   Phase phase() {
     Copy last = copy;
-    boolean isStuck = System.nanoTime() - last.takenNanos() > STUCK_NANOS;
+    boolean isStuck = nowNanos() - last.takenNanos() > STUCK_NANOS;
     return isStuck && last.status().phase() == Phase.READY ? Phase.STALE : last.status().phase();
   }
 
@@ -230,7 +230,11 @@ final class ValidatorProxy {
   }
 
   private void refresh() {
-    copy = new Copy(validator.status(), System.nanoTime());
+    copy = new Copy(validator.status(), nowNanos());
+  }
+
+  private long nowNanos() {
+    return validatorLoop.ticker().nanoTime();
   }
 
   /** A wait for a receipt, which may already be crossing when it is cancelled. */

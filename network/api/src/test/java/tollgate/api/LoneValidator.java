@@ -1,9 +1,10 @@
 package tollgate.api;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.Ticker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,12 +41,18 @@ final class LoneValidator implements AutoCloseable {
   final ValidatorKey key = new ValidatorKey(new SigningKey(Hash.ofText("lone").toBytes()));
   final NetworkFile network;
 
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final Ticker clock = new StallFreeClock();
+  private final EventLoop loop =
+      new DefaultEventLoop() {
+        @Override
+        public Ticker ticker() {
+          return clock;
+        }
+      };
   private final Validator validator;
   private final ApiServer server;
   private volatile long frozenForMicros;
-  private volatile LongSupplier stopwatchMicros = LoneValidator::realMicros;
+  private volatile LongSupplier stopwatchMicros = this::clockMicros;
 
   /** It listens, but is not ready until it is started. */
   LoneValidator(Optional<ApiServer.Tls> tls) throws IOException {
@@ -72,11 +79,11 @@ final class LoneValidator implements AutoCloseable {
             new ApiServer.Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class),
             tls,
             Limits.DEFAULT);
-    server = ApiServer.start(options, network, validator, group.next());
+    server = ApiServer.start(options, network, validator, loop);
   }
 
   void start() throws InterruptedException {
-    group.execute(validator::start);
+    loop.execute(validator::start);
     awaitPhase(Phase.READY);
   }
 
@@ -88,7 +95,7 @@ final class LoneValidator implements AutoCloseable {
 
   /** Keeps the validator's loop from turning until the latch opens. */
   void blockUntil(CountDownLatch latch) {
-    group.submit(
+    loop.submit(
         () -> {
           latch.await();
           return null;
@@ -108,12 +115,12 @@ final class LoneValidator implements AutoCloseable {
   }
 
   void resumeStopwatchAfter(long skippedMicros) {
-    long offsetMicros = stopwatchMicros.getAsLong() + skippedMicros - realMicros();
-    stopwatchMicros = () -> realMicros() + offsetMicros;
+    long offsetMicros = stopwatchMicros.getAsLong() + skippedMicros - clockMicros();
+    stopwatchMicros = () -> clockMicros() + offsetMicros;
   }
 
   long read(ToLongFunction<Metrics> figure) throws InterruptedException {
-    return group.submit(() -> figure.applyAsLong(validator.metrics())).sync().getNow();
+    return loop.submit(() -> figure.applyAsLong(validator.metrics())).sync().getNow();
   }
 
   int port() {
@@ -123,11 +130,40 @@ final class LoneValidator implements AutoCloseable {
   @Override
   public void close() {
     server.close();
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
-  private static long realMicros() {
-    return System.nanoTime() / 1000;
+  private long clockMicros() {
+    return clock.nanoTime() / 1000;
+  }
+
+  /**
+   * Real time, less this machine's stalls, after which a validator would rightly say that it is
+   * stale. A running loop reads it every 100 ms, and so does whoever waits for a phase.
+   */
+  private static final class StallFreeClock implements Ticker {
+    private static final long STEP_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private long readNanos = System.nanoTime();
+    private long elapsedNanos;
+
+    @Override
+    public long initialNanoTime() {
+      return 0;
+    }
+
+    @Override
+    public synchronized long nanoTime() {
+      long realNanos = System.nanoTime();
+      elapsedNanos += Math.min(realNanos - readNanos, STEP_NANOS_MAX);
+      readNanos = realNanos;
+      return elapsedNanos;
+    }
+
+    @Override
+    public void sleep(long delay, TimeUnit unit) throws InterruptedException {
+      unit.sleep(delay);
+    }
   }
 
   private static final class NoPeers implements Network {
@@ -153,7 +189,7 @@ final class LoneValidator implements AutoCloseable {
 
     @Override
     public void after(long delayMicros, Runnable task) {
-      group.schedule(
+      loop.schedule(
           () -> {
             if (frozenForMicros == 0) {
               task.run();
@@ -165,7 +201,7 @@ final class LoneValidator implements AutoCloseable {
 
     @Override
     public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
-      group.execute(() -> done.accept(job.get()));
+      loop.execute(() -> done.accept(job.get()));
     }
   }
 }
