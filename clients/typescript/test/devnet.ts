@@ -50,16 +50,26 @@ export class Devnet {
 
   /** Hands over to the others, and returns once all know it and the others have gone on. */
   async remove(validator: number): Promise<void> {
-    await this.run("committee", "propose", "--remove", String(validator), "--out", "change.json");
+    await this.#committee("propose", "--remove", String(validator), "--out", "change.json");
     const keys = [0, 1, 2].flatMap((index) => ["--key", `net/validator-${index}/validator.key`]);
-    await this.run("committee", "approve", "change.json", ...keys);
-    await this.run("committee", "submit", "change.json");
+    await this.#committee("approve", "change.json", ...keys);
+    await this.#committee("submit", "change.json");
     await Promise.all(
       this.#apis.map((api) => until(`${api} has a handover`, () => hasHandover(api))),
     );
     this.#apis = this.#apis.toSpliced(validator, 1);
     const heights = await Promise.all(this.#apis.map((api) => heightOnceReady(api)));
     await this.reach(Math.max(...heights) + 1);
+  }
+
+  /** These commands give up if all validators are silent for 5 s, and are safe to repeat. */
+  async #committee(...words: string[]): Promise<void> {
+    await until("a validator answers", () =>
+      this.run("committee", ...words).catch((thrown: unknown) => {
+        if (!String(thrown).includes("no validator answers")) throw thrown;
+        return false;
+      }),
+    );
   }
 
   /** Returns once every validator has a height. A receipt shows only that its sender has it. */
