@@ -11,7 +11,11 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import tollgate.cli.Call;
+import tollgate.client.Client;
+import tollgate.client.ValidatorApi;
+import tollgate.schema.NetworkFile;
 
 /** Runs the manuals' command lines as if typed in one folder, with TOLLGATE_NETWORK=net. */
 record Desk(Path folder) {
@@ -37,6 +41,9 @@ record Desk(Path folder) {
   /** Runs a whole line, which must work unless it is to be refused, and returns what it shows. */
   String type(String line, boolean isRefused) throws IOException {
     String[] parts = line.substring("tollgate ".length()).split(" > ", 2);
+    if (parts[0].startsWith("balance ")) {
+      awaitLaggards();
+    }
     Call call = run(parts[0]);
     assertThat(call.exitCode())
         .as(line + "\n" + call.out() + call.err())
@@ -45,6 +52,21 @@ record Desk(Path folder) {
       Files.writeString(folder.resolve(parts[1]), call.out());
     }
     return call.out().replace(folder + "/", "");
+  }
+
+  /** With no --min-height a balance is only recent, and a test types faster than a person. */
+  private void awaitLaggards() throws IOException {
+    try (Client client = Client.open(NetworkFile.read(net()))) {
+      List<ValidatorApi> all =
+          IntStream.range(0, client.network().validators().size())
+              .mapToObj(client::validator)
+              .toList();
+      long height = all.stream().mapToLong(it -> it.status().join().height()).max().orElseThrow();
+      for (int each = 0; each < all.size(); each++) {
+        Call call = run("balance dev:0 --validator %d --min-height %d".formatted(each, height));
+        assertThat(call.exitCode()).as(call.err()).isZero();
+      }
+    }
   }
 
   Call run(String words) {
