@@ -10,7 +10,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 |---|---|---|
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [A bad index, key or size can fault every call before it takes the pot](fault-bars-the-way.md) | `prover/fault-bars-the-way` | [`OpenBugsTest.anIndexThatBarsTheWayToThePotIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
+| [A bad index, key or size can fault every call before it takes the pot](fault-bars-the-way.md) | `prover/fault-bars-the-way` | [`OpenBugsTest.anIndexUnderTheCallersKeyThatBarsTheWayToThePotIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.soMayAnIndexAKeyOrASize`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) passes |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
@@ -18,13 +18,13 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Lying or silent leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | none | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
-| [A look-up with a timeout misses an entry that a long call has in hand, and can pay twice](short-timeout-pays-twice.md) | `final4/short-timeout-pays-twice` | [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
+| [A look-up with a timeout misses an entry that a long call has in hand, and can pay twice](short-timeout-pays-twice.md) | `final4/short-timeout-pays-twice` | [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) is expected to fail. [`GapsTest.aTimeoutShowsNothingIfACallMayKeepTheEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) passes |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
-| [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark` | [`OpenBugsTest.aMarkThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
-| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`OpenBugsTest.aTotalOfTokensThatGoRoundIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
+| [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark` | [`OpenBugsTest.aMarkInAnotherProgramThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) passes |
+| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`OpenBugsTest.aTotalOfTokensThatGoRoundAfterSomeTimeIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) passes |
 | [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice` | [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) passes |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [An earlier release's small archive is pruned if its first start has a wrong config](unmarked-archive-is-pruned.md) | none | [`RetentionMarkTest.anEarlierReleasesSmallArchiveOutlivesAWrongConfig`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java) |
@@ -54,6 +54,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Sound programs that 0.4.0 proved were refused with advice that did not fit them](advice-for-sound-programs.md) | `break-prover3/sound-programs-refused` | [`AdviceTest.aFeeHelperRehomesWhatItAnswersWith`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.anUpgradeRehomesAPartysTopUp`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.aParameterLimitsAListBesideALiteral`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java), [`AdviceTest.twoDebitsStandInOneBlock`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java) |
 | [A stranger voided an escrow through an honest third program](answers-that-strangers-chose.md) | `checker/relayed-answer`, `money/splintered-bid-voids-close` | [`ThirdPartiesTest.noAnswerVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noEntryOfTheRegistryVoidsAnEscrow`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [`ThirdPartiesTest.noPaymentWithManyHomesVoidsTheCloseThatPassesItOn`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java) |
 | [A founder's move of its API alone was undone by the first change of committee](api-move-undone.md) | none | [`RunbooksTest.soIsOneThatWouldUndoTheMoveOfAnApiAlone`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [Tests of the API failed if the machine stalled for some seconds](api-tests-meet-a-stale-validator.md) | none | [`ApiTest`](../../network/api/src/test/java/tollgate/api/ApiTest.java), [`HeavyRequestsTest`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [An archive whose config is lost deletes its old receipts](archive-forgotten.md) | `ops4/host-forgets-archive` | [`RetentionMarkTest`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java), [`FoundingCommandsTest.anArchiveStaysOneWithoutItsConfigUntilItIsToldToPrune`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Rotating the only archive's key loses all old history](archive-key-rotation.md) | `upkeep/archive-key-rotation-strands-history`, `break-saved/leaver-that-missed-handover-strands-history` | [`BackfillTest.whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [An archive says ready without a leaver's history, after a restart or if it was once an ordinary member](archive-stops-waiting.md) | `ops/restart-forgets-leaver`, `ops/promoted-archive-gives-up` | [`BackfillTest.aLeaverThatHasServedAnArchiveIsWaitedForAfterARestart`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
@@ -71,6 +72,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A change of committee could give two validators one peer address](change-repeats-an-address.md) | none | [`SharedAddressTest`](../../tools/cli/src/test/java/tollgate/cli/user/SharedAddressTest.java) |
 | [A cheap read waits behind a whole crowd of dear ones](cheap-reads-wait-behind-dear.md) | none | [`FloodTest.aCheapReadOvertakesACrowdOfDearOnesThatCameTogether`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [The prover finds a proof that the checker refuses](checker-refuses-and.md) | N56 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [Tests of the Java client failed now and then on a busy machine](client-tests-need-quick-mocks.md) | none | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`SubmitTest`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java) |
 | [Clients failed at a handover, called honest validators liars, and never moved to the new committee](clients-at-a-handover.md) | `clients/reads-die-at-handover`, `clients/slow-link-cannot-follow-handover`, `clients/java-follow-committee-freezes`, D | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A clock that was 40 s ahead stopped histories, names and dry runs](clock-ahead-stops-reads.md) | none | [`HistoryTest.aClockThatIsAheadStopsNoRead`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.anOldCheckpointNeedsAQuorumsWord`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
 | [Calls are certified as executed, and dropped while their contract's state waits for room](collector-drops-waiting-calls.md) | `ledger/write-dropped-while-run-waits`, the lead on `Exits.takeStranded` | [`CollectorTest.callsWaitForStateThatWaitsForRoom`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
@@ -93,6 +95,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A declined direct debit still writes the "paid" state](declined-debit-erases-debt.md) | `break-programs/declined-debit-erases-debt`, `break-heap/declined-debit-still-erases-debt`, `break-heap/declined-debit-drops-earlier-payment` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [When a validator died, two fast clocks of four made time jump](denied-time-comes-back.md) | `core/two-fast-clocks-jump-time`, `break-core/slow-clocks-in-turn-stop-time` | [`ClockTest.norIsOneThatMoreThanMayBeFaultyHaveDeniedWhenOneOfThoseDies`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java), [`SlowClockTest.norDoTwoThatAreSlowInTurn`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [Adding two validators to a devnet, as documented, stops it for good](devnet-growth-stalls.md) | `record/devnet-growth-stalls` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [Two development networks that started together could be given one port](devnets-share-a-port.md) | none | [`LoopbackPortsTest`](../../tools/launch/src/test/java/tollgate/launch/LoopbackPortsTest.java) |
 | [A direct debit that is used up duplicates the state, or drops it](direct-debit-state.md) | `programs/allowance-duplicates-state`, `programs/allowance-loses-state`, `programs/long-text-voids-state` | [`RewritesTest.stateBesideDirectDebitsIsNeverLostAndNeverDoubled`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `direct-debits.txt`](../../calculus/machine/src/test/resources/scenarios/direct-debits.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The door calls a deployment `invalid` that runs after a switch of rules](door-calls-invalid-what-can-run.md) | `commands/x1-invalid-then-runs`, X1 | [`SwitchingRulesTest.aProgramThatOnlyTheNewCheckerReadsIsTurnedAwayUntilTheSwitch`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java), [`AdmittedTest.aProgramOfAVersionThatNoReleaseKnowsYetIsNotCalledInvalid`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [A stranger voids an escrow by a fixed key, a choice of literals, a sum or a set of Ints](doubts-too-trusting.md) | `break-programs/missing-value-voids-escrow`, `break-programs/sum-overflow-voids-state`, `break-programs/text-or-int-set-voids-escrow`, `break-heap/sentinel-or-minus-voids-escrow`, `break-heap/timer-contract-voids-escrow` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
@@ -183,6 +186,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A liar leads a reader past an archive whose page is empty](liar-skips-paused-archive.md) | `apps/lead-empty-page` | [`HistoryTest.norWhatFollowsAnArchivesEmptyPage`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar's repeated receipts held up every deposit of a TypeScript backend](liar-stops-followers-clocks.md) | `exchange4/liar-stops-followers-clocks` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [One liar's answer froze or ended a TypeScript process](liars-answer-is-built-before-it-is-proved.md) | `exchange4/wide-receipt-freezes-typescript`, `exchange4/deep-state-kills-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
+| [Two tests of a node's links could fail now and then](link-tests-race.md) | none | [`MeshTest`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java), `aLinkOutlivesAHandoverAndNoFrameCrosses` |
 | [A stranger's listener still held a call that began before rationing, and a retiring program's refunds](listener-holds-call-or-refunds.md) | `break-machine/listener-at-the-threshold-holds-call`, `break-machine/listener-holds-refunds` | [`HeldUpTest.notEvenIfThatCodeIsWhatStartsTheRationing`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItHoldWhatTheCallSendsHome`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
 | [Followers of `/v1/live` take the API's whole thread](live-streams.md) | `guards/live-streams-saturate-api` | [`HeavyRequestsTest.followersOfCutsShareEachEvent`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [`load` fails if no validator answers in its first three seconds](load-gives-up-at-start.md) | none; seen once in CI | [`OpeningsTest`](../../tools/load/src/test/java/tollgate/load/drive/OpeningsTest.java) |
@@ -268,6 +272,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Links of 2 s each way gave no receipts, though 10 s is allowed](slow-links-stall.md) | `timing/N43-slow-links`, N43 | [`SlowLinksTest.receiptsComeWithinTwentyJourneysAndKeepComing`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |
 | [Old receipts that only a slow peer or leaver has are never fetched](slow-sole-holder.md) | none | [`BackfillTest.aGapIsFilledFromASlowSoleHolderWhileOthersDenyInTime`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.anArchiveWaitsForALeaverBehindTheSlowestLinks`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Disks that had been slow kept timeouts stretched](slow-syncs-remembered.md) | none | [`PacemakerTest.aLeaderThatWasPausedWhileDisksWereSlowIsReplacedSoonAfterTheyAreQuick`](../../network/consensus/src/test/java/tollgate/consensus/PacemakerTest.java) |
+| [`devnet up` could list as unready a validator that it had just seen ready](slow-validator-shown-unready.md) | none | [`DevnetCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/DevnetCommandTest.java), only under such pauses. A test of its own would depend on timing |
 | [With a small history budget, a validator fetches and prunes one height without end](small-budget-never-ready.md) | `upkeep/small-budget-never-ready` | [`BackfillTest.aHeightThatIsPrunedAsSoonAsItIsFetchedIsNotFetchedAgain`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Sound programs that 0.4.0 proved were refused, with advice that did not work](sound-programs-refused.md) | `contracts/sound-programs-refused` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A URL in the source makes an escrow pay a stranger](source-text-decides-caller.md) | `programs/url-in-source-pays-stranger`, N9 | [`SourceTest.aUrlInTheSourceChangesNothing`](../../calculus/machine/src/test/java/tollgate/machine/SourceTest.java), [`RightPartyTest.noProgramStartsWhoseMeaningRestsOnItsSource`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -283,6 +288,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A stranger's code that a call wakes can make that call wait for room](strangers-code-stops-a-run.md) | E | [`HeldUpTest.aStrangersCodeThatACallWakesDoesNotStopIt`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItUseUpTheDepositFirstOrGetLost`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`RationedHistoriesTest.soItIsWhileStrangersListenAndTheirCodeAllRuns`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [The switch to rules 5 locks a purse that is bound to some built programs](switch-locks-bound-purse.md) | `machine/bound-purse-locked` | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) |
+| [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
 | [An amount times the time that had passed overflowed, and locked the pot](time-overflows-a-product.md) | `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product`, `programs4/split-part-hides-product`, `programs4/timer-count-product-voids` | [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aProductOfAPaymentIsSparedOnlyIfLessWouldDo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.aCountOfItsOwnTokensGoesUpToWhatItDraws`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
@@ -313,6 +319,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |
+| [Tests of the TypeScript client and the explorer took it that no validator lags](web-tests-read-too-soon.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run from ending" |
 | [One liar's answers to polls stopped a Java client's payments](wide-answers-stop-java.md) | `exchange4/wide-answers-stop-java` | [`ReadTest.whatOneValidatorsAnswerTakesHoldsUpNoOther`](../../clients/java/src/test/java/tollgate/client/ReadTest.java), and the two after it |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
 | [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
