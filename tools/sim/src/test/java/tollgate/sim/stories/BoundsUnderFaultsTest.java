@@ -84,6 +84,20 @@ class BoundsUnderFaultsTest {
     assertThat(admittedWhileCutOff(4, 1, 1)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unheard-door-admits.md",
+      withExceptions = AssertionError.class)
+  void oneThatHearsButIsNotHeardAdmitsNothingAfterFiveSeconds() {
+    Rig rig = Rig.worldwide(1, 4);
+    int mute = (rig.leader() + 1) % 4;
+    rig.cluster.conditions().add((from, _, _) -> from == mute ? FakeLinks.LinkConditions.LOST : 0);
+    rig.payFor(6);
+    long admittedBefore = rig.count(mute, Count.ADMITTED);
+    new Payers(rig, IntStream.of(mute)).payFor(3);
+    assertThat(rig.count(mute, Count.ADMITTED) - admittedBefore).isZero();
+  }
+
   /** In three seconds, each of which a payment that is admitted must wait out. */
   private static long admittedWhileCutOff(int size, int away, int afterSeconds) {
     Rig rig = Rig.worldwide(1, size);
