@@ -23,6 +23,10 @@ export class Denials {
     });
   }
 
+  includes(validator: string): boolean {
+    return this.#deniers.has(validator);
+  }
+
   get count(): number {
     return this.#deniers.size;
   }

@@ -91,10 +91,16 @@ class Inquiry<T> {
   get #mayBeCrowdedOut(): boolean {
     return (
       this.#tally.skipsWhatIsPruned === true &&
-      [...this.#unheard].some(
-        ([peer, code]) => code === "busy" || (code === "unreachable" && peer.hasAnsweredLately),
-      )
+      [...this.#unheard].some(([peer, code]) => this.#mayYetAnswer(peer, code))
     );
+  }
+
+  #mayYetAnswer(peer: Peer, last: ApiError["code"]): boolean {
+    if (last === "not-ready" || last === "internal") {
+      // One that has left is never ready again, and nor is the old address of one that has moved.
+      return peer.standing !== "left" && !this.#prunings.includes(toHex(peer.validator.voteKey));
+    }
+    return last === "busy" || (last === "unreachable" && peer.hasAnsweredLately);
   }
 
   /** @param patienceMs how long those whom it now asks may take before they are overdue */
@@ -212,7 +218,9 @@ class Inquiry<T> {
 
   /** A reader who is told `pruned` skips ahead, so that takes as many as a page does. */
   get #problem(): ApiError {
-    const isLacked = this.#prunings.count >= this.roster.witnessesMin;
+    // One with two addresses may both give an answer and call it pruned. It then lacks nothing.
+    const twoFaced = [...this.#witnesses].filter((it) => this.#prunings.includes(it));
+    const isLacked = this.#prunings.count - twoFaced.length >= this.roster.witnessesMin;
     const lack = isLacked ? this.#prunings.commonest?.problem : undefined;
     const denial = this.#denials.commonest;
     // Of what proves itself, `unknown` says nothing, so one will do, unless it would hide `pruned`.
@@ -220,7 +228,7 @@ class Inquiry<T> {
       this.#needsOneOnly && denial?.problem.code === "unknown" && lack?.code !== "pruned";
     if (denial && (this.#isBorneOut(denial) || isHarmless)) return denial.problem;
     if (lack && this.#mayBeCrowdedOut) {
-      const message = "a validator that may have older receipts is too busy to say";
+      const message = "a validator that may have older receipts is too busy, or not ready, to say";
       return new ApiError("not-ready", message, "unconfirmed");
     }
     if (lack) return lack;

@@ -111,7 +111,7 @@ export class PageTally implements Tally<History> {
 
   get #lackers() {
     return [...this.#lacking].filter(([lacker]) =>
-      this.#pages.every(({ validator }) => validator !== lacker),
+      this.#vouched.every(({ validator }) => validator !== lacker),
     );
   }
 

@@ -24,6 +24,13 @@ export interface Request {
 /** Waits until an answer may grow large. Each validator has only a few such in memory at a time. */
 type Room = () => Promise<void>;
 
+/** One that is filling or catching up gives its status with a 503. */
+class Unready extends ApiError {
+  constructor(readonly status: Json) {
+    super("not-ready", "the validator is not ready");
+  }
+}
+
 /** One validator: its HTTP API, and whether it has lately let the client down. */
 export class Peer {
   /** In the newest committee known. One that has moved may still be reached at its old address. */
@@ -77,8 +84,17 @@ export class Peer {
     return problem;
   }
 
+  /** A validator that is not ready answers this too. */
   async status(signal: AbortSignal): Promise<Json> {
-    return parseJson(await this.fetch({ path: "/v1/status", accept: "application/json" }, signal));
+    try {
+      return parseJson(
+        await this.fetch({ path: "/v1/status", accept: "application/json" }, signal),
+      );
+    } catch (thrown) {
+      if (!(thrown instanceof Unready)) throw thrown;
+      this.#answeredMs = performance.now();
+      return thrown.status;
+    }
   }
 
   /** @param room one's own, if the answer is not done with as soon as it has come */
@@ -149,7 +165,9 @@ async function collect(body: AsyncIterable<Uint8Array>, room: Room): Promise<Uin
 function problemIn(status: number, body: Uint8Array): ApiError {
   if (status === 202) return ApiError.pending();
   try {
-    const error = parseJson(body).get("error");
+    const json = parseJson(body);
+    if (status === 503 && json.find("phase") !== undefined) return new Unready(json);
+    const error = json.get("error");
     const code = ERROR_CODES.find((known) => known === error.get("code").text()) ?? "internal";
     return new ApiError(code, error.get("message").text(), error.find("reason")?.text());
   } catch {

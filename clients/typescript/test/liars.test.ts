@@ -218,12 +218,57 @@ test("a liar who ends where an honest page does cannot say that it is the last",
 
 test("an archive that is crowded is asked again, and is not taken to have pruned", async (t) => {
   const pruned = Array<StandIn>(3).fill(keepingFrom(heightAt(all.length - 1) + 1));
-  for (const setback of [saying(429, "busy"), hangingUp]) {
+  for (const setback of [
+    saying(429, "busy"),
+    saying(503, "not-ready"),
+    saying(500, "internal"),
+    hangingUp,
+  ]) {
     let left = 3;
     const crowded = onlyAt(/history/, (...asked) => (left-- > 0 ? setback : passingOn)(...asked));
     const { client } = await clientOf(net.network, t, [crowded, ...pruned]);
     assert.deepEqual(await heardBy(client, AbortSignal.timeout(30_000), "0.0"), cursors);
   }
+});
+
+test("an archive that is filling gives what it has", async (t) => {
+  const filling = onlyAt(/status/, (response) =>
+    response.writeHead(503).end(JSON.stringify({ phase: "filling", height: 1e9 })),
+  );
+  const pruned = Array<StandIn>(3).fill(keepingFrom(heightAt(all.length - 1) + 1));
+  const { client } = await clientOf(net.network, t, [filling, ...pruned]);
+  assert.deepEqual(await heardBy(client), cursors);
+});
+
+/** A read from height 7 that the first four peers answer in these ways. */
+function readOf(roster: Roster, answers: (History | ApiError)[]): Promise<History> {
+  const ask = (peer: Peer) => {
+    const answer = at(answers, roster.peers.indexOf(peer));
+    return answer instanceof ApiError ? Promise.reject(answer) : Promise.resolve(answer);
+  };
+  const tally = new PageTally(new Leg("7", true), () => 2, 50);
+  return inquire({ ask, tally }, roster, { hedgeMs: 60_000, patienceMs: 1_000 });
+}
+
+const lack = new Lack(new ApiError("pruned", "ask an archive"), [500, 0]);
+
+test("a member that is not ready keeps a read from ending as pruned, and one that has left does not", async () => {
+  const roster = new Roster(new Committee(net.network), [0, 1, 2, 3]);
+  const answers = [new ApiError("not-ready", "catching up"), lack, lack, lack];
+  await assert.rejects(readOf(roster, answers), { code: "not-ready" });
+  at(roster.peers, 0).standing = "left";
+  await assert.rejects(readOf(roster, answers), { code: "pruned" });
+});
+
+test("a liar who gives a page at one address does not call it pruned at another", async () => {
+  const { voteKey } = at(net.network.validators, 0);
+  const validators = net.network.validators.map((it, i) => (i === 1 ? { ...it, voteKey } : it));
+  const roster = new Roster(new Committee({ ...net.network, validators }), [0, 1, 2, 3]);
+  const answers = [emptyTo(7, false), lack, lack, emptyTo(999, false)];
+  await assert.rejects(readOf(roster, answers), { code: "not-ready" });
+  // A page from an address that is no longer its own is no member's, so its lack stands.
+  at(roster.peers, 0).standing = "left";
+  assert.equal((await readOf(roster, answers)).cursor, "7");
 });
 
 /** A liar may well keep every cut. It shows nothing, and says that there is no more. */

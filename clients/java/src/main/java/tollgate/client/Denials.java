@@ -24,6 +24,10 @@ final class Denials {
     }
   }
 
+  boolean includes(PublicKey validator) {
+    return deniers.contains(validator);
+  }
+
   int count() {
     return deniers.size();
   }

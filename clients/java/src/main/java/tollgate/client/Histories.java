@@ -73,7 +73,10 @@ final class Histories {
       return CompletableFuture.failedFuture(setback);
     }
     List<Place> later = starts.stream().filter(it -> !it.equals(starts.getFirst())).toList();
+    // It is the reader's only sign of what was passed over, so no validator's word is taken.
+    long lowest = starts.getFirst().height() + 1;
     return news(subject, tallyAfter(starts.getFirst()), waitMs)
+        .thenApply(page -> new History(page.items(), page.cursor(), page.more(), lowest))
         .exceptionallyCompose(thrown -> firstKept(subject, later, waitMs, thrown));
   }
 

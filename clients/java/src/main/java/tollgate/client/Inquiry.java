@@ -31,7 +31,7 @@ final class Inquiry<T> implements Dispatch.Job {
       new Problem(
           ErrorCode.NOT_READY,
           "unconfirmed",
-          "a validator that may have older receipts is too busy to say");
+          "a validator that may have older receipts is too busy, or not ready, to say");
 
   /** One question to one validator. */
   private static final class Request {
@@ -237,12 +237,22 @@ final class Inquiry<T> implements Dispatch.Job {
   /** Whether one that is up has yet to say that it lacks the answer. It may be the archive. */
   private boolean mayBeCrowdedOut() {
     return tally.skipsWhatIsPruned()
-        && unheard.entrySet().stream()
-            .anyMatch(
-                it ->
-                    it.getValue() == ErrorCode.BUSY
-                        || (it.getValue() == ErrorCode.UNREACHABLE
-                            && it.getKey().api().hasAnsweredLately()));
+        && unheard.entrySet().stream().anyMatch(it -> mayYetAnswer(it.getKey(), it.getValue()));
+  }
+
+  private boolean mayYetAnswer(Peer peer, ErrorCode last) {
+    return switch (last) {
+      case BUSY -> true;
+      case UNREACHABLE -> peer.api().hasAnsweredLately();
+      // One that has left is never ready again, and nor is the old address of one that has moved.
+      case NOT_READY, INTERNAL -> dispatch.isWitness(peer) && !prunings.includes(peer.identity());
+      default -> false;
+    };
+  }
+
+  /** One with two addresses may both give an answer and call it pruned. It then lacks nothing. */
+  private long lackers() {
+    return prunings.count() - witnesses.stream().filter(prunings::includes).count();
   }
 
   private boolean haveOthersPruned() {
@@ -267,7 +277,7 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** A reader who is told {@code pruned} skips ahead, so that takes as many as a page does. */
   private Problem problem() {
-    Optional<Denials.Denial> lack = prunings.commonest().filter(_ -> prunings.count() >= enough());
+    Optional<Denials.Denial> lack = prunings.commonest().filter(_ -> lackers() >= enough());
     // Of what proves itself, `unknown` says nothing, so one will do, unless it would hide `pruned`.
     boolean isPruned = lack.filter(it -> it.problem().code() == ErrorCode.PRUNED).isPresent();
     boolean isHarmless = needsOneOnly && !isPruned;

@@ -66,8 +66,11 @@ public final class ValidatorApi {
 
   /** A validator that is not ready answers this too. */
   public CompletableFuture<Status> status() {
-    return line.read(Call.get("/v1/status").forJson(), 0)
-        .thenCompose(response -> desk.read(response.body().array(), JsonValue::parse))
+    return line.read(Call.get("/v1/status").forJson(), 0).thenCompose(this::statusIn);
+  }
+
+  private CompletableFuture<Status> statusIn(Response response) {
+    return desk.read(response.body().array(), JsonValue::parse)
         .thenApply(Status::fromJson)
         .thenApply(this::noted);
   }
@@ -117,8 +120,18 @@ public final class ValidatorApi {
         .thenApply(status -> ifCurrentOrPast(status, height));
   }
 
+  /** One that is filling or catching up gives its status with a 503. Other errors stay errors. */
   private CompletableFuture<Status> claimedStatus() {
-    return json(Call.get("/v1/status")).thenApply(Status::fromJson);
+    return line.read(Call.get("/v1/status").forJson(), 0)
+        .thenCompose(
+            response ->
+                statusIn(response)
+                    .exceptionallyCompose(
+                        thrown ->
+                            CompletableFuture.failedFuture(
+                                response.isOk()
+                                    ? thrown
+                                    : new ApiException(ApiException.problemOf(response)))));
   }
 
   private Status ifCurrentOrPast(Status status, long height) {

@@ -328,7 +328,7 @@ class HistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"BUSY", "UNREACHABLE"})
+  @ValueSource(strings = {"BUSY", "UNREACHABLE", "NOT_READY", "INTERNAL"})
   void anArchiveThatIsCrowdedIsAskedAgainAndIsNotTakenToHavePruned(ErrorCode setback) {
     IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
     var whole = network.get(0).routes;
@@ -345,6 +345,65 @@ class HistoryTest {
     try (Client hasty = hastyClientThatHasHeardFrom(0)) {
       assertThat(hasty.news(SUBJECT, "0.0", 0).handle((page, _) -> page).join()).isNull();
     }
+  }
+
+  @Test
+  void anArchiveThatIsFillingGivesWhatItHas() {
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    ledger.serve(network.get(0), "filling", 5, identity());
+    network.get(0).codeOfStatus = 503;
+    assertThat(followed("0.0")).isEqualTo(all);
+    assertListsThemAll(client);
+  }
+
+  @Test
+  void aStatusThatComesWithAnErrorsCodeShowsThatAValidatorIsUpAndAProxysPageDoesNot() {
+    network.get(0).codeOfStatus = network.get(1).codeOfStatus = 503;
+    ledger.serve(network.get(0), "catching-up", 0, identity());
+    network.get(1).routes = _ -> Optional.of(new byte[] {'<'});
+    assertThat(problemOf(client.validator(0).currentNews(SUBJECT, Place.endOf(0), 0)))
+        .isEqualTo(ErrorCode.NOT_READY);
+    assertThat(problemOf(client.validator(1).currentNews(SUBJECT, Place.endOf(0), 0)))
+        .isEqualTo(ErrorCode.UNREACHABLE);
+  }
+
+  @Test
+  void aValidatorThatIsNotReadyHoldsUpNoReadOfWhatOthersKeep() {
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 4));
+    network.get(0).routes = _ -> Optional.empty();
+    network.get(0).refuseReads(new Problem(ErrorCode.NOT_READY, "catching up"));
+    assertThat(followed("3")).isEqualTo(all.subList(6, all.size()));
+  }
+
+  /** Validator 2 lies outright, so that the read has nobody to wait for. */
+  @Test
+  void aLiarWhoGivesAPageAtOneAddressDoesNotCallItPrunedAtAnother() {
+    network.move(0, 4);
+    network.handOverTo(0, 1, 2, 3);
+    ledger.serve(network.get(0), _ -> new History(List.of(), "0", false, 0));
+    ledger.serve(network.get(2), _ -> new History(List.of(), "no cursor", false, 0));
+    List.of(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    for (int i = 0; i < 5; i++) {
+      // The ledger's latest checkpoint is from before the handover.
+      var routes = network.get(i).routes;
+      network.get(i).routes =
+          uri -> routes.apply(uri).filter(_ -> !uri.getPath().endsWith("latest"));
+    }
+    client.followCommittee().join();
+    assertThat(problemOf(client.news(SUBJECT, "0.0", 0))).isEqualTo(ErrorCode.NOT_READY);
+  }
+
+  @Test
+  void thePageOfAllThatIsKeptSaysWhereItBeganWhateverValidatorsClaim() {
+    for (int i = 0; i < 4; i++) {
+      ledger.serveFrom(network.get(i), 5);
+      var honest = network.get(i).routes;
+      ledger.serve(network.get(i), identity());
+      var boasting = network.get(i).routes;
+      network.get(i).routes =
+          uri -> (uri.toString().endsWith("cursor=4") ? boasting : honest).apply(uri);
+    }
+    assertThat(client.news(SUBJECT, "0.0", 0).join().retainedFromHeight()).isEqualTo(5);
   }
 
   @ParameterizedTest

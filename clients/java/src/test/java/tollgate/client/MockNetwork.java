@@ -77,6 +77,7 @@ final class MockNetwork implements AutoCloseable {
     volatile byte[] onRead = new byte[0];
     volatile boolean admitsFirst;
     volatile int readStatus = 200;
+    volatile int codeOfStatus = 200;
     volatile int repeats = 1;
     volatile byte[] lastBody = new byte[0];
 
@@ -149,7 +150,8 @@ final class MockNetwork implements AutoCloseable {
               : lastBody;
       URI uri = exchange.getRequestURI();
       Optional<byte[]> routed = routes.apply(uri).or(() -> committeesOwn(uri));
-      exchange.sendResponseHeaders(routed.isPresent() ? 200 : readStatus, 0);
+      int routedCode = uri.getPath().equals("/v1/status") ? codeOfStatus : 200;
+      exchange.sendResponseHeaders(routed.isPresent() ? routedCode : readStatus, 0);
       exchange.getResponseBody().write(routed.orElse(onRead));
       exchange.close();
     }
@@ -191,6 +193,13 @@ final class MockNetwork implements AutoCloseable {
     handovers = List.of(new Handover(lineup, Hash.ZERO, last.checkpoint(), last.votes()));
     committee = file.following(handovers).newCommittee();
     voting = IntStream.of(members).mapToObj(keys::get).toList();
+  }
+
+  /** From the next handover, a founder has the address of a mock that is past the founders. */
+  void move(int validator, int to) {
+    start(to + 1);
+    NetworkFile.Seat seat = seats.get(validator);
+    seats.set(validator, new NetworkFile.Seat(seat.member(), seat.peer(), seats.get(to).api()));
   }
 
   /** Of a program that does nothing. */
