@@ -9,4 +9,4 @@
 
 **Fix.** It reads the vote log, as a start would. The log must be marked intact, and reach the view in `KEY.voted`. A survivor that is an epoch behind is refused as before, and is now told the cure.
 
-**Cost.** None. A backup that was restored together with its `KEY.voted` still passes, since nothing on the machine can tell.
+**Cost.** None. A backup that was restored together with its `KEY.voted` is [another bug](recover-accepts-restored-copy.md).

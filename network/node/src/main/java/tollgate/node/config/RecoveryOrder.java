@@ -9,9 +9,11 @@ import tollgate.codec.Decoder;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
 import tollgate.crypto.Committee;
+import tollgate.crypto.Member;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
 import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.Lineup;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.TextFile;
@@ -33,16 +35,53 @@ public final class RecoveryOrder {
               .formatted(committee.domain().epoch(), change.next().epoch() - 1));
     }
     change.check(committee);
+    checkLeavesQuorum(change.next(), committee);
     try (DataFolder data = files.openData()) {
-      if (change.next().survivors().contains(files.key().identity())
-          && !Consensus.remembersVotes(
-              EpochDisk.of(data.disk(), committee), files.voteMark().read())) {
-        throw new SetupException(
-            "not-a-survivor",
-            "this validator is named as a survivor, but its data folder is empty, was lost or damaged, or is an old copy. Approve a recovery without it");
+      if (change.next().survivors().contains(files.key().identity())) {
+        checkSurvived(files, data, committee);
       }
       TextFile.replace(
           pathOf(files), Json.toText(Json.object("change", Bytes.wrap(change.toPayload()))));
+    }
+  }
+
+  /**
+   * Refuses a recovery after which too few might be able to vote. It ends once a quorum has
+   * started, and a lost disk that starts later cannot vote until a quorum of the next committee is
+   * ready without it. A recovery that keeps the committee's size always passes.
+   */
+  public static void checkLeavesQuorum(Lineup next, Committee present) {
+    if (!next.isRecovery()) {
+      return;
+    }
+    long lostAndStaying =
+        next.members().stream()
+            .map(Member::identity)
+            .filter(it -> present.indexOf(it).isPresent() && !next.survivors().contains(it))
+            .count();
+    long lateMax = Math.min(lostAndStaying, present.faultsMax());
+    int outMax = present.followedBy(next.members(), present.start()).faultsMax();
+    if (lateMax > outMax) {
+      throw new SetupException(
+          "recover-first",
+          "this recovery could end without %d of the lost validators that stay, and the next committee can do without only %d. Recover without --remove, and change the committee afterwards"
+              .formatted(lateMax, outMax));
+    }
+  }
+
+  private static void checkSurvived(NodeFiles files, DataFolder data, Committee committee)
+      throws IOException {
+    if (!Consensus.remembersVotes(EpochDisk.of(data.disk(), committee), files.voteMark().read())) {
+      throw new SetupException(
+          "not-a-survivor",
+          "this validator is named as a survivor, but its data folder is empty, was lost or damaged, or is an old copy. Approve a recovery without it");
+    }
+    Optional<Path> doubt = data.copyWatch().doubt();
+    if (doubt.isPresent()) {
+      throw new SetupException(
+          "not-a-survivor",
+          "this validator is named as a survivor, but its data folder is a copy, and may lack final cuts. Approve a recovery without it. Only if it was copied after the original last ran, delete %s and run this again"
+              .formatted(doubt.get()));
     }
   }
 

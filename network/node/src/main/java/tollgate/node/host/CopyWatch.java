@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import tollgate.schema.TextFile;
 
@@ -42,14 +43,7 @@ public final class CopyWatch {
 
   /** Call it before the store is written. The answer stands until {@link #onTrusted}. */
   public boolean isCopy() throws IOException {
-    List<String> births = births();
-    if (births.isEmpty()
-        ? hasCopiedLogs()
-        : births.stream().anyMatch(name -> !name.equals(nameFor(name)))) {
-      TextFile.replace(verdict, "This folder was copied, and may lack its key's last votes.\n");
-      noteBirth();
-    }
-    if (!Files.exists(verdict)) {
+    if (doubt().isEmpty()) {
       return false;
     }
     LOG.log(
@@ -58,6 +52,18 @@ public final class CopyWatch {
             + " others have answered. If nothing was lost in copying, delete {0} and restart it",
         verdict);
     return true;
+  }
+
+  /** As {@link #isCopy}, with no warning: the file that an operator deletes to vouch for a copy. */
+  public Optional<Path> doubt() throws IOException {
+    List<String> births = births();
+    if (births.isEmpty()
+        ? hasCopiedLogs()
+        : births.stream().anyMatch(name -> !name.equals(nameFor(name)))) {
+      TextFile.replace(verdict, "This folder was copied, and may lack its key's last votes.\n");
+      noteBirth();
+    }
+    return Optional.of(verdict).filter(Files::exists);
   }
 
   /** For a store that has just been formatted, or from which this run has come to vote. */

@@ -248,6 +248,7 @@ final class CommitteeCommand {
   private static Committee checked(CommitteeChange change, NetworkFile network) {
     Committee committee = network.newCommittee();
     change.checkLineup(committee);
+    RecoveryOrder.checkLeavesQuorum(change.next(), committee);
     network.checkRoomFor(change.next());
     Founding.checkDistinct(NetworkFile.seatsOf(change.next()));
     return committee;
