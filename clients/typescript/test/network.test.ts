@@ -124,7 +124,10 @@ test("a payment runs once however often it is sent, and the command line accepts
 test("a short receipt is borne out by the full one, and the command line verifies it", async () => {
   // A validator that lags gets both forms at once, and gives the full one. So they take turns.
   let turns = 0;
-  const next = () => turns++ % net.network.validators.length;
+  const next = () => {
+    assert.ok(turns < 40 * net.network.validators.length, "short receipts seldom come");
+    return turns++ % net.network.validators.length;
+  };
   await until("a short receipt comes first", async () => {
     const client = new Client(net.network, { form: "short", patienceMs: 60_000, prefer: [next()] });
     const payment = transfer.call(net.network, paying(newPayee()));

@@ -81,13 +81,19 @@ class SubmitTest {
 
   @Test
   void afterSilenceTheSameIdGoesToAnotherRegion() {
-    reopen(PATIENT.withSilenceMs(200));
     network.get(0).onSubmit = _ -> Optional.empty();
-    Deployment deployment = deployment();
-    Result result = client.submit(deployment, List.of(0, 2, 1)).join();
-    assertThat(receiptOf(result).receipt().id()).isEqualTo(deployment.id());
-    // If validator 1 is slow as well, a later copy may be the first to be answered.
-    assertThat(result).matches(it -> it.validator() == 1 || it.attempts() > 2);
+    Supplier<Result> afresh =
+        () -> {
+          reopen(PATIENT.withSilenceMs(200));
+          Deployment deployment = deployment();
+          Result result = client.submit(deployment, List.of(0, 2, 1)).join();
+          assertThat(receiptOf(result).receipt().id()).isEqualTo(deployment.id());
+          return result;
+        };
+    // On a busy machine the second copy may be slow as well, and then shows nothing.
+    assertThat(Stream.generate(afresh).limit(50).filter(it -> it.attempts() == 2).findFirst())
+        .map(Result::validator)
+        .contains(1);
   }
 
   @Test
