@@ -3,8 +3,8 @@
 - Ids: `prover/try-skips-a-mark`
 - Status: open
 - Found by: a model, while it mended [half a call](fault-undoes-half-a-call.md)
-- Test: [`OpenBugsTest.aMarkInAnotherProgramThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) passes
-- Exposed: running contracts that pay outside a `try`, and record that inside it. The prover refuses a new one, unless another program keeps the mark, or only another version tests it
+- Test: [`OpenBugsTest.aMarkInAnotherProgramThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) and [`OpenBugsTest.aRetirementThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) are expected to fail. [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) passes
+- Exposed: running contracts that pay outside a `try`, and record that inside it. The prover refuses a new one, unless the mark is `retire()`, another program keeps it or only another version tests it, or the payment is a right that a later call cashes for a fixed amount
 - Meanwhile: prove the source again. Pay and record in one activation, by a join, with the payment inside the `try`
 
 **Cause.** The prover checked nothing under `try`. A caller fills the map, the `else` puts it back unmarked, and the gift stands. It was seen to prove, and not run.
@@ -17,3 +17,4 @@ and the call pays whichever branch runs, it refuses the source or the built prog
 **Cost.** Any `try` is taken to be able to fault. A log that shares one map or tuple with what is tested needs a field of its own. Of some 1,700 sources that proved, only this bug's own is refused.
 
 **What remains.** A call to an import under `try` may be a mark or a notice, and only that program's code tells which.
+A model tester was also paid twice, on four validators, where the mark was `retire()`, and where the payment was a place in a set that a later call tests (`break-prover5/try-skips-retire-or-credit`). The prover follows only sends, and only credits that reach an amount. There was no time left to mend these.

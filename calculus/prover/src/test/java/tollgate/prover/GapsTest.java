@@ -3,6 +3,7 @@ package tollgate.prover;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An `else` may add an entry, or pay, only if no call can have that entry out of sight. */
 class GapsTest {
@@ -99,12 +100,25 @@ class GapsTest {
           for (<- turn) { new r in { blank!(me, *r) | for (<- r) { for (@=me, @n <- rows) { if (n == 0) { PUT | turn!() } else { ROW { PUT | turn!() } } } } } }; Nil; proves
           PEEK { Nil } NOW { PUT | new r in { @"oracle"!(*r) | for (<- r) { ROW { PUT } } } }; Nil; proves
           rows!(me, 0) | new r in { @"oracle"!(*r) | for (<- r) { for (@=me, @n <- rows) { if (n == 0) { PUT } else { ROW { PUT } } } } }; Nil; another call may take
+          rows!(me, 0) | new r in { @"oracle"!(*r) | for (<- r) { for (@=me, @n <- rows) { if (n == 0) { PUT } else { PUT | ROW { Nil } } } } }; Nil; another call may take
+          rows!(me, 0) | new r in { @"oracle"!(*r) | for (<- r) { for (@=me, @n <- rows) { if (n == 0) { PUT } else { for (@=me, @z <- rows) { PUT } } } } }; Nil; another call may take
           ROW { PUT } NOW { if (to != me) { PUT } | for (<- oks) { ROW { PUT } } }; Nil; proves
           keep!(to) | for (@=me, @n <- rows) { for (@=to, _ <- rows) { PUT | rows!(to, n) } }; Nil; proves
           keep!(me) | for (@a, _ <- rows) { for (@b, _ <- rows) { emit((a, b)) } }; Nil; proves
           """)
   void thatHoldsWithAnyKeyAndThroughHelpers(String visit, String other, String verdict) {
     check(visit, other, verdict);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-lookups-pay-twice.md",
+      withExceptions = AssertionError.class)
+  void norDoesAnElseWaitForStateThatAnotherCallKeepsWhileItWaits() {
+    check(
+        "PEEK { Nil } NOW { for (<<- turn) { PUT | GIFT } }",
+        "for (<- turn) { new r in { @\"oracle\"!(*r) | for (<- r) { turn!() } } }",
+        "missing");
   }
 
   @Test

@@ -44,6 +44,19 @@ class OpenBugsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "journal/bugs/try-skips-a-mark.md", withExceptions = AssertionError.class)
+  void aRetirementThatACallerCanHaveSkippedIsRefused() {
+    String source =
+        """
+        new claim, pot in { publish claim | pot!(draw(payer, 900)) |
+          contract claim(@note: String) = { let @me <- caller() in for (@p <- pot) {
+            split p at 9 into gift, rest {
+              deposit(gift, me) | try { emit((note, note)) | retire() } else { pot!(rest) }
+            } else { pot!(p) } } } }""";
+    assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/fault-bars-the-way.md",
       withExceptions = AssertionError.class)

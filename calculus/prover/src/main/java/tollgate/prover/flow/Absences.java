@@ -94,7 +94,7 @@ public final class Absences {
     return isKeyed(taker.bind())
         && custody.standInsFor(taker.receive(), routes.of(taker.bind())).stream()
             // An entry that is put by for later asks nothing.
-            .filter(it -> longWaitsAround(it) == longWaitsAround(taker.receive()))
+            .filter(it -> !isPutBy(it, taker))
             .anyMatch(it -> !custody.differ(taker.bind().patterns(), it.arguments(), true));
   }
 
@@ -118,17 +118,26 @@ public final class Absences {
         .anyMatch(it -> it instanceof Proc.Send send && routes.of(send) == route);
   }
 
-  private long longWaitsAround(Proc proc) {
+  /** An answer may come at once, so it sets apart only an entry that was first found missing. */
+  private boolean isPutBy(Proc.Send send, Flow.Listener taker) {
+    boolean wasMissing =
+        flow.nesting().around(send).stream()
+            .anyMatch(it -> it.branch() == 1 && gaps.asksAgain(it.around(), taker));
+    return longWaitsAround(send, wasMissing) != longWaitsAround(taker.receive(), wasMissing);
+  }
+
+  private long longWaitsAround(Proc proc, boolean countsAnswers) {
     return flow.nesting().around(proc).stream()
-        .filter(it -> waits.mayLast(it) || awaitsOthers(it.taker()))
+        .filter(it -> waits.mayLast(it) || awaitsOthers(it.taker(), countsAnswers))
         .count();
   }
 
   /** For a key, or for another program's answer. */
-  private boolean awaitsOthers(Proc.@Nullable Receive wait) {
+  private boolean awaitsOthers(Proc.@Nullable Receive wait, boolean countsAnswers) {
     return wait != null
         && !isALookUp(wait)
-        && wait.binds().stream().anyMatch(it -> isKeyed(it) || isAnswered(it, wait));
+        && wait.binds().stream()
+            .anyMatch(it -> isKeyed(it) || (countsAnswers && isAnswered(it, wait)));
   }
 
   private boolean isAnswered(Proc.Bind bind, Proc.Receive wait) {
