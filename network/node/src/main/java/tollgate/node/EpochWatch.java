@@ -115,6 +115,7 @@ final class EpochWatch {
     asking--;
     if (heard.epochsSince(newest.network()) > 0) {
       newest = heard;
+      validator.onNewestCommittee(heard.committee());
       succession.onHandover(heard.network().handovers().get(files.network().handovers().size()));
     }
   }

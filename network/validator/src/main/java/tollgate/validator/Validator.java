@@ -86,6 +86,7 @@ public final class Validator implements Network.Receiver {
   private final ForkEvidence evidence;
   private final Readiness readiness;
   private long prunedHeight;
+  private boolean isOutOfNewest;
 
   /** Touches neither disk nor network until {@link #start}. */
   public Validator(
@@ -131,7 +132,7 @@ public final class Validator implements Network.Receiver {
         new Readiness(
             loop, consensus, executor, recovery, keeper, freshness, succession, this::hasLeft);
     var inquiries =
-        new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::hasLeft);
+        new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::isRetired);
     receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);
     shortReceipts =
         new ShortReceipts(certifier, receipts, consensus::shortCertificate, forkWatch::onServed);
@@ -179,6 +180,11 @@ public final class Validator implements Network.Receiver {
   /** Before the start: says which former validators may have history that no member has. */
   public void inheritFrom(List<Leaver> leavers) {
     keeper.backfill.inheritFrom(leavers);
+  }
+
+  /** Takes the newest committee that verified handovers show, however many epochs ahead. */
+  public void onNewestCommittee(Committee newest) {
+    isOutOfNewest = newest.indexOf(identity()).isEmpty();
   }
 
   public void start() {
@@ -340,8 +346,18 @@ public final class Validator implements Network.Receiver {
     readiness.tick();
   }
 
+  private PublicKey identity() {
+    return committee.members().get(self).identity();
+  }
+
+  /** Whether it has left with this epoch or a later one. Either way it stays in this one. */
+  private boolean isRetired() {
+    return hasLeft() || (isOutOfNewest && succession.handover().isPresent());
+  }
+
+  /** Only one that left with this epoch can have had every height of its time as a member. */
   private boolean hasLeft() {
-    PublicKey identity = committee.members().get(self).identity();
+    PublicKey identity = identity();
     return succession.handover().stream()
         .anyMatch(
             ended ->

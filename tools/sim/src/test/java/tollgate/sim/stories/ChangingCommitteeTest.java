@@ -36,6 +36,7 @@ import tollgate.protocol.Window;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.Phase;
+import tollgate.validator.Trail;
 import tollgate.validator.Validator;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.door.Admission;
@@ -140,6 +141,52 @@ final class ChangingCommitteeTest {
     rig.world.runFor(SECOND);
 
     assertThat(answers).singleElement().isInstanceOf(Answer.Withheld.class);
+  }
+
+  /** The handover of its own epoch still lists it, and it never enters the next. */
+  @Test
+  void oneThatWasRemovedTwoChangesLaterServesItsHeightsAndDeniesNoReceipt() {
+    EpochRig rig = new EpochRig(1, 4);
+    Machine away = removeTheFirstAfterAChangeThatItMisses(rig);
+    away.start();
+    rig.await("it hears of the changes", away::hasSeenTheEnd);
+    rig.world.runFor(10 * SECOND);
+    List<Answer<List<CutRecord>>> heights = new ArrayList<>();
+    List<Answer<Trail>> trails = new ArrayList<>();
+    away.validator().receipts().cuts(1, 1, heights::add);
+    away.validator().receipts().find(List.copyOf(rig.saved.keySet()).getLast(), trails::add);
+    rig.world.runFor(SECOND);
+
+    assertThat(heights)
+        .singleElement()
+        .matches(it -> it instanceof Answer.Given<List<CutRecord>>(var cuts) && cuts.size() == 1);
+    assertThat(trails).singleElement().isInstanceOf(Answer.Withheld.class);
+    assertThat(away.validator().phase()).isEqualTo(Phase.CATCHING_UP);
+  }
+
+  @Test
+  void onAnEmptyFolderSuchAOneDeniesNoHeight() {
+    EpochRig rig = new EpochRig(1, 4);
+    Machine away = removeTheFirstAfterAChangeThatItMisses(rig);
+    away.wipe(0);
+    away.start();
+    rig.await("it hears of the changes", away::hasSeenTheEnd);
+    List<Answer<List<CutRecord>>> answers = new ArrayList<>();
+    away.validator().receipts().cuts(1, 1, answers::add);
+    rig.world.runFor(SECOND);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Withheld.class);
+  }
+
+  private static Machine removeTheFirstAfterAChangeThatItMisses(EpochRig rig) {
+    rig.world.runFor(10 * SECOND);
+    rig.at(0).losePower();
+    for (List<Integer> keys : List.of(List.of(3, 2, 1, 0), List.of(3, 2, 1, 4))) {
+      int epoch = rig.handovers.size() + 1;
+      rig.propose(1, rig.change(keys));
+      rig.awaitEpoch(epoch);
+    }
+    return rig.at(0);
   }
 
   /** One that stays drops its connections as it moves on. A leaver keeps them. */

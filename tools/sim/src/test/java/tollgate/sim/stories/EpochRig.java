@@ -434,6 +434,7 @@ final class EpochRig {
       publish();
       var succession = validator().succession();
       if (epoch < handovers.size() && !cutOff.get(key) && world.random().nextInt(20) == 0) {
+        validator().onNewestCommittee(committee());
         succession.onHandover(handovers.get(epoch));
       }
       if (succession.mayMoveOn() && sitsIn(committee())) {
