@@ -9,6 +9,6 @@
 
 **Cause.** Configs were written only for stopped validators, and a new one always had the defaults.
 
-**Fix.** An option that would change a running member is refused as `already-running`, before any config is written. A member with no config and no history is made an archive if the host has one that has left.
+**Fix.** An option that would change a running member is refused as `already-running`, before any config is written. A member with no config and no history is made an archive if the host has one that has left, or [is yet to](early-successor-prunes.md).
 
 **Cost.** While a departed archive's key is in the folder, every joiner there becomes an archive. On another host, or under `node`, the operator sets `archive` for a successor, as the runbook now says.

@@ -217,7 +217,10 @@ public final class HostFolder {
         NodeConfig.Development.OFF);
   }
 
-  /** For a member with no config: an archive if it was one, or if it joins where one has left. */
+  /**
+   * For a member with no config: an archive if it was one, or may succeed one. A successor can join
+   * before the old one leaves.
+   */
   private NodeConfig newConfig(Path logs, String name, Options options) throws IOException {
     NodeConfig config = firstConfig(name, options.data());
     boolean isArchive = RetentionMark.keepsAll(config);
@@ -228,8 +231,10 @@ public final class HostFolder {
             "%s is of an earlier release, and only its config says whether it is an archive's. Put that in %s, or give --archive or --prune-archive, which hold for all on this host"
                 .formatted(config.data(), logs.resolve(name)));
       }
+      PublicKey key = tenureOf(name).seat().member().identity();
+      boolean isJoiner = network.withHandovers(List.of()).indexOf(key).isEmpty();
       for (String other : tenures.keySet()) {
-        isArchive |= tenureOf(other).hasLeft() && isArchive(logs, other, options);
+        isArchive |= (isJoiner || tenureOf(other).hasLeft()) && isArchive(logs, other, options);
       }
     }
     return isArchive ? config.asArchive() : config;

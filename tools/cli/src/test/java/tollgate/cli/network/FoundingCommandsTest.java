@@ -241,6 +241,25 @@ class FoundingCommandsTest {
     }
   }
 
+  @Test
+  void aSuccessorThatJoinsBeforeTheArchiveLeavesIsOneToo() throws IOException {
+    inventory("host,region\nlocalhost,here\n", new LoopbackPorts().take(4), 2);
+    Path data = dir.resolve("data");
+    Path logs = dir.resolve("logs");
+    host("format", "--data", data);
+    try {
+      host(
+          "start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--archive", "--ready");
+      addToTheHost("heir", 2);
+      host("format", "--data", data, "--only", "heir");
+      host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1");
+      assertThat(NodeConfig.read(logs.resolve("heir/config.json")).retention().isArchive())
+          .isTrue();
+    } finally {
+      host("stop", "--logs", logs);
+    }
+  }
+
   /** Starts and stops the host's validator with the logs folder of this name. */
   private NodeConfig runOnce(String name, Object... options) throws IOException {
     Path logs = dir.resolve(name);
