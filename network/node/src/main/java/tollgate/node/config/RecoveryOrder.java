@@ -71,12 +71,13 @@ public final class RecoveryOrder {
 
   private static void checkSurvived(NodeFiles files, DataFolder data, Committee committee)
       throws IOException {
+    // First, since reading the vote log changes the times by which a copy may be known.
+    Optional<Path> doubt = data.copyWatch().doubt();
     if (!Consensus.remembersVotes(EpochDisk.of(data.disk(), committee), files.voteMark().read())) {
       throw new SetupException(
           "not-a-survivor",
           "this validator is named as a survivor, but its data folder is empty, was lost or damaged, or is an old copy. Approve a recovery without it");
     }
-    Optional<Path> doubt = data.copyWatch().doubt();
     if (doubt.isPresent()) {
       throw new SetupException(
           "not-a-survivor",

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -82,6 +84,29 @@ class RecoveryRefusalsTest {
 
     assertThat(recover(change, 1).exitCode()).isZero();
     assertThat(recover(change, 2).exitCode()).isZero();
+  }
+
+  /** Reading a vote log cuts off the zeros that it has in reserve, and so dates it anew. */
+  @Test
+  void aBackupOfAnEarlierReleaseIsNoSurvivorEither() throws Exception {
+    Path change = approved(4, 2, 0, 0);
+    Path store = validators.get(1).config().data().resolve("store");
+    try (var births = Files.newDirectoryStream(store, "born-*")) {
+      for (Path birth : births) {
+        Files.delete(birth);
+      }
+    }
+    try (var logs = Files.newDirectoryStream(store, "votes-v1-*")) {
+      Path log = logs.iterator().next();
+      Files.write(log, new byte[4096], StandardOpenOption.APPEND);
+      Files.setLastModifiedTime(log, (FileTime) Files.getAttribute(log, "creationTime"));
+    }
+    // Longer than copying a log may take.
+    Thread.sleep(300);
+
+    Call refused = recover(change, 1);
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(refused.out()).contains("is a copy");
   }
 
   /** Leaves what copying does: a file that is not named after its own birth. */
