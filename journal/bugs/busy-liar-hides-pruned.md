@@ -5,7 +5,7 @@
 - Found by: a model developer, as the cost of [another fix](crowded-archive-is-skipped.md)
 - Test: [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail
 - Exposed: followers from `0.0` or a pruned height, and readers at the end of a history, while a validator lies, or is up and not ready
-- Meanwhile: start at a height that validators keep, which is `retainedFromHeight` in `/v1/status`. Nothing is missed in silence
+- Meanwhile: start from what validators keep: the cursor is `retainedFromHeight` in `/v1/status`, less one. Nothing is missed in silence
 
 **How it shows.** Three validators have pruned, and the fourth answers `busy` to every page. The read ends as `not-ready`, each time. It should say `pruned`, or from `0.0` go on where the three have receipts.
 

@@ -16,7 +16,7 @@ export class Denials {
     this.#deniers.add(validator);
     const earlier = this.#byCode.get(problem.code);
     // One that has admitted a deployment, or has heights before a gap, knows more than others.
-    const knowsMore = earlier?.problem.reason === "pending" || earlier?.problem.reason === "gap";
+    const knowsMore = earlier?.problem.reason === (problem.code === "pruned" ? "gap" : "pending");
     this.#byCode.set(problem.code, {
       problem: knowsMore ? earlier.problem : problem,
       count: (earlier?.count ?? 0) + 1,

@@ -111,8 +111,7 @@ export class Histories {
         };
         const page = await read().catch(async (thrown: unknown) => {
           if (!isPruned(thrown)) throw thrown;
-          const end = peer.status(request).then((status) => leg.endOfLack(status));
-          throw new Lack(thrown, await end.catch(() => leg.end));
+          throw new Lack(thrown, leg.endOfLack(await peer.status(request)));
         });
         return { ...page, more: page.more || isOld };
       };

@@ -7,6 +7,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Bell } from "../src/bell.js";
 import { Encoder } from "../src/codec.js";
+import { Denials } from "../src/denials.js";
 import { SEATS } from "../src/followers.js";
 import { Histories } from "../src/histories.js";
 import { type History, Pages } from "../src/history.js";
@@ -228,6 +229,34 @@ test("an archive that is crowded is asked again, and is not taken to have pruned
     const crowded = onlyAt(/history/, (...asked) => (left-- > 0 ? setback : passingOn)(...asked));
     const { client } = await clientOf(net.network, t, [crowded, ...pruned]);
     assert.deepEqual(await heardBy(client, AbortSignal.timeout(30_000), "0.0"), cursors);
+  }
+});
+
+test("one that fails to say where its history begins is asked again", async (t) => {
+  const pruned = Array<StandIn>(3).fill(keepingFrom(heightAt(all.length - 1) + 1));
+  for (const setback of [saying(429, "busy"), hangingUp]) {
+    let pages = 0;
+    const faltering: StandIn = (response, asked) => {
+      if (asked.url.pathname.endsWith("history")) pages++;
+      if (asked.url.pathname !== "/v1/status" || pages !== 1)
+        return keepingFrom(heightAt(0))(response, asked);
+      pages++;
+      return setback(response, asked);
+    };
+    const { client } = await clientOf(net.network, t, [faltering, ...pruned]);
+    assert.deepEqual(await heardBy(client, undefined, "0.0"), cursors);
+  }
+});
+
+test("a reason of another code hides nothing", () => {
+  for (const [code, kept, other] of [
+    ["pruned", "gap", "pending"],
+    ["unknown", "pending", "gap"],
+  ] as const) {
+    const denials = new Denials();
+    for (const [i, reason] of [other, kept, other].entries())
+      denials.hear(String(i), new ApiError(code, "", reason));
+    assert.equal(denials.commonest?.problem.reason, kept);
   }
 });
 

@@ -38,8 +38,9 @@ final class Denials {
 
   /** One that has admitted a deployment, or has heights before a gap, knows more than others. */
   private static Denial join(Denial earlier, Denial later) {
-    String reason = earlier.problem().reason();
-    boolean knowsMore = reason.equals(Problem.PENDING.reason()) || reason.equals(Problem.GAP);
+    boolean isPruned = earlier.problem().code() == ErrorCode.PRUNED;
+    String telling = isPruned ? Problem.GAP : Problem.PENDING.reason();
+    boolean knowsMore = earlier.problem().reason().equals(telling);
     return new Denial((knowsMore ? earlier : later).problem(), earlier.count() + 1);
   }
 }

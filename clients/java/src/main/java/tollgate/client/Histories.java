@@ -208,8 +208,8 @@ final class Histories {
       return CompletableFuture.failedFuture(thrown);
     }
     return validator
-        .status()
-        .handle((status, _) -> status == null ? leg.end() : leg.endOfLack(status))
+        .claimedStatus()
+        .thenApply(leg::endOfLack)
         .thenCompose(end -> CompletableFuture.failedFuture(new ApiException(problem, end)));
   }
 }

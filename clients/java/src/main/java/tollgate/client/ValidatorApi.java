@@ -121,7 +121,7 @@ public final class ValidatorApi {
   }
 
   /** One that is filling or catching up gives its status with a 503. Other errors stay errors. */
-  private CompletableFuture<Status> claimedStatus() {
+  CompletableFuture<Status> claimedStatus() {
     return line.read(Call.get("/v1/status").forJson(), 0)
         .thenCompose(
             response ->

@@ -31,6 +31,7 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
+import tollgate.schema.Json;
 import tollgate.schema.Problem;
 
 /** Pages and news with one validator of four that lies, or is stale. */
@@ -345,6 +346,23 @@ class HistoryTest {
     try (Client hasty = hastyClientThatHasHeardFrom(0)) {
       assertThat(hasty.news(SUBJECT, "0.0", 0).handle((page, _) -> page).join()).isNull();
     }
+  }
+
+  @Test
+  void oneThatFailsToSayWhereItsHistoryBeginsIsAskedAgain() {
+    IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
+    ledger.serveFrom(network.get(0), 4);
+    var honest = network.get(0).routes;
+    byte[] busy = Json.toBytes(new Problem(ErrorCode.BUSY, "later").toJson());
+    network.get(0).codeOfStatus = 429;
+    AtomicInteger pages = new AtomicInteger();
+    network.get(0).routes =
+        uri -> {
+          pages.addAndGet(uri.getPath().endsWith("/history") ? 1 : 0);
+          boolean fails = uri.getPath().equals("/v1/status") && pages.compareAndSet(1, 2);
+          return fails ? Optional.of(busy) : honest.apply(uri);
+        };
+    assertThat(followed("0.0")).isEqualTo(all.subList(6, all.size()));
   }
 
   @Test

@@ -162,6 +162,9 @@ public final class Lookups {
       first = Math.min(first, kept.high());
     } else if (cursor.equals(Cursor.START)) {
       first = kept.low();
+    } else {
+      // The genesis has no receipts.
+      first = Math.max(first, 1);
     }
     Span span = kept.spanAt(first).orElse(null);
     if (span == null) {

@@ -94,6 +94,15 @@ class ShelfTest {
     assertThat(lookups.about(purse, first.next(), order, 999).lacking()).isEqualTo(gap);
   }
 
+  @Test
+  void aCursorWithinTheGenesisSkipsNothingThatIsPruned() {
+    Shelf shelf = open(disk, ROOMY);
+    all.subList(200, TOP + 1).forEach(shelf::add);
+    Subject purse = Subject.topic(Records.purse(3));
+    Page page = new Lookups(shelf).about(purse, new Cursor(0, 1), Order.OLDEST_FIRST, 9);
+    assertThat(page.lacking()).isEqualTo(new Gap(0, 199));
+  }
+
   @ParameterizedTest
   @EnumSource
   void heightsWhoseCertificateLiesInAGapArePartOfIt(Order order) {
