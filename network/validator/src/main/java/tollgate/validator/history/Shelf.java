@@ -53,7 +53,8 @@ final class Shelf {
     settled.open();
     List<Wreck> damaged = new ArrayList<>(Wreck.unreadOn(disk));
     List<Wreck> spare = new ArrayList<>();
-    for (long serial : Volume.NAMES.sealed(disk)) {
+    List<Long> sealed = Volume.NAMES.sealed(disk);
+    for (long serial : sealed) {
       nextSerial = serial + 1;
       try {
         Volume volume = Volume.openSealed(disk, serial);
@@ -68,7 +69,13 @@ final class Shelf {
     for (long serial : Volume.NAMES.unsealed(disk)) {
       nextSerial = Math.max(nextSerial, serial + 1);
       try {
-        takeUp(Volume.openUnsealed(disk, serial, salt), spare);
+        Volume volume = Volume.openUnsealed(disk, serial, salt);
+        if (sealed.contains(serial)) {
+          // A restore has laid two runs' files together. Sealing this would replace the other.
+          spare.add(volume.abandon());
+        } else {
+          takeUp(volume, spare);
+        }
       } catch (MalformedException damage) {
         warnOf(damage);
         damaged.add(new Wreck(disk, Volume.NAMES.of(serial) + FramedFile.UNSEALED));

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.host.Disk;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Effects;
@@ -269,6 +270,32 @@ class ShelfTest {
     assertThat(open(disk, Retention.ARCHIVE).coverage().gaps())
         .singleElement()
         .matches(gap -> gap.fromHeight() == gap.toHeight());
+  }
+
+  /** Each run numbers its volumes from 0. Either's may be the one that is sealed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFilesOfTwoRunsThatAreLaidTogetherLoseNoHeight(boolean isOlderSealed) {
+    int split = isOlderSealed ? TOP - 20 : 20;
+    MemoryDisk other = new MemoryDisk();
+    all.subList(0, split).forEach(open(disk, ROOMY)::add);
+    all.subList(split, TOP + 1).forEach(open(other, ROOMY)::add);
+    for (String name : other.names()) {
+      Disk.File file = other.open(name);
+      disk.open(name).append(file.read(0, (int) file.size()));
+    }
+    assertThat(disk.names()).contains(Volume.NAMES.of(0), Volume.NAMES.of(0) + ".open");
+
+    Shelf shelf = open(disk, ROOMY);
+    // Heights that touch no volume make it seal those that are open.
+    List<CutRecord> later = Records.upTo(TOP + 9).all;
+    IntStream.of(3, 6, 9).forEach(above -> shelf.add(later.get(TOP + above)));
+    for (Lookups lookups : List.of(new Lookups(shelf), new Lookups(open(disk, ROOMY)))) {
+      for (CutRecord record : all) {
+        record.receipts().forEach(it -> assertThat(lookups.receiptsOf(it.id())).hasSize(1));
+      }
+      assertThat(lookups.cuts(0, TOP + 1)).isEqualTo(all);
+    }
   }
 
   @Test
