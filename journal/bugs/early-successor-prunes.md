@@ -11,4 +11,4 @@
 
 **Fix.** A key that is no founder's, with no config and no history, is made an archive if its host has one, member or not.
 
-**Cost.** Every joiner on an archive's host becomes an archive. `pruneArchive` in its config ends that.
+**Cost.** Every joiner on an archive's host becomes an archive. `pruneArchive` in place of `archive` in its config ends that.

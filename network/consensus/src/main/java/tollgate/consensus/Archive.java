@@ -106,6 +106,10 @@ final class Archive {
     log.sync();
   }
 
+  void close() {
+    log.close();
+  }
+
   /**
    * Any thread may call this.
    *

@@ -54,10 +54,13 @@ public final class Consensus {
   }
 
   /**
-   * Whether a stopped validator's disk has never been lost, or has caught up since, and reaches a
-   * view in which its key is known to have voted.
+   * Whether a stopped validator's disk has never been lost or damaged, or has caught up since, and
+   * reaches a view in which its key is known to have voted.
    */
   public static boolean remembersVotes(Disk disk, long votedView) {
+    if (VoteLog.isIntact(disk)) {
+      new Archive(disk, () -> VoteLog.markLost(disk)).close();
+    }
     return VoteLog.reaches(disk, votedView);
   }
 

@@ -86,7 +86,7 @@ final class VoteLog {
 
   /** See {@link Consensus#remembersVotes}. */
   static boolean reaches(Disk disk, long view) {
-    if (!disk.names().contains(INTACT_MARK)) {
+    if (!isIntact(disk)) {
       return false;
     }
     LongSummaryStatistics views = new LongSummaryStatistics();
@@ -97,20 +97,24 @@ final class VoteLog {
             (_, record) -> views.accept(viewOf(Decoder.whole(record, VoteLog::decode))),
             () -> markLost(disk))
         .close();
-    return disk.names().contains(INTACT_MARK) && views.getMax() >= view;
+    return isIntact(disk) && views.getMax() >= view;
+  }
+
+  static boolean isIntact(Disk disk) {
+    return disk.names().contains(INTACT_MARK);
   }
 
   /** Whether it was found intact, and has not been marked as lost since. */
   boolean wasIntact() {
-    return !wasEmpty && disk.names().contains(INTACT_MARK);
+    return !wasEmpty && isIntact(disk);
   }
 
   void markLost() {
     markLost(disk);
   }
 
-  private static void markLost(Disk disk) {
-    if (disk.names().contains(INTACT_MARK)) {
+  static void markLost(Disk disk) {
+    if (isIntact(disk)) {
       disk.delete(INTACT_MARK);
       disk.syncNames();
     }

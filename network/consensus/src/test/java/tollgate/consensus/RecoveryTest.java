@@ -170,6 +170,15 @@ final class RecoveryTest {
   }
 
   @Test
+  void aDiskWithADamagedCutDoesNotPassForWhole() {
+    Member member = busy(4).get(1);
+    member.loop.kill();
+    assertThat(Consensus.remembersVotes(member.disk, 0)).isTrue();
+    member.disk.corrupt("cuts-v1-0000000000000000000", 300);
+    assertThat(Consensus.remembersVotes(member.disk, 0)).isFalse();
+  }
+
+  @Test
   void aValidatorBehindThePrunedHistoryAsksForASnapshot() {
     Cluster cluster = busy(7);
     Member member = cluster.get(3);
