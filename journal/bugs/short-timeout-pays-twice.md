@@ -18,6 +18,7 @@ and advises `until now()`, alone or as a second question in the `else`. It passe
 
 **Rejected.** Refusing every `else` that adds what its `for` waits for. That is also how a default verdict and a waiting room are written, and both are safe.
 
-**Cost.** Of some 1,700 sources that proved, from the manuals, the examples, the tests and the finds, only this bug's own is refused.
+**Cost.** Of some 1,700 sources that proved, from the manuals, the examples, the tests and the finds, only this bug's own is refused. A model tester was also refused a safe rental whose timeout refunds.
+A refund out of the state cannot be told from a gift, so that stays. A rental proves if it keeps the payment in hand while it waits, and its `else` gives that back.
 
 **What remains.** An `else` that answers "missing" cannot be told from one that answers "busy", nor one that credits a balance from one that puts a lock back. A timeout that pays and adds nothing is not checked against another version of its contract.

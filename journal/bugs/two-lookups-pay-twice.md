@@ -1,10 +1,10 @@
 # A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing
 
-- Ids: `programs4/two-lookups-pay-twice`
+- Ids: `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts`
 - Status: open
 - Found by: a model tester, and generated histories
-- Test: [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail, and so is [`GapsTest.norDoesAnElseWaitForStateThatAnotherCallKeepsWhileItWaits`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java). [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) passes
-- Exposed: running contracts that wait `until now()` with another entry in hand, even on an idle network, or that send an empty entry with no state in hand, once a long call is passed. A one-time payment can be made again. The prover refuses many new ones. It still accepts an `else` that waits for other state, such as a pot, a pause flag or an approval, before it adds the entry; an empty entry that a join takes; an answer that may be the contract's own or an import's; and a wait in another version
+- Test: [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`GapsTest.anElseWaitsOnlyForWhatIsSureToBeThere`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.aJoinIsNoTurnForAnEmptyEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) pass
+- Exposed: running contracts that wait `until now()` with another entry in hand, even on an idle network, or that send an empty entry with no state in hand, once a long call is passed. A one-time payment can be made again. The prover refuses a new one, unless the wait is in another version, or the `else` only answers "missing" or writes other state
 - Meanwhile: prove the source again. Add a missing entry in the `else` itself, before any wait. Or take a turn first, and test with an empty entry, as `examples/large/registry.rho` does
 
 **How it showed.** A bank's `transfer` took the sender's account and looked for the payee's, both with `until now()`. Three transfers to a missing payee and an `open` in one cut paid the sender's welcome gift again.
@@ -17,9 +17,17 @@ So where an `else` adds the entry or pays from the state, it now refuses any wai
 An empty entry is also known by the second `for`, which throws it away. None of some 1,700 sources that proved is refused for either.
 A first version took a stack in a collection for such a wait in a built program, where its name is like any other.
 
-It still does not see a wait that only another version makes, or an `else` that only answers "missing" or writes other state, beyond the two first shapes. It trusts that an entry is there under a key that came from the state, or under the key of the entry in hand.
-A model tester then showed five plain programs that prove and pay a gift twice on four validators (`break-prover5/lookup-waits-the-prover-trusts`). The prover trusts that state which the root once sent is there, though another call may keep it,
-and that a local name with a send of its own is answered at once. It does not check an empty entry that a join takes. There was no time left to mend these.
+**Waits that it trusted.** A model tester then showed five plain programs that proved and paid a gift twice on four validators. The prover listed the waits that may last, and trusted the rest:
+state that the root once sent, though another call may keep it or it is a flag with the wrong value; an entry under a stored key or under the key in hand, such as an approval; and a local name with any send of its own.
+Now a wait may last unless it is shown to end at once (`Stalls`), by the manual's four rules. Waits that need one another count as lasting. A contract's or a repeating join's wait is checked like any other.
+An empty entry that a join takes is refused too, unless the join merges two entries with one key, or waits for something else and takes no second entry.
+
+A first version refused a wait for state that is named after `keeps`, since the next version can get that name.
+
+**Cost.** With such an entry in hand, a call may not wait for a pot that another call takes for good without `retire()`, or for a second entry that can be removed or has a stored key, even where the author knows that it is there.
+Of some 1,600 sources that proved, this bug's own is refused, and two generated ones that wait for an entry which another call posts.
+
+**What remains.** The prover does not see a wait that only another version makes, or an `else` that only answers "missing" or writes other state, beyond the two first shapes. It takes any unkeyed state for a turn, though two messages there would let two calls in.
 
 **A regression.** So that a contract could mark an entry as busy and take it again after an import's answer, any such answer was taken to set an entry apart from an empty one. The same tester had two calls paid through that.
 It now counts only for an entry that was first found missing.

@@ -3,7 +3,6 @@ package tollgate.prover;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An `else` may add an entry, or pay, only if no call can have that entry out of sight. */
 class GapsTest {
@@ -15,8 +14,8 @@ class GapsTest {
     String bodies = visit + other;
     String source =
         """
-        new visit, other, rows, oks, keep, blank, turn, pot in {
-          publish visit | publish other | turn!() | pot!(draw(payer, 900)) | %s %s
+        new visit, other, rows, oks, keep, blank, turn, paused, pot in {
+          publish visit | publish other | turn!() | paused!(false) | pot!(draw(payer, 900)) | %s %s
           contract visit(@to: Address, ret) = { let @me <- caller() in { %s } } |
           contract other(@to: Address) = { let @me <- caller() in { %s } } }"""
             .formatted(
@@ -24,6 +23,7 @@ class GapsTest {
                 bodies.contains("blank") ? "contract blank(@k, r) = { rows!(k, 0) | r!() } |" : "",
                 visit,
                 other)
+            .replace("ASK", "new r in { @\"oracle\"!(*r) | for (<- r)")
             .replace("ROW", "for (@=me, _ <- rows)")
             .replace("PEEK", "for (@=me, _ <<- rows)")
             .replace("PUT", "rows!(me, 1)")
@@ -110,15 +110,98 @@ class GapsTest {
     check(visit, other, verdict);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/two-lookups-pay-twice.md",
-      withExceptions = AssertionError.class)
-  void norDoesAnElseWaitForStateThatAnotherCallKeepsWhileItWaits() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { ASK { turn!() } } }; missing
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { ASK { retire() } } }; missing
+          for (<<- turn) { PUT | GIFT }; if (me == to) { for (<- turn) { Nil } } else { turn!() }; missing
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { if (me == to) { turn!() } }; missing
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { match to { =me => turn!() } }; missing
+          for (<<- turn) { PUT | GIFT }; if (me == to) { oks!() } else { for (<- turn) { for (<<- oks) { turn!() } } }; missing
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { PEEK { turn!() } }; missing
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { for (@p <- pot) { pot!(p) | turn!() } } | for (@p <- pot) { ASK { pot!(p) } } }; missing
+          for (@p <- pot) { PUT | pot!(p) }; for (@p <- pot) { ASK { pot!(p) } } }; missing
+          for (@=me <- oks) { PUT | GIFT }; oks!(to); missing
+          for (@=me <<- oks) { PUT | GIFT }; oks!(to); missing
+          for (@false <<- paused) { PUT | GIFT }; for (_ <- paused) { paused!(true) | ASK { for (_ <- paused) { paused!(false) } } } }; missing
+          new a in { for (@b <- paused) { paused!(*a) | if (b != false) { @b!() } } | for (<- a) { PUT | GIFT } }; Nil; missing
+          for (@false <<- paused) { PUT | GIFT }; for (_ <- paused) { paused!(me == to) }; missing
+          for (@true <<- paused) { PUT | GIFT }; for (_ <- paused) { paused!(true) }; missing
+          for (@k <<- paused) { for (@=k, _ <<- oks) { PUT | GIFT } }; oks!(me == to, 1); missing
+          oks!(to, 1) | for (@=me, _ <<- oks) { PUT | GIFT }; oks!(to, 1); missing
+          new a in { if (me == to) { a!() } else { @"oracle"!(*a) } | for (<- a) { PUT | GIFT } }; Nil; missing
+          new a in { @"oracle"!(*a) | if (me == to) { a!() } | for (<- a) { PUT | GIFT } }; Nil; missing
+          new a in { oks!(*a) | for (<- a) { PUT | GIFT } }; for (b <- oks) { b!() }; missing
+          new a in { oks!(*a) | for (<- a) { PUT | GIFT } }; for (b <<- oks) { b!() }; missing
+          new a in { @"oracle"!(*a) | contract a() = { PUT | GIFT } }; Nil; missing
+          new a in { a!() | for (<= a & <= oks) { PUT | GIFT } }; oks!(); missing
+          PUT | deposit(draw(payer, 9, 900), me); deposit(draw(payer, 1, 5), to); proves
+          for (@p <- pot) { PUT | pot!(join(p, draw(payer, 9, 900))) }; GIFT; proves
+          for (@b: Bool <- paused & <- turn) { PUT | paused!(b) | turn!() }; for (@b <- paused) { match b { true => paused!(false)  false => paused!(true) } }; proves
+          PUT | for (<<- turn) { GIFT }; for (<- turn) { ASK { turn!() } } }; proves
+          PUT | for (@=me <- oks) { GIFT }; oks!(to); proves
+          PUT | for (@false <<- paused) { GIFT }; for (_ <- paused) { paused!(me == to) }; proves
+          for (@no <<- paused) { if (not no) { PUT | GIFT } }; for (_ <- paused) { paused!(me == to) }; proves
+          for (@false <<- paused) { PUT | GIFT }; for (@was <- paused) { paused!(was) }; proves
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { turn!() | ASK { Nil } } }; proves
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { if (me == to) { turn!() } else { retire() } }; proves
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { for (@p <- pot) { pot!(p) | turn!() } }; proves
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { new a in { a!(9) | contract a(@n) = { if (n > 0) { a!(n - 1) } else { turn!() } } } }; proves
+          for (@p <- pot) { PUT | pot!(p) }; for (@p <- pot) { deposit(p, payer) | pot!(()) }; proves
+          new a in { for (<<- turn) { a!() } | for (<- a) { PUT | GIFT } }; Nil; proves
+          """)
+  void anElseWaitsOnlyForWhatIsSureToBeThere(String otherwise, String other, String verdict) {
+    check("PEEK { Nil } NOW { " + otherwise + " }", other, verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          PUT | oks!(me, 0); Nil; proves
+          PUT; oks!(to, 0); missing
+          PUT | oks!(to, 0); Nil; missing
+          PUT | oks!(me, 0); for (@=to, _ <- oks) { Nil }; missing
+          PUT | oks!(me, 0); for (@=to, @n <- oks) { oks!(me, n) }; missing
+          PUT | oks!(me, 0); for (@=to, @n <- oks) { ASK { oks!(to, n) } } }; missing
+          """)
+  void aSecondEntryIsThereIfItComesAndStaysWithTheFirst(String adds, String other, String verdict) {
     check(
-        "PEEK { Nil } NOW { for (<<- turn) { PUT | GIFT } }",
-        "for (<- turn) { new r in { @\"oracle\"!(*r) | for (<- r) { turn!() } } }",
-        "missing");
+        "ROW { for (@=me, @n <- oks) { PUT | oks!(me, 1) } } NOW { GIFT | " + adds + " }",
+        other,
+        verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          rows!(me, 0) | for (@=me, @n <- rows & <- turn) { if (n == 0) { PUT | turn!() | GIFT } else { ROW { PUT | turn!() } } }; another call may take
+          rows!(me, 0) | for (@=me, @n <- rows & <- turn) { turn!() | if (n == 0) { PUT | GIFT } else { PUT | ROW { Nil } } }; another call may take
+          rows!(me, 0) | for (@=me, @n <- rows & @=me <- oks) { if (n == 0) { PUT | GIFT } else { for (@=me, @z <- rows) { PUT } } }; another call may take
+          rows!(me, 0) | rows!(to, 0) | for (@=me, @a <- rows & @=to, @b <- rows) { if (a == 0) { PUT | GIFT } else { ROW { PUT } } }; another call may take
+          new r in { blank!(me, *r) | for (<- r & @=me, @n <- rows) { if (n == 0) { PUT | GIFT } else { for (@=me, _ <- rows & @p <- pot) { PUT | pot!(p) } } } }; another call may take
+          for (<- turn) { rows!(me, 0) | for (@=me, @n <- rows & @p <- pot) { pot!(p) | if (n == 0) { PUT | turn!() } else { ROW { PUT | turn!() } } } }; proves
+          PUT | for (@=me, @a <- rows & @=me, @b <- rows) { PUT }; proves
+          PUT | for (@=me, @n <- rows & @=me <- oks) { emit(n) }; proves
+          """)
+  void aJoinIsNoTurnForAnEmptyEntry(String visit, String verdict) {
+    check(visit, "oks!(to)", verdict);
+  }
+
+  @Test
+  void stateThatAnUpgradeWouldKeepIsThereInTheFirstVersion() {
+    AbsencesTest.assertVerdict(
+        """
+        new visit, rows, turn in { publish visit | turn!() |
+          upgradable<80> contract visit(@n: Int) keeps rows, turn = {
+            for (@=n <- rows) { for (<- turn) { turn!() | rows!(n) } } until now() else { rows!(n) | emit(n) } } }""",
+        "proves");
   }
 
   @Test

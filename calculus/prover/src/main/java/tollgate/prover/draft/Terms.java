@@ -323,10 +323,16 @@ public final class Terms {
     if (proc instanceof Proc.Par par) {
       return par.parts().stream().filter(it -> mayMove(it, stack)).toList();
     }
-    boolean hasBothBools =
-        Stream.of(true, false)
-            .allMatch(it -> patterns(proc).contains(new Pattern.Literal(new Data.Bool(it))));
-    return children(hasBothBools ? proc : orElse(proc, () -> Proc.NIL));
+    return children(mayFindNoCase(proc) ? orElse(proc, () -> Proc.NIL) : proc);
+  }
+
+  /** Whether it is a {@code match} that has no case for all values, nor one for each Bool. */
+  public static boolean mayFindNoCase(Proc proc) {
+    List<Pattern> cases = patterns(proc);
+    return proc instanceof Proc.Match
+        && cases.stream().noneMatch(Terms::matchesAll)
+        && !Stream.of(true, false)
+            .allMatch(it -> cases.contains(new Pattern.Literal(new Data.Bool(it))));
   }
 
   /** Gives a {@code match} that may find no case a last one. Any other process stays as it is. */

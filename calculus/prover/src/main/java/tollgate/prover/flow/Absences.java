@@ -2,6 +2,7 @@ package tollgate.prover.flow;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
@@ -17,13 +18,14 @@ import tollgate.prover.draft.Terms;
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
 public final class Absences {
   private static final String ADVICE =
-      "Let each call that uses these entries take a turn first, with `for (<- turn)`, and put it back last, but before any wait for another call. Meanwhile learn that an entry is missing by sending an empty one, as examples/large/registry.rho does. Or put one entry back before looking for the next. To accept the risk, add --allow-faults.";
+      "Let each call that uses these entries take a turn first, with a `for (<- turn)` of its own, and put it back last, but before any wait for another call. Meanwhile learn that an entry is missing by sending an empty one, as examples/large/registry.rho does. Or put one entry back before looking for the next. To accept the risk, add --allow-faults.";
 
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
   private final Waits waits;
   private final Sequels sequels;
+  private final Holders holders;
   private final Gaps gaps;
 
   private Absences(Flow flow, Routes routes, Publishers publishers) {
@@ -33,7 +35,8 @@ public final class Absences {
     this.custody = new Custody(flow, routes);
     this.waits = new Waits(flow, routes, custody, triggers);
     this.sequels = new Sequels(flow, routes, custody, triggers);
-    this.gaps = new Gaps(flow, routes, custody, triggers, publishers);
+    this.holders = new Holders(flow, routes, custody, sequels);
+    this.gaps = new Gaps(flow, routes, custody, triggers, holders, publishers);
   }
 
   public static void check(Flow flow, Routes routes, Publishers publishers) {
@@ -80,14 +83,30 @@ public final class Absences {
 
   private void checkStandIn(Flow.Listener taker) {
     Route route = routes.of(taker.bind());
-    // A join merges two entries, or waits for something else.
     if (custody.turnsAt(taker.receive()).isEmpty()
         && custody.isState(route)
-        && taker.receive().binds().size() == 1
-        && (followsItsOwnEntry(taker) || (dropsASecond(taker) && followsASend(taker)))) {
+        && !merges(taker)
+        && ((followsItsOwnEntry(taker) && (!joinsALongWait(taker) || !secondsOf(taker).isEmpty()))
+            || (dropsASecond(taker) && followsASend(taker)))) {
       throw objection(
           taker.receive(), "another call may take the entry that this one has sent on `%s`", route);
     }
+  }
+
+  /** Whether it is a join of two messages with one key. */
+  private boolean merges(Flow.Listener taker) {
+    return bindsFor(taker, taker.receive()).count() > 1;
+  }
+
+  private Stream<Proc.Bind> bindsFor(Flow.Listener taker, Proc.Receive wait) {
+    return wait.binds().stream().filter(it -> holders.asksAgain(it, wait, taker));
+  }
+
+  /** An entry may be put by until another message comes. */
+  private boolean joinsALongWait(Flow.Listener taker) {
+    return taker.receive().binds().stream()
+        .filter(it -> routes.of(it) != routes.of(taker.bind()))
+        .anyMatch(it -> !waits.comesSoon(it, taker.receive()));
   }
 
   private boolean followsItsOwnEntry(Flow.Listener taker) {
@@ -100,15 +119,21 @@ public final class Absences {
 
   /** Whether it reads a message, and may go on to throw away another with the same key. */
   private boolean dropsASecond(Flow.Listener taker) {
-    Route route = routes.of(taker.bind());
-    return reads(taker.receive())
+    return reads(taker.bind())
         && !taker.bind().peek()
-        && sequels.of(List.of(taker.receive().body().proc()), it -> sendsOn(it, route)).stream()
-            .anyMatch(it -> gaps.asksAgain(it, taker) && !reads(it));
+        && secondsOf(taker).stream().anyMatch(it -> !reads(it));
   }
 
-  private static boolean reads(Proc wait) {
-    return Terms.patterns(wait).stream().anyMatch(it -> !Terms.binders(it).isEmpty());
+  /** The binds by which it may go on to take the same key, before it sends on that name. */
+  private List<Proc.Bind> secondsOf(Flow.Listener taker) {
+    Route route = routes.of(taker.bind());
+    return sequels.of(List.of(taker.receive().body().proc()), it -> sendsOn(it, route)).stream()
+        .flatMap(it -> it instanceof Proc.Receive again ? bindsFor(taker, again) : Stream.empty())
+        .toList();
+  }
+
+  private static boolean reads(Proc.Bind bind) {
+    return bind.patterns().stream().anyMatch(it -> !Terms.binders(it).isEmpty());
   }
 
   /** Whether its call sends on its name beside it, through any private contracts. */
@@ -122,7 +147,7 @@ public final class Absences {
   private boolean isPutBy(Proc.Send send, Flow.Listener taker) {
     boolean wasMissing =
         flow.nesting().around(send).stream()
-            .anyMatch(it -> it.branch() == 1 && gaps.asksAgain(it.around(), taker));
+            .anyMatch(it -> it.branch() == 1 && holders.asksAgain(it.around(), taker));
     return longWaitsAround(send, wasMissing) != longWaitsAround(taker.receive(), wasMissing);
   }
 

@@ -165,6 +165,13 @@ final class Custody {
     return holdsAny;
   }
 
+  /** Whether a value is what a bind took in a field. */
+  boolean isAsTaken(Expr sent, Proc.Bind taken, int field) {
+    Expr key = Terms.matched(taken.patterns().get(field));
+    return Terms.fieldOf(flow.nesting().resolve(sent), taken) == field
+        || (key != null && flow.nesting().isSame(key, sent));
+  }
+
   boolean differ(List<Pattern> keys, List<Expr> sent, boolean countsLiterals) {
     return IntStream.range(0, Math.min(keys.size(), sent.size()))
         .anyMatch(i -> differs(keys.get(i), sent.get(i), countsLiterals));

@@ -49,6 +49,34 @@ final class Sequels {
     return found;
   }
 
+  /** Whether each way through a process comes to one that passes a test, once its waits end. */
+  boolean isSure(Proc from, Predicate<Proc> test) {
+    List<Proc> open = new ArrayList<>(of(List.of(from), test).reversed());
+    // A loop is taken to end, so it is sure if each way out of it is.
+    Set<Proc> unsure = Collections.newSetFromMap(new IdentityHashMap<>());
+    open.removeIf(it -> test.test(it) || Terms.isUnreachable(it));
+    for (int before = -1; before < unsure.size(); ) {
+      before = unsure.size();
+      open.stream().filter(it -> isUnsure(it, unsure)).forEach(unsure::add);
+    }
+    return !unsure.contains(from);
+  }
+
+  private boolean isUnsure(Proc proc, Set<Proc> unsure) {
+    List<Proc> next = next(proc);
+    return switch (proc) {
+      case Proc.Par _ -> unsure.containsAll(next);
+      case Proc.Receive wait when wait.persistent() -> true;
+      case Proc.Send send
+          when custody.outlastsACall(routes.of(send)) && !triggers.isCall(routes.of(send)) ->
+          true;
+      case Proc.Match match
+          when Waits.asksForAValue(Terms.patterns(match)) && Terms.mayFindNoCase(match) ->
+          true;
+      default -> next.isEmpty() || next.stream().anyMatch(unsure::contains);
+    };
+  }
+
   /** What the calls that come to a process may do as well, on the way and beside it. */
   List<Proc> beside(Proc proc) {
     return beside(proc, _ -> false);
@@ -71,7 +99,7 @@ final class Sequels {
   }
 
   /** The processes that lead straight to a step's inner one, in the same call. */
-  private List<Proc> before(Nesting.Step step) {
+  List<Proc> before(Nesting.Step step) {
     if (step.quote() != null) {
       return flow.procs.stream()
           .filter(it -> it instanceof Proc.Eval eval && runs(eval, step.quote()))

@@ -109,11 +109,8 @@ final class Triggers {
     return routes.isClosed(routes.of(bind));
   }
 
-  /** Whether its name is the program's own, and was given only to those that the program chose. */
   private boolean isAnswer(Proc.Bind bind) {
-    Set<Value> names = flow.values(bind.channel());
-    return names.stream().allMatch(it -> it instanceof Value.Name && !flow.published.contains(it))
-        && Collections.disjoint(names, flow.trust.givenToAnyone());
+    return flow.values(bind.channel()).stream().allMatch(flow.trust::isOwnName);
   }
 
   /** Whether only the root, and code that has first taken a message there, sends on its name. */

@@ -62,6 +62,13 @@ final class Trust {
     return false;
   }
 
+  /** Whether a name is the program's own, and was given only to those that the program chose. */
+  boolean isOwnName(Value name) {
+    return name instanceof Value.Name
+        && !flow.published.contains(name)
+        && !givenToAnyone().contains(name);
+  }
+
   /** What is registered, or sent on an open name or to a caller who was not checked. */
   Set<Value> givenToAnyone() {
     if (givenToAnyone == null) {

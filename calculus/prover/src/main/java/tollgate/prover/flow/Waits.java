@@ -65,7 +65,7 @@ final class Waits {
   }
 
   /** An answer or an item does, and so does state that is there from the start, in any phase. */
-  private boolean comesSoon(Proc.Bind bind, Proc.Receive wait) {
+  boolean comesSoon(Proc.Bind bind, Proc.Receive wait) {
     Route route = routes.of(bind);
     return route.sends.stream().allMatch(it -> it.timeMs() == null)
         && (route.channels.stream().anyMatch(flow::isBox)
