@@ -268,6 +268,57 @@ class LocksTest {
     AbsencesTest.assertVerdict(source, verdict);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          let @prize <- [5, 7, 9].nth((now() - start) / period) in PAY; out of range
+          let @prize <- [5, 7, 9].nth(height() / 1000) in PAY; out of range
+          let @prize <- {0: 5, 1: 7}.get(now() / period) + 1 in PAY; not in its map
+          match (now() / period, 0) { (i, _) => let @prize <- [5, 7, 9].nth(i) in PAY }; out of range
+          let @prize <- [5, 7, 9].nth(now() / period) in deposit(draw(payer, 5, 50), caller()); out of range
+          for (@all <<- rounds) { let @prize <- [5, 7].nth(all.getOrElse(caller(), 0)) in PAY }; out of range
+          for (@all <<- rounds) { let @prize <- {0: 5}.get(all.getOrElse(caller(), 0)) + 1 in PAY }; not in its map
+          for (@all <- rounds & @p <- pot) { rounds!(all) | emit([5, 7].nth(all.getOrElse(caller(), 0))) | deposit(p, caller()) }; out of range
+          let @i <- (now() - start) / period in if (i < 3) { let @prize <- [5, 7, 9].nth(i) in PAY }; out of range
+          let @i <- (now() - start) / period in if (0 <= i and i <= 3) { let @prize <- [5, 7, 9].nth(i) in PAY }; out of range
+          let @prize <- [5, 7, 9].nth(now() % 4) in PAY; out of range
+          let @prize <- [5, 7, 9].nth((now() - start) % 3) in PAY; out of range
+          let @prize <- {true: [5, 7, 9], false: [5]}.get(now() > start).nth(now() % 3) in PAY; out of range
+          let @i <- (now() - start) / period in if (0 <= i and i < 3) { let @prize <- [5, 7, 9].nth(i) in PAY } else { let @prize <- 0 in PAY }; proves
+          let @xs <- [5, 7, 9] in let @i <- (now() - start) / period in if (0 <= i and i < xs.length()) { let @prize <- xs.nth(i) in PAY }; proves
+          let @prize <- {0: 5, 1: 7}.getOrElse((now() - start) / period, 0) + 1 in PAY; proves
+          let @prize <- [5, 7, 9].nth(now() % 3) in PAY; proves
+          for (@all <<- rounds) { let @prize <- [5, 7, 9].nth(all.getOrElse(caller(), 0) % 3) in PAY }; proves
+          for (@all <<- rounds) { let @prize <- all.get(caller()) + 1 in PAY }; proves
+          """)
+  void soMayTheTimeOrAPartysOwnEntry(String claim, String verdict) {
+    String source =
+        """
+        param start: Nat
+        param period: Nat
+        new claim, next, rounds, pot in { publish claim | publish next | rounds!({payer: 0}) | pot!(draw(payer, 500)) |
+          contract next() = { for (@all <- rounds) { rounds!(all.set(payer, all.getOrElse(payer, 0) + 1)) } } |
+          contract claim() = { %s } }"""
+            .formatted(claim)
+            .replace("PAY", "for (@p <- pot) { emit(prize) | deposit(p, caller()) }");
+    AbsencesTest.assertVerdict(source, verdict);
+  }
+
+  @Test
+  void anIndexFromTheStateStaysSoInContractsThatCallEachOther() {
+    AbsencesTest.assertVerdict(
+        """
+        new claim, next, round, a, b, pot in { publish claim | publish next | round!(0) | pot!(draw(payer, 500)) |
+          contract next() = { for (@n <- round) { round!(n + 1) } } |
+          contract a(@i, @pick, @left) = { if (left > 0) { emit([5, 7].nth(i - pick)) | b!(i, pick, left - 1) } } |
+          contract b(@i, @pick, @left) = { if (left > 0) { a!(i, pick, left - 1) } else {
+            let @prize <- [5, 7].nth(i) in for (@p <- pot) { emit(prize) | deposit(p, caller()) } } } |
+          contract claim(@pick: Nat) = { for (@n <<- round) { a!(n, pick, 3) } } }""",
+        "out of range");
+  }
+
   @Test
   void aPaymentIsAtStakeInsideATupleToo() {
     String source =

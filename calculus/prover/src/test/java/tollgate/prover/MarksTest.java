@@ -1,5 +1,8 @@
 package tollgate.prover;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +28,15 @@ class MarksTest {
           new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(note) | seen!(all.set(me, note)) } else { r!("") | seen!(all) } } } | for (@n <- r) { emit(n) | GIFT } }; skip
           new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(true) | seen!(all.set(me, note)) } else { r!(false) | seen!(all) } } } | for (@ok <- r) { if (ok) { GIFT } } }; proves
           new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!() | seen!(all.set(me, note)) } else { seen!(all) } } } | for (<- r) { GIFT } }; proves
+          GIFT | try { emit((0, note)) | retire() } else { Nil }; skip
+          GIFT | try { emit((0, note)) | retire() } else { if (note == "") { retire() } }; skip
+          GIFT | try { emit((0, note)) | rows!(me, 0) } else { Nil } | for (_, _ <- rows) { retire() }; skip
+          GIFT | for (@n, @log <- both) { if (n < 9) { try { both!(n + 1, log ++ [note]) } else { both!(n, log) } } else { retire() } }; skip
+          GIFT | try { emit((0, note)) | retire() } else { retire() }; proves
+          new r in { @"has"!(me, *r) | for (@false <- r) { GIFT | try { @"mark"!(me, (0, note)) } else { Nil } } }; skip
+          GIFT | try { @"log"!((0, note)) } else { Nil }; proves
+          GIFT | retire() | try { emit((0, note)) } else { Nil }; proves
+          for (@p <- pot) { try { deposit(p, me) | emit((0, note)) | retire() } else { pot!(p) } }; proves
           GIFT | for (@all <- seen) { TRY }; proves
           GIFT | for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { TRY } }; proves
           GIFT | try { rows!(me, (0, note)) } else { Nil }; proves
@@ -52,6 +64,64 @@ class MarksTest {
             .formatted(helpers, body)
             .replace("GIFT", GapsTest.GIFT)
             .replace("TRY", "try { seen!(all.set(me, note)) } else { seen!(all) }");
+    AbsencesTest.assertVerdict(source, verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          book; has!(me, *r) | for (@false <- r) { GIFT | try { mark!(me, 100 / n) } else { Nil } }; skip
+          book; has!(me, *r) | for (@was <- r) { if (was == false) { GIFT | try { note!(100 / n) } else { Nil } } }; skip
+          book; has!(me, *r) | for (@was <- r) { last!(was) } | for (@false <- last) { GIFT | try { mark!(me, 100 / n) } else { Nil } }; skip
+          relay; has!(me, *r) | for (@false <- r) { GIFT | try { mark!(me, 100 / n) } else { Nil } }; skip
+          log; has!(me, *r) | for (@false <- r) { GIFT | try { mark!(me, 100 / n) } else { Nil } }; proves
+          book; has!(me, *r) | for (@false <- r) { GIFT | try { mark!(me, 100 / n) } else { mark!(me, 0) } }; proves
+          book; has!(me, *r) | for (@false <- r) { GIFT | mark!(me, 0) | try { emit(100 / n) } else { Nil } }; proves
+          book; has!(me, *r) | for (@false <- r) { try { GIFT | mark!(me, 100 / n) } else { Nil } }; proves
+          book; GIFT | try { mark!(me, 100 / n) } else { Nil }; proves
+          """)
+  void norDoesWhatItTellsAnotherProgram(String marker, String body, String verdict) {
+    String mark = "contract mark(@who: Address, @n: Int) =";
+    Map<String, String> files =
+        Map.of(
+            "book",
+            """
+            new has, mark, seen in { publish has | publish mark | seen!(Set()) |
+              contract has(@who: Address, ret) = { for (@all <<- seen) { ret!(all.contains(who)) } } |
+              %s { for (@all <- seen) { seen!(all.add(who)) } } }"""
+                .formatted(mark),
+            "relay",
+            "import mark from \"book\"\nnew pass in { publish pass as \"mark\" | %s { mark!(who, n) } }"
+                .formatted(mark.replace("mark", "pass")),
+            "log",
+            "new mark in { publish mark | %s { emit(who, n) } }".formatted(mark));
+    String source =
+        """
+        import has from "book"
+        import mark from "%s"
+        new claim, last, pot in { publish claim | pot!(draw(payer, 10000)) |
+          contract claim(@n: Int) = { let @me <- caller() in new r, note in {
+            contract note(@k: Int) = { mark!(me, k) } | %s } } }"""
+            .formatted(marker, body.replace("GIFT", GapsTest.GIFT));
+    Attempt attempt =
+        Prover.prove(source, Options.DEFAULT.withImports(Imports.fromSources(files::get)));
+    assertThat(attempt instanceof Unproved why ? why.message() : "proves").contains(verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'winners!(all.add(me))', skip", "'winners!(all) | emit(me)', proves"})
+  void aRightThatALaterCallCashesIsAPayment(String grant, String verdict) {
+    String source =
+        """
+        new claim, cash, seen, winners, pot in { publish claim | publish cash | seen!({}) | winners!(Set()) | pot!(draw(payer, 900)) |
+          contract claim(@note: String) = { let @me <- caller() in for (@had <- seen & @all <- winners) {
+            if (had.contains(me) or all.size() >= 100) { seen!(had) | winners!(all) } else {
+              %s | try { seen!(had.set(me, note)) } else { seen!(had) } } } } |
+          contract cash() = { let @me <- caller() in for (@all <- winners) {
+            if (all.contains(me)) { winners!(all.delete(me)) | %s } else { winners!(all) } } } }"""
+            .formatted(grant, GapsTest.GIFT);
     AbsencesTest.assertVerdict(source, verdict);
   }
 }

@@ -25,50 +25,40 @@ class OpenBugsTest {
 
   @Test
   @ExpectedToFail(value = "journal/bugs/try-skips-a-mark.md", withExceptions = AssertionError.class)
-  void aMarkInAnotherProgramThatACallerCanHaveSkippedIsRefused() {
+  void aMarkOnANameFromAnAnswerThatACallerCanHaveSkippedIsRefused() {
     String book =
         """
-        new has, mark, seen in { publish has | publish mark | seen!(Set()) |
-          contract has(@who: Address, ret) = { for (@all <<- seen) { ret!(all.contains(who)) } } |
-          contract mark(@who: Address, @n: Int) = { for (@all <- seen) { seen!(all.add(who)) } } }""";
+        new has, seen in { publish has | seen!(Set()) |
+          contract has(@who: Address, ret) = { for (@all <<- seen) { new mark in { ret!(all.contains(who), *mark) |
+            for (@n: Int <- mark) { for (@now <- seen) { seen!(now.add(who)) } } } } } }""";
     String source =
         """
         import has from "book"
-        import mark from "book"
         new claim, pot in { publish claim | pot!(draw(payer, 10000)) |
-          contract claim(@n: Int) = { let @me <- caller() in new r in { has!(me, *r) | for (@false <- r) {
+          contract claim(@n: Int) = { let @me <- caller() in new r in { has!(me, *r) | for (@false, mark <- r) {
             for (@p <- pot) { split p at 100 into gift, rest { deposit(gift, me) | pot!(rest) } else { pot!(p) } } |
-            try { mark!(me, 100 / n) } else { Nil } } } } }""";
-    Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> book));
-    assertThat(Prover.prove(source, options)).isInstanceOf(Unproved.class);
-  }
-
-  @Test
-  @ExpectedToFail(value = "journal/bugs/try-skips-a-mark.md", withExceptions = AssertionError.class)
-  void aRetirementThatACallerCanHaveSkippedIsRefused() {
-    String source =
-        """
-        new claim, pot in { publish claim | pot!(draw(payer, 900)) |
-          contract claim(@note: String) = { let @me <- caller() in for (@p <- pot) {
-            split p at 9 into gift, rest {
-              deposit(gift, me) | try { emit((note, note)) | retire() } else { pot!(rest) }
-            } else { pot!(p) } } } }""";
-    assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
+            try { mark!(100 / n) } else { Nil } } } } }""";
+    assertIsRefusedWith(book, source);
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/fault-bars-the-way.md",
       withExceptions = AssertionError.class)
-  void anIndexUnderTheCallersKeyThatBarsTheWayToThePotIsRefused() {
+  void anIndexFromAnImportThatBarsTheWayToThePotIsRefused() {
+    String clock = "new round in { publish round | contract round(ret) = { ret!(height()) } }";
     String source =
         """
-        new claim, next, rounds, pot in { publish claim | publish next | rounds!({payer: 0}) | pot!(draw(payer, 500)) |
-          contract next() = { for (@all <- rounds) { rounds!(all.set(payer, all.getOrElse(payer, 0) + 1)) } } |
-          contract claim() = { if (caller() == payer) { for (@all <<- rounds) {
-            let @prize <- ["gold", "silver"].nth(all.getOrElse(caller(), 0)) in
-              for (@p <- pot) { emit(prize) | deposit(p, payer) } } } } }""";
-    assertThat(Prover.prove(source)).isInstanceOf(Unproved.class);
+        import round from "clock"
+        new claim, pot in { publish claim | pot!(draw(payer, 500)) |
+          contract claim() = { new r in { round!(*r) | for (@n <- r) {
+            let @prize <- ["gold", "silver"].nth(n) in for (@p <- pot) { emit(prize) | deposit(p, payer) } } } } }""";
+    assertIsRefusedWith(clock, source);
+  }
+
+  private static void assertIsRefusedWith(String imported, String source) {
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> imported));
+    assertThat(Prover.prove(source, options)).isInstanceOf(Unproved.class);
   }
 
   @Test

@@ -20,12 +20,15 @@ import tollgate.prover.draft.Terms;
  * {@link Hazards} of a caller's own values count. Where more is among the {@link Stakes} in a
  * program that handles tokens, so do those of any other deployment's values, the {@link Dealings},
  * the {@link Sizes} and the {@link Doubts}. Those three also count where state with tokens goes
- * back or has yet to be taken, if the state alone causes the fault, or if a payout must add to it:
- * the fault would come again on every call.
+ * back or has yet to be taken, if the state or the time alone causes the fault, or if a payout must
+ * add to it: the fault would come again on every call.
  */
 public final class CallerFaults {
   private static final String ADVICE =
       "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. A test with `if` will do for a key, a sign, or a divisor that no caller sent. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
+
+  private static final String LOCK_ADVICE =
+      "The fault would come again on every call, also before the state is taken. Test the value with `if`, as in `if (0 <= i and i < xs.length())`, `if (m.contains(key))` or `if (b <= a)`, and let the other branch reach the tokens too. Or use `getOrElse`, or `try { ... } else { ... }`. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
 
   private static final String JOIN_ADVICE =
       "What this call pays or writes in another activation would stand, also with a `try` here. Do both in one, by a join, `for (@all <- seen & @p <- pot)`, or by calling the payer from the body that writes. ";
@@ -60,7 +63,7 @@ public final class CallerFaults {
     this.dealings = new Dealings(flow, routes, entries, origins, publishers);
     this.doubts = new Doubts(flow, routes, others, origins);
     this.sizes = new Sizes(flow, entries, others, origins, triggers);
-    this.marks = new Marks(flow, routes, custody, triggers, payouts);
+    this.marks = new Marks(flow, routes, custody, triggers, payouts, publishers);
     this.handlesTokens = routes.handleTokens();
     this.asksOthersToPay = payouts.areAskedFor();
   }
@@ -166,17 +169,19 @@ public final class CallerFaults {
       checkForLocks(proc, () -> dealings.of(proc), Dealings.ADVICE);
     }
     checkForLocks(proc, () -> sizes.of(proc, false).stream(), Sizes.ADVICE);
-    checkForLocks(proc, () -> doubts.of(proc), ADVICE);
+    checkForLocks(proc, () -> doubts.of(proc), LOCK_ADVICE);
     stakes
         .barredAt(proc)
         .ifPresent(
             what ->
                 object(
-                    doubts
-                        .ofSigns(proc)
-                        .filter(it -> !choices.choosesMoreThanAKey(it.cause(), proc)),
+                    Stream.concat(
+                        doubts
+                            .ofSigns(proc)
+                            .filter(it -> !choices.choosesMoreThanAKey(it.cause(), proc)),
+                        doubts.of(proc).filter(it -> chances.picksByAnEntry(it.cause(), proc))),
                     what,
-                    ADVICE));
+                    LOCK_ADVICE));
   }
 
   private void checkForLocks(Proc proc, Supplier<Stream<Hazards.Hazard>> hazards, String advice) {
@@ -188,7 +193,7 @@ public final class CallerFaults {
               object(
                   hazards
                       .get()
-                      .filter(it -> isInHand || chances.readsOwnMessages(it.cause(), proc))
+                      .filter(it -> isInHand || chances.readsStateOrTime(it.cause(), proc))
                       .filter(it -> chances.comesAgain(it.cause(), proc)),
                   what,
                   advice);

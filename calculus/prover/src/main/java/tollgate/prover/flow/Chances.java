@@ -138,9 +138,24 @@ final class Chances {
             && paysOutBeside((Expr.Apply) cause, proc));
   }
 
-  /** Whether a value is made from the program's own messages. An import may answer better. */
-  boolean readsOwnMessages(Expr value, Proc proc) {
-    return flow.nesting().mentions(value, it -> isFromOwnMessage(it, proc));
+  /**
+   * Whether a value is made from the time or the program's own messages. An import may answer
+   * better.
+   */
+  boolean readsStateOrTime(Expr value, Proc proc) {
+    return flow.nesting().mentions(value, it -> isTheTime(it) || isFromOwnMessage(it, proc));
+  }
+
+  private static boolean isTheTime(Expr part) {
+    return part instanceof Expr.Apply it && (it.op() == Op.NOW || it.op() == Op.HEIGHT);
+  }
+
+  /** Whether it reads by an index, or by a fixed map's key, of which a party has just one. */
+  boolean picksByAnEntry(Expr cause, Proc proc) {
+    return flow.nesting().resolve(cause) instanceof Expr.Apply(_, Op op, List<Expr> operands)
+        && (op == Op.NTH || (op == Op.GET && flow.trust.isFixed(operands.getFirst())))
+        && readsStateOrTime(operands.getLast(), proc)
+        && operands.stream().noneMatch(it -> choices.choosesMoreThanAKey(it, proc));
   }
 
   private boolean isFromOwnMessage(Expr part, Proc proc) {
@@ -149,7 +164,7 @@ final class Chances {
     }
     for (Nesting.Step step : flow.nesting().around(proc)) {
       if (step.around() instanceof Proc.Match match && binds(Terms.patterns(match), variable)) {
-        return !Terms.bound(match).contains(variable) && readsOwnMessages(match.target(), match);
+        return !Terms.bound(match).contains(variable) && readsStateOrTime(match.target(), match);
       }
     }
     return flow.nesting().takers(proc).stream()

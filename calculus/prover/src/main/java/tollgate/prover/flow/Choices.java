@@ -1,10 +1,10 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import tollgate.kernel.Data;
@@ -24,7 +24,7 @@ final class Choices {
   private final Custody custody;
 
   /** Whether each send on a private route fills a field from its call. A loop's turns do. */
-  private final Map<List<Object>, Boolean> passedOn = new HashMap<>();
+  private final SequencedMap<List<Object>, Boolean> passedOn = new LinkedHashMap<>();
 
   Choices(Flow flow, Routes routes, Triggers triggers, Custody custody) {
     this.flow = flow;
@@ -91,7 +91,15 @@ final class Choices {
           !custody.isState(route)
               && route.sends.stream()
                   .allMatch(it -> bearOn(it.arguments().get(field), it, ignoresKeys));
-      passedOn.put(key, known);
+      if (!known) {
+        // What was found since may rest on the assumption.
+        List<List<Object>> since =
+            passedOn.sequencedKeySet().reversed().stream()
+                .takeWhile(it -> !it.equals(key))
+                .toList();
+        since.forEach(it -> passedOn.remove(it, true));
+        passedOn.put(key, false);
+      }
     }
     return known;
   }

@@ -356,8 +356,24 @@ final class Doubts {
     Expr length = lengthOf(sequence.expr());
     return numbers.isNatural(index)
         && (isMadeBelow(index.expr(), length)
+            || (isBelowAKnownLength(sequence, index) && !mayBeMissing(sequence))
             || isPastAFirstItem(sequence.expr(), index.expr())
             || numbers.isBelow(index, it -> nesting.isSame(it, length), false));
+  }
+
+  /** By a test against a literal, or as a remainder by one. */
+  private boolean isBelowAKnownLength(Site sequence, Site index) {
+    int least =
+        Flow.present(flow.values(sequence.expr())).stream()
+            .mapToInt(Store::length)
+            .min()
+            .orElse(-1);
+    return numbers.isBelow(index, least)
+        || (nesting.resolve(index.expr()) instanceof Expr.Apply(_, Op op, List<Expr> operands)
+            && op == Op.REMAINDER
+            && nesting.resolve(operands.getLast()) instanceof Expr.Const(Data.Int(long divisor))
+            && 0 < divisor
+            && divisor <= least);
   }
 
   private static Expr lengthOf(Expr sequence) {

@@ -53,6 +53,8 @@ public final class Handouts {
 
   final boolean handlesTokens;
 
+  private final VerifiedProgram program;
+
   /** Whether it may answer with another deployment's value, or let another answer for it. */
   boolean passesOn;
 
@@ -63,6 +65,7 @@ public final class Handouts {
   private final Supplier<Set<KeptField>> singleStacks;
 
   public Handouts(VerifiedProgram program) {
+    this.program = program;
     Disassembly parts = new Disassembly(program);
     Flow flow = Flow.of(parts.draft());
     Routes routes = Routes.ofBuilt(flow);
@@ -143,6 +146,15 @@ public final class Handouts {
 
   boolean keepsSingleStacks(KeptField field) {
     return singleStacks.get().contains(field);
+  }
+
+  /** Whether what one of two programs is told may bear on what the other answers. */
+  boolean mayShareState(Handouts other) {
+    return program.equals(other.program) || hasImports() || other.hasImports();
+  }
+
+  private boolean hasImports() {
+    return !program.program().header().imports().isEmpty();
   }
 
   public boolean relays() {

@@ -7,28 +7,37 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Objection;
-import tollgate.prover.draft.Terms;
 
 /**
  * Objects to a {@code try} that can skip the mark of a payment: its call pays whichever branch
- * runs, the two leave different state, and that difference has a say in a payment. A log has none.
+ * runs, the two leave different state, here or in another program, and that difference has a say in
+ * a payment. A log has none. A retirement has a say in all.
  */
 final class Marks {
   private static final String ADVICE =
-      "Pay and record in one activation, by a join, with the payment inside the `try`. Keep a log that may be skipped in a field of its own, which no test before a payment reads. To accept the risk, add --allow-faults.";
+      "Pay and record in one activation, by a join, with the payment inside the `try`. Keep a log that may be skipped in a field of its own, which no test before a payment reads. Put `retire()`, or a call that records the payment elsewhere, outside the `try`, with values that cannot make it fault. To accept the risk, add --allow-faults.";
 
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
   private final Sequels sequels;
   private final Payouts payouts;
+  private final Publishers publishers;
   private final IdentityHashMap<Proc, Boolean> credits = new IdentityHashMap<>();
 
-  Marks(Flow flow, Routes routes, Custody custody, Triggers triggers, Payouts payouts) {
+  Marks(
+      Flow flow,
+      Routes routes,
+      Custody custody,
+      Triggers triggers,
+      Payouts payouts,
+      Publishers publishers) {
+    this.publishers = publishers;
     this.sequels = new Sequels(flow, routes, custody, triggers);
     this.payouts = payouts;
     this.flow = flow;
@@ -49,17 +58,64 @@ final class Marks {
           .filter(i -> twins.stream().noneMatch(it -> agree(send, it, i)))
           .forEach(i -> skipped.add(routes.of(send), i));
     }
-    Stream.concat(skipped.tests(), receivesOfOneOnly(tried, instead))
-        .filter(test -> sequels.of(test).stream().anyMatch(this::pays))
+    if (skipsARetirement(choice, tried)
+        || Stream.of(skipped.tests(), receivesOfOneOnly(tried, instead), questions(tried, instead))
+            .flatMap(it -> it)
+            .flatMap(test -> sequels.of(test).stream())
+            .anyMatch(it -> it instanceof Proc.Retire || pays(it))) {
+      throw new Objection(
+          "caller-can-fault",
+          choice.at(),
+          "a caller can have this `try` skip a change to the state, while the call's payment stands, and be paid again: a payment depends on that state",
+          ADVICE);
+    }
+  }
+
+  private boolean skipsARetirement(Proc.Try choice, List<Proc> tried) {
+    return tried.stream().anyMatch(Proc.Retire.class::isInstance)
+        && !sequels.isSure(choice.otherwise(), Proc.Retire.class::isInstance);
+  }
+
+  /** The calls to a program that only the attempt tells something, and what its answers decide. */
+  private Stream<Proc> questions(List<Proc> tried, List<Proc> instead) {
+    List<Proc.Send> told =
+        sendsIn(tried).stream()
+            .filter(it -> callsOut(it) && twinsOf(it, instead).isEmpty())
+            .toList();
+    return flow.sends.stream()
+        .filter(it -> callsOut(it) && told.stream().anyMatch(mark -> mayLearnOf(mark, it)))
+        .flatMap(it -> Stream.concat(Stream.of(it), decidedByTheAnswerTo(it)));
+  }
+
+  /** On an import or an open name. */
+  private boolean callsOut(Proc.Send send) {
+    return importOf(send) != null || flow.trust.isFixed(send.channel());
+  }
+
+  private @Nullable Integer importOf(Proc.Send send) {
+    return flow.values(send.channel()).stream()
+        .flatMap(it -> it instanceof Value.Name(int name) ? Stream.of(name) : Stream.empty())
+        .filter(flow::isImport)
         .findFirst()
-        .ifPresent(
-            _ -> {
-              throw new Objection(
-                  "caller-can-fault",
-                  choice.at(),
-                  "a caller can have this `try` skip a change to the state, while the call's payment stands, and be paid again: a payment depends on that state",
-                  ADVICE);
-            });
+        .orElse(null);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
+  private boolean mayLearnOf(Proc.Send mark, Proc.Send question) {
+    Integer told = importOf(mark);
+    Integer asked = importOf(question);
+    return mark != question
+        && (told == null
+            || asked == null
+            || publishers.mayBe(told, one -> publishers.mayBe(asked, one::mayShareState)));
+  }
+
+  private Stream<Proc> decidedByTheAnswerTo(Proc.Send question) {
+    List<Route> answers =
+        flow.within(question.arguments()).stream().flatMap(it -> routes.on(it).stream()).toList();
+    Influence answered = new Influence(flow, routes, custody);
+    answers.forEach(it -> IntStream.range(0, it.arity()).forEach(i -> answered.add(it, i)));
+    return Stream.concat(answers.stream().flatMap(it -> it.receives().stream()), answered.tests());
   }
 
   /** Those of the entries that one branch sends, and the other does not. */
@@ -153,13 +209,10 @@ final class Marks {
   }
 
   private boolean isPutBack(Proc.Send send, int field) {
-    Expr sent = flow.nesting().resolve(send.arguments().get(field));
-    return routes.of(send).binds().stream()
-        .anyMatch(
-            it ->
-                Terms.fieldOf(sent, it) == field
-                    || (Terms.matched(it.patterns().get(field)) instanceof Expr.Var key
-                        && flow.nesting().isSame(key, sent)));
+    Expr sent = send.arguments().get(field);
+    // A literal that some receive asks for is a phase, and may be a change.
+    return !(flow.nesting().resolve(sent) instanceof Expr.Const)
+        && routes.of(send).binds().stream().anyMatch(it -> custody.isAsTaken(sent, it, field));
   }
 
   private boolean pays(Proc proc) {
@@ -169,11 +222,11 @@ final class Marks {
             && credits.computeIfAbsent(proc, _ -> isACredit((Proc.Send) proc)));
   }
 
-  /** Whether it makes a new entry of the program's tokens, or writes what a split will give. */
+  /** Whether it makes a new entry of the program's tokens, or writes what decides a payment. */
   private boolean isACredit(Proc.Send send) {
     Influence written = new Influence(flow, routes, custody);
     changedBy(send).forEach(i -> written.add(routes.of(send), i));
     return (!custody.at(send).held().contains(routes.of(send)) && payouts.movesOthers(send))
-        || written.tests().anyMatch(it -> it instanceof Proc.Split && payouts.givesAway(it));
+        || written.tests().flatMap(it -> sequels.of(it).stream()).anyMatch(payouts::givesAway);
   }
 }

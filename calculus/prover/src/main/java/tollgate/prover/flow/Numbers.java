@@ -132,6 +132,12 @@ final class Numbers {
                     && high.test(it.right()));
   }
 
+  /** Whether a test against a literal has shown that. */
+  boolean isBelow(Site site, long bound) {
+    long most = ceiling(site, bound, it -> nesting.isSame(it, site.expr()));
+    return most >= 0 && most < bound;
+  }
+
   boolean isTestedAgainst(Site site, Op op, Expr other) {
     return nesting.facts(site.proc()).stream()
         .anyMatch(
