@@ -51,7 +51,7 @@ final class Sequels {
 
   /** Whether each way through a process comes to one that passes a test, once its waits end. */
   boolean isSure(Proc from, Predicate<Proc> test) {
-    List<Proc> open = new ArrayList<>(of(List.of(from), test).reversed());
+    List<Proc> open = new ArrayList<>(of(List.of(from), test.or(Sequels::repeats)).reversed());
     // A loop is taken to end, so it is sure if each way out of it is.
     Set<Proc> unsure = Collections.newSetFromMap(new IdentityHashMap<>());
     open.removeIf(it -> test.test(it) || Terms.isUnreachable(it));
@@ -62,11 +62,15 @@ final class Sequels {
     return !unsure.contains(from);
   }
 
+  private static boolean repeats(Proc proc) {
+    return proc instanceof Proc.Receive wait && wait.persistent();
+  }
+
   private boolean isUnsure(Proc proc, Set<Proc> unsure) {
     List<Proc> next = next(proc);
     return switch (proc) {
       case Proc.Par _ -> unsure.containsAll(next);
-      case Proc.Receive wait when wait.persistent() -> true;
+      case Proc.Receive _ when repeats(proc) -> true;
       case Proc.Send send
           when custody.outlastsACall(routes.of(send)) && !triggers.isCall(routes.of(send)) ->
           true;
