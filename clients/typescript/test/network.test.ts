@@ -125,7 +125,7 @@ test("a short receipt is borne out by the full one, and the command line verifie
   // A validator that lags gets both forms at once, and gives the full one. So they take turns.
   let turns = 0;
   const next = () => {
-    assert.ok(turns < 40 * net.network.validators.length, "short receipts seldom come");
+    assert.ok(turns < 20, "short receipts seldom come");
     return turns++ % net.network.validators.length;
   };
   await until("a short receipt comes first", async () => {
@@ -149,6 +149,7 @@ test("a short receipt is borne out by the full one, and the command line verifie
   const full = fates.filter((fate) => fate.kind === "final" && formOf(fate.receipt) === "full");
   assert.ok(full.length >= crowd.length - 4, "a busy client asks for the full form");
 
+  turns = 0;
   const saved = await until("a short receipt comes as JSON", async () => {
     const deployment = base64.encode(transfer.call(net.network, paying(newPayee())).toBytes());
     const url = `${at(net.network.validators, next()).api}/v1/deployments?waitMs=30000&form=short`;
