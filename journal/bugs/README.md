@@ -10,7 +10,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 |---|---|---|
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [A bad index, key or size can fault every call before it takes the pot](fault-bars-the-way.md) | `prover/fault-bars-the-way` | [`OpenBugsTest.anIndexUnderTheCallersKeyThatBarsTheWayToThePotIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.soMayAnIndexAKeyOrASize`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) passes |
+| [A bad index, key or size can fault every call before it takes the pot](fault-bars-the-way.md) | `prover/fault-bars-the-way` | [`OpenBugsTest.anIndexFromAnImportThatBarsTheWayToThePotIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.soMayAnIndexAKeyOrASize`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) and [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) pass |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
@@ -23,9 +23,9 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
-| [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark` | [`OpenBugsTest.aMarkInAnotherProgramThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) and [`OpenBugsTest.aRetirementThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) are expected to fail. [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) passes |
+| [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark`, `break-prover5/try-skips-retire-or-credit` | [`OpenBugsTest.aMarkOnANameFromAnAnswerThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`MarksTest.norDoesWhatItTellsAnotherProgram`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) and [`MarksTest.aRightThatALaterCallCashesIsAPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) pass |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`OpenBugsTest.aTotalOfTokensThatGoRoundAfterSomeTimeIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) passes |
-| [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice` | [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail, and so is [`GapsTest.norDoesAnElseWaitForStateThatAnotherCallKeepsWhileItWaits`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java). [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) passes |
+| [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts` | [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`GapsTest.anElseWaitsOnlyForWhatIsSureToBeThere`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.aJoinIsNoTurnForAnEmptyEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) pass |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [A validator that hears its peers but is not heard goes on admitting](unheard-door-admits.md) | none | [`BoundsUnderFaultsTest.oneThatHearsButIsNotHeardAdmitsNothingAfterFiveSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [An earlier release's small archive is pruned if its first start has a wrong config](unmarked-archive-is-pruned.md) | none | [`RetentionMarkTest.anEarlierReleasesSmallArchiveOutlivesAWrongConfig`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java) |
@@ -89,6 +89,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Followers from the oldest height skipped an archive that was crowded](crowded-archive-is-skipped.md) | `break-door/crowded-archive-is-skipped` | [`HistoryTest.anArchiveThatIsCrowdedIsAskedAgainAndIsNotTakenToHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [Copies of a deployment that was crowded out add to its payer's load](crowded-copies-burden-payer.md) | the second lead under "Door" | [`AdmittedTest.oneThatCutAfterCutHasNoRoomForKeepsTryingAtNoCostToItsPayer`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [What does not match on a contract's own name loses its state, or locks its entries](crowded-loses-state.md) | `money/waiting-calls-crowd-out-state`, `money/tuple-key-locks-escrow`, `break-machine3/given-back-entry-loses-place` | [`LongSearchTest`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`WholeCallsTest.anEntryThatGoesBackIsStillOlderThanTheEmptyOne`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
+| [A cursor such as `0.1` on a pruned validator skips every receipt up to the present](cursor-in-genesis-skips-all.md) | `break-clients6/cursor-0.1-skips-all` | [`ShelfTest.aCursorWithinTheGenesisSkipsNothingThatIsPruned`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One false cursor made a follower deaf for good](cursor-index-out-of-range.md) | `users/cursor-index-out-of-range` | [`HistoryTest.aCursorThatNoValidatorTakesIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a cursor that no validator takes" |
 | [Damage that a peer's request meets is ignored](damage-met-in-serving.md) | `ops/served-damage-stays-ready` | [`StateOnDiskTest.damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java), [`LogTest.damageThatAReadHasMetGoesWithTheRecordsAroundIt`](../../foundation/host/src/test/java/tollgate/host/LogTest.java) |
 | [A validator that finds its history damaged says that a payment never ran](damaged-history-denies-receipts.md) | `operator/damaged-newest-history-is-hidden`, `core/damage-answers-pruned` | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
@@ -110,6 +111,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [`host start` makes no archive of a successor that joins before the old one leaves](early-successor-prunes.md) | `ops5/early-successor-prunes` | [`FoundingCommandsTest.aSuccessorThatJoinsBeforeTheArchiveLeavesIsOneToo`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Eight more changes of committee made an archive's successor forget the leaver](eight-changes-forget-leaver.md) | `ops4/eight-changes-forget-leaver`, `break-saved4/marked-archive-forgets-leaver` | [`MovedValidatorsTest.anArchiveStillKnowsALeaverAfterManyChanges`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java), [`BackfillTest.oneThatLeftLongAgoIsAskedByAnArchiveUntilTheGapIsGivenUp`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [Builds that run side by side can leave empty jars in Maven's cache](empty-jars-in-maven-cache.md) | none | none: it is a race inside Maven |
 | [A call to an upgradable contract holds its publisher's timers after it has ended](ended-call-holds-deadlines.md) | `break-machine3/ended-call-holds-deadlines` | [`DeadlineTest.aRunThatHasEndedHoldsNoneOfThatPublishersTimers`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [An entry's own values got no check for a fault that comes on every call](entries-lock-their-tokens.md) | `programs4/keyed-entry-locks`, `programs4/heavy-argument-voids-close` | [`LocksTest.anEntryIsStateWhicheverCallMadeIt`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.anArgumentIsWeighedInAContractToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`TotalsTest.aTestOfATextsBytesKeepsItsEntryPayable`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
@@ -192,6 +194,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A liar leads a reader past an archive whose page is empty](liar-skips-paused-archive.md) | `apps/lead-empty-page` | [`HistoryTest.norWhatFollowsAnArchivesEmptyPage`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar's repeated receipts held up every deposit of a TypeScript backend](liar-stops-followers-clocks.md) | `exchange4/liar-stops-followers-clocks` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [One liar's answer froze or ended a TypeScript process](liars-answer-is-built-before-it-is-proved.md) | `exchange4/wide-receipt-freezes-typescript`, `exchange4/deep-state-kills-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
+| [A liar's `pruned` with the reason `pending` hides an archive's `gap`](liars-reason-hides-a-gap.md) | none | [`DenialsTest`](../../clients/java/src/test/java/tollgate/client/DenialsTest.java), and its like in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [Two tests of a node's links could fail now and then](link-tests-race.md) | none | [`MeshTest`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java), `aLinkOutlivesAHandoverAndNoFrameCrosses` |
 | [A stranger's listener still held a call that began before rationing, and a retiring program's refunds](listener-holds-call-or-refunds.md) | `break-machine/listener-at-the-threshold-holds-call`, `break-machine/listener-holds-refunds` | [`HeldUpTest.notEvenIfThatCodeIsWhatStartsTheRationing`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItHoldWhatTheCallSendsHome`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
 | [Followers of `/v1/live` take the API's whole thread](live-streams.md) | `guards/live-streams-saturate-api` | [`HeavyRequestsTest.followersOfCutsShareEachEvent`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
@@ -202,6 +205,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Long searches let several calls find one entry missing](long-searches-pay-twice.md) | `break-machine3/old-searches-cut-in`, `break-machine3/upgrade-search-pays-twice` | [`LongSearchTest.aBurstOfLongSearchesAddsAMissingEntryOnce`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`LongSearchTest.aSearchThatOutlastsItsProgramFindsNothingMissing`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
 | [A call that pins an ended deployment with a long window waits 30 s, and gets the wrong refusal](long-window-pin-never-ends.md) | `ledger/long-window-pin-never-ends` | [`LongWindowTest.aCallThatPinsOneWhichHasEndedIsRefusedAtOnce`](../../ledger/state/src/test/java/tollgate/state/LongWindowTest.java) |
 | [Calls wait for lost state untold, if a contract passed it on from an inner body](lost-state-goes-unnoticed.md) | none | [`CollectorTest.soTheyAreIfItWasPassedOnFromAnInnerBody`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`CollectorTest.butOnlyOnceAnAnswerThatItWaitedForHasLostIt`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
+| [One failed status request makes a follower from `0.0` skip what a live validator keeps](lost-status-skips-archive.md) | `break-clients6/lost-status-skips-archive` | [`HistoryTest.oneThatFailsToSayWhereItsHistoryBeginsIsAskedAgain`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and its like in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
 | [A join of lists of many deployments' names runs a validator out of heap](many-owners-fill-heap.md) | none | [`HeavyTermsTest.noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
@@ -254,7 +258,9 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A validator said ready before the receipts that it had fetched were on its disk](ready-before-history-is-synced.md) | `record4/ready-before-history-is-synced` | [`BackfillTest.whatWasFetchedOutlivesAPowerCutOnceNothingIsSought`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.soDoesWhatAKilledProcessLeftUnsynced`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [A validator says `ready` with damaged state, and after a fetch never looks](ready-with-damaged-state.md) | `storage/scrub-abandoned-after-fetch`, B, N25 | [`StateOnDiskTest.aSlowDiskIsNotCalledReadyWithDamageInItWhetherItReplaysOrFetches`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [One validator's error could pass for `pruned` by its reason](reason-passes-for-pruned.md) | none | [`HistoryTest.noReasonMakesOneLiarsErrorSayThatTheNewsIsPruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
+| [`committee recover` takes a survivor whose log of cuts is damaged, and the recovery hangs](recover-accepts-damaged-cuts.md) | `break-ops6/recover-accepts-damaged-cuts` | [`RecoveryTest.aDiskWithADamagedCutDoesNotPassForWhole`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java) |
 | [`committee recover` takes a wiped or restored disk for a survivor, and the recovery hangs](recover-accepts-lost-disk.md) | `upkeep/recover-accepts-wiped-survivor`, `break-saved/recover-accepts-restarted-wiped-survivor` | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [`committee recover` takes a restored backup of 0.4.0 for a survivor, and a certified receipt is lost](recover-accepts-old-backup.md) | `break-ops6/recover-accepts-backup-of-0.4.0` | [`RecoveryRefusalsTest.aBackupOfAnEarlierReleaseIsNoSurvivorEither`](../../tools/cli/src/test/java/tollgate/cli/user/RecoveryRefusalsTest.java) |
 | [`committee recover` takes a restored backup for a survivor, and a certified receipt is lost](recover-accepts-restored-copy.md) | `ops5/recover-accepts-restored-copy` | [`RecoveryRefusalsTest.aCopyIsNoSurvivorUntilItsOperatorVouchesForIt`](../../tools/cli/src/test/java/tollgate/cli/user/RecoveryRefusalsTest.java) |
 | [`committee recover` crashed for a validator that was numbered past the founders](recover-fails-in-grown-committee.md) | `break-saved4/recover-fails-in-grown-committee` | [`RunbooksTest.oneWhoJoinedAfterTheFoundersCanRecover`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A recovery that also removes a validator can leave the network down](recovery-that-removes-stays-down.md) | `ops5/recovery-that-removes-stays-down` | [`RecoveryRefusalsTest.aRecoveryMustLeaveAQuorumWhoeverStartsLate`](../../tools/cli/src/test/java/tollgate/cli/user/RecoveryRefusalsTest.java) |
@@ -265,6 +271,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [The runbook called an archive's backup useless, and left out the certificate of an https address](runbook-omits-steps.md) | `ops4/archive-backup-is-of-use`, `ops4/https-card-serves-plain` | none: the faults were in the text. The tester's controls are the steps that it now gives |
 | [A running total that gained a time or a pot's count on each call overflowed, and locked the pot](running-total-overflows.md) | `break-prover3/sums-of-products` | [`TotalsTest.noTotalLocksItsPot`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java), [`LocksTest.aRunningTotalAddsOnlyWhatIsNewOrIsTested`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
+| [After a restore, sealing one history file replaces another](sealing-overwrites-a-volume.md) | `ops6/sealing-overwrites-a-volume` | [`ShelfTest.theFilesOfTwoRunsThatAreLaidTogetherLoseNoHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
 | [A send is left out for its toll, and the rest of the deal goes on](send-left-out.md) | `programs/known-N14-N65-send-left-out`, N14, N65 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [`genesis` reads `1000,000` as 1,000 tokens, against `--decimal-mark .`](sheet-ignores-decimal-mark.md) | `operator/sheet-ignores-decimal-mark` | [`BalanceSheetTest.aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused`](../../network/node/src/test/java/tollgate/node/genesis/BalanceSheetTest.java) |
@@ -300,6 +307,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
+| [An index that grew with the time faulted every call before it took the pot](time-index-bars-the-way.md) | `break-prover5/time-index-bars-the-way` | [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [An amount times the time that had passed overflowed, and locked the pot](time-overflows-a-product.md) | `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product`, `programs4/split-part-hides-product`, `programs4/timer-count-product-voids` | [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aProductOfAPaymentIsSparedOnlyIfLessWouldDo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.aCountOfItsOwnTokensGoesUpToWhatItDraws`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After trouble had ended, a paused leader still cost 3 to 8 s](timeouts-stay-stretched.md) | `core/timeouts-stay-stretched` | [`SlowLinksTest.onceLinksAreQuickAgainAPausedLeaderIsReplacedWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java), [`SlowLinksTest.soItIsOnceCutsAreNoLongerLost`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |
 | [TLS buffers lie outside the API's limits, and use up direct memory](tls-buffers.md) | `guards/tls-slow-readers-exhaust-direct-memory`, N48 | [`ReservationTest.halfSentTlsRecordsCountAndADroppedConnectionClosesAtOnce`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
