@@ -79,8 +79,7 @@ public record NodeFiles(
 
   /** Whether neither its data folder nor its key shows that it has run. */
   public boolean seemsNew() throws IOException {
-    return DataFolder.isUnused(config.data())
-        && VoteMark.anyOf(config.key(), network.fingerprint()).isEmpty();
+    return DataFolder.isUnused(config.data()) && anyVoteMark().isEmpty();
   }
 
   /** Throws what {@link #format} would, and changes nothing. */
@@ -90,13 +89,27 @@ public record NodeFiles(
           "already-formatted",
           config.data() + " is in use. Format only once, before a new validator's first start.");
     }
-    Optional<Path> mark = VoteMark.anyOf(config.key(), network.fingerprint());
+    Optional<Path> mark = anyVoteMark();
     if (mark.isPresent()) {
       throw new SetupException(
           "already-voted",
-          "this key has voted (see %s), so it must not be formatted. If %s is not mounted, mount it."
+          "a key at this path has voted (see %s), so this one must not be formatted. If %s is not mounted, mount it."
                   .formatted(mark.get(), config.data())
-              + " If its disk is lost, start the validator without formatting.");
+              + " If its disk is lost, start the validator without formatting."
+              + " Only if that was another key, and this one has never run, give this one a file name of its own.");
     }
+  }
+
+  private Optional<Path> anyVoteMark() throws IOException {
+    return VoteMark.anyOf(config.key(), network.fingerprint(), this::hadNoSeatAfter);
+  }
+
+  /** Of an epoch that the network file does not reach, nothing is known. */
+  private boolean hadNoSeatAfter(int handovers) {
+    return handovers <= network.handovers().size()
+        && network
+            .withHandovers(network.handovers().subList(0, handovers))
+            .indexOf(key.identity())
+            .isEmpty();
   }
 }

@@ -4,10 +4,12 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
@@ -70,17 +72,29 @@ public final class VoteMark {
     }
   }
 
-  /** A mark of any epoch that shows a vote on this network. One that is torn may be such a mark. */
-  static Optional<Path> anyOf(Path keyFile, Hash network) throws IOException {
+  /**
+   * A mark of any epoch that shows a vote on this network. One that is torn may be such a mark.
+   *
+   * @param hadNoSeat whether the key is known not to be in the committee after so many handovers. A
+   *     mark of that epoch is of an earlier key at the same path
+   */
+  static Optional<Path> anyOf(Path keyFile, Hash network, IntPredicate hadNoSeat)
+      throws IOException {
     String name = Pattern.quote(keyFile.getFileName() + ".voted") + "(-[0-9]+)?";
     try (Stream<Path> files = Files.list(keyFile.toAbsolutePath().resolveSibling("."))) {
       for (Path file : files.filter(it -> ("" + it.getFileName()).matches(name)).toList()) {
         String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-        if (!text.startsWith("network ") || text.contains(network.toString())) {
+        if (!text.startsWith("network ")
+            || (text.contains(network.toString()) && !hadNoSeat.test(handoversOf(file)))) {
           return Optional.of(file.normalize());
         }
       }
     }
     return Optional.empty();
+  }
+
+  private static int handoversOf(Path mark) {
+    String digits = mark.toString().replaceFirst("(?s).*\\.voted-?", "");
+    return new BigInteger("0" + digits).min(BigInteger.valueOf(Integer.MAX_VALUE)).intValue();
   }
 }

@@ -30,8 +30,20 @@ class VoteMarkTest {
     Path key = folder.resolve("key");
     new VoteMark(folder.resolve("other-key"), Hash.ZERO, 0).write(5);
     new VoteMark(key, Hash.ofText("another"), 0).write(5);
-    assertThat(VoteMark.anyOf(key, Hash.ZERO)).isEmpty();
+    assertThat(VoteMark.anyOf(key, Hash.ZERO, _ -> false)).isEmpty();
     new VoteMark(key, Hash.ZERO, 2).write(5);
-    assertThat(VoteMark.anyOf(key, Hash.ZERO)).contains(folder.resolve("key.voted-2"));
+    assertThat(VoteMark.anyOf(key, Hash.ZERO, _ -> false)).contains(folder.resolve("key.voted-2"));
+  }
+
+  @Test
+  void onlyAWholeMarkOfAnEpochWithoutTheKeyIsAnothers() throws IOException {
+    Path key = folder.resolve("key.voted-7.key");
+    new VoteMark(key, Hash.ZERO, 0).write(5);
+    new VoteMark(key, Hash.ZERO, 12).write(5);
+    assertThat(VoteMark.anyOf(key, Hash.ZERO, it -> it == 0 || it == 12)).isEmpty();
+    assertThat(VoteMark.anyOf(key, Hash.ZERO, it -> it == 0)).contains(Path.of(key + ".voted-12"));
+    assertThat(VoteMark.anyOf(key, Hash.ZERO, it -> it == 12)).contains(Path.of(key + ".voted"));
+    Path torn = Files.write(Path.of(key + ".voted"), new byte[0]);
+    assertThat(VoteMark.anyOf(key, Hash.ZERO, _ -> true)).contains(torn);
   }
 }
