@@ -50,9 +50,12 @@ public final class Fleet {
     return validators.stream().filter(validator -> !validator.tenure().hasLeft()).toList();
   }
 
-  /** Starts one unless it runs, and does not wait. */
+  /**
+   * Starts one unless it runs from this folder, and does not wait. One that runs from elsewhere may
+   * have other settings, so the new process is left to say that the data is locked.
+   */
   void start(ValidatorProcess validator, Class<?> main, List<Integer> cores) throws IOException {
-    if (validator.isRunning()) {
+    if (validator.startedHere().isPresent()) {
       children.remove(validator);
       unheardLogs.remove(validator);
     } else {

@@ -127,7 +127,7 @@ public final class HostFolder {
       Path own = Files.createDirectories(real.resolve(named.getKey()));
       TextFile.replace(own.resolve(NodeConfig.NAME), named.getValue().toText());
     }
-    Fleet fleet = fleet(logs);
+    Fleet fleet = new Fleet(withConfigs(logs));
     int firstCore = 0;
     for (ValidatorProcess validator : fleet.members()) {
       fleet.start(validator, main, cores.subList(firstCore, firstCore + options.coresEach()));
@@ -165,6 +165,26 @@ public final class HostFolder {
 
   /** The validators that were started with this log folder. */
   public Fleet fleet(Path logs) throws IOException {
+    List<ValidatorProcess> known = withConfigs(logs);
+    for (String name : tenures.keySet()) {
+      if (keptConfig(logs, name).isEmpty()) {
+        checkIsNotRunning(name, known.getFirst().dataFolder().resolveSibling(name), logs);
+      }
+    }
+    return new Fleet(known);
+  }
+
+  private void checkIsNotRunning(String name, Path data, Path logs) {
+    Optional<ProcessHandle> process = LockHolder.of(data, tenureOf(name));
+    if (process.isPresent()) {
+      throw new SetupException(
+          "config-lost",
+          "%s runs, but has no config in %s, so nothing was done. First end it with: kill %d"
+              .formatted(name, logs, process.get().pid()));
+    }
+  }
+
+  private List<ValidatorProcess> withConfigs(Path logs) throws IOException {
     Path real = logs.toRealPath();
     List<ValidatorProcess> validators = new ArrayList<>();
     for (String name : tenures.keySet()) {
@@ -174,7 +194,7 @@ public final class HostFolder {
       throw new SetupException(
           "never-started", "no validator of " + folder + " has logs in " + logs);
     }
-    return new Fleet(validators);
+    return validators;
   }
 
   private Tenure tenureOf(String name) {

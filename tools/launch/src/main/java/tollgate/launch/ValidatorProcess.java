@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tollgate.codec.MalformedException;
 import tollgate.node.NodeMain;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.SetupException;
@@ -62,8 +63,26 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
     return NodeConfig.read(configFile()).data();
   }
 
-  /** The process, if it runs. A process id alone proves nothing, because ids are reused. */
+  /** The process, if it runs, whoever started it. */
   public Optional<ProcessHandle> process() {
+    return processes().findFirst();
+  }
+
+  /** There are two while one that was started beside a running one has yet to give up. */
+  private Stream<ProcessHandle> processes() {
+    return Stream.concat(lockHolder().stream(), startedHere().stream()).distinct();
+  }
+
+  private Optional<ProcessHandle> lockHolder() {
+    try {
+      return LockHolder.of(dataFolder(), tenure);
+    } catch (IOException | MalformedException noConfig) {
+      return Optional.empty();
+    }
+  }
+
+  /** The one in the pid file. A process id alone proves nothing, because ids are reused. */
+  Optional<ProcessHandle> startedHere() {
     try {
       long pid = Long.parseLong(Files.readString(pidFile()).strip());
       byte[] command = Files.readAllBytes(Path.of("/proc", "" + pid, "cmdline"));
@@ -111,7 +130,7 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
 
   /** Ends it at once, as a crash would, and waits until it is gone. */
   public void kill() throws InterruptedException {
-    process().ifPresent(ProcessHandle::destroyForcibly);
+    processes().forEach(ProcessHandle::destroyForcibly);
     if (!awaitExit()) {
       throw new SetupException("cannot-stop", "validator " + index() + " survived SIGKILL");
     }
@@ -152,11 +171,10 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   }
 
   private void signal(String... names) throws IOException, InterruptedException {
-    Optional<ProcessHandle> process = process();
-    if (process.isPresent()) {
+    for (ProcessHandle process : processes().toList()) {
       String script =
           Stream.of(names)
-              .map(name -> "kill -" + name + " " + process.get().pid())
+              .map(name -> "kill -" + name + " " + process.pid())
               .collect(Collectors.joining(";"));
       new ProcessBuilder("sh", "-c", script).redirectError(Redirect.DISCARD).start().waitFor();
     }

@@ -8,8 +8,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 import tollgate.host.Disk;
@@ -22,6 +24,7 @@ import tollgate.host.Disk;
  * torn.
  */
 public final class DataFolder implements AutoCloseable {
+  private static final String LOCK_FILE = "lock";
   private static final String STAMP_PREFIX = "owner-";
   private static final String LAYOUT_VERSION = "v1";
 
@@ -61,6 +64,15 @@ public final class DataFolder implements AutoCloseable {
     return !Files.isDirectory(store) || new FileDisk(store).names().isEmpty();
   }
 
+  /** The file that a validator with this key locks, unless the folder is absent or another's. */
+  public static Optional<Path> lockFileOf(Path path, PublicKey identity) {
+    boolean isOwn =
+        Stream.ofNullable(path.toFile().list())
+            .flatMap(Stream::of)
+            .anyMatch(name -> name.startsWith(STAMP_PREFIX) && name.endsWith("-" + identity));
+    return isOwn ? Optional.of(path.resolve(LOCK_FILE)) : Optional.empty();
+  }
+
   /** The size of a folder's receipts and checkpoints, with their indexes. */
   public static long historyBytes(Path path) {
     Path store = path.resolve("store");
@@ -92,7 +104,7 @@ public final class DataFolder implements AutoCloseable {
 
   private static DataFolder lock(Path path) throws IOException {
     if (!HELD_HERE.contains(path)) {
-      FileChannel channel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+      FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
       if (channel.tryLock() != null) {
         HELD_HERE.add(path);
         return new DataFolder(path, channel);

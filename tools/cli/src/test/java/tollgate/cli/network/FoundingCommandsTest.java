@@ -1,5 +1,7 @@
 package tollgate.cli.network;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +22,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.launch.LoopbackPorts;
 import tollgate.node.config.NodeConfig;
+import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.protocol.Amount;
 import tollgate.schema.NetworkFile;
@@ -188,6 +191,89 @@ class FoundingCommandsTest {
         .isEqualTo("data-elsewhere");
     assertThat(host("format", "--data", unmounted).errorCode()).isEqualTo("already-voted");
     assertThat(unmounted).doesNotExist();
+  }
+
+  @Test
+  void aNewKeyIsFormattedAtThePathOfOneThatHasLeft() throws IOException {
+    inventory("host,region\nlocalhost,here\n", new LoopbackPorts().take(4), 2);
+    Path host = dir.resolve("net/hosts/localhost");
+    Path data = dir.resolve("data");
+    Path logs = dir.resolve("logs");
+    host("format", "--data", data);
+    try {
+      host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--ready");
+      addToTheHost("heir", 2, "--remove", 0);
+    } finally {
+      host("stop", "--logs", logs);
+    }
+    NetworkFile network = NetworkFile.read(host);
+    Path key = host.resolve("validator-0.key");
+    new VoteMark(key, network.fingerprint(), 0).write(5);
+    Files.move(host.resolve("heir.key"), key, REPLACE_EXISTING);
+    assertThat(host("format", "--data", dir.resolve("a"), "--only", "validator-0").exitCode())
+        .isZero();
+
+    new VoteMark(key, network.fingerprint(), 1).write(5);
+    assertThat(host("format", "--data", dir.resolve("b"), "--only", "validator-0").errorCode())
+        .isEqualTo("already-voted");
+  }
+
+  @Test
+  void aHostFindsItsValidatorWhateverBecameOfItsLogs() throws IOException {
+    inventory("host,region\nlocalhost,here\n", new LoopbackPorts().take(4), 2);
+    Path data = dir.resolve("data");
+    Path logs = dir.resolve("logs");
+    host("format", "--data", data);
+    List<ProcessHandle> started =
+        pidsIn(host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1", "--ready"))
+            .stream()
+            .map(pid -> ProcessHandle.of(Long.parseLong(pid)).orElseThrow())
+            .toList();
+    try {
+      Path moved = Files.move(logs, dir.resolve("moved"));
+      Files.delete(moved.resolve("validator-0/pid"));
+      assertThat(pidsIn(host("status", "--logs", moved)))
+          .isEqualTo(started.stream().map(it -> "" + it.pid()).toList());
+
+      Files.delete(moved.resolve("validator-1/config.json"));
+      assertThat(host("stop", "--logs", moved).errorCode()).isEqualTo("config-lost");
+
+      assertThat(host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1").errorCode())
+          .isEqualTo("validator-exited");
+      assertThat(host("stop", "--logs", logs).exitCode()).isZero();
+      assertThat(started).allSatisfy(it -> assertThat(it.onExit()).succeedsWithin(1, MINUTES));
+    } finally {
+      started.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  @Test
+  void aHostDoesNotStopAnotherKeysValidatorThatHasItsDataFolder() throws IOException {
+    Path other = dir.resolve("other");
+    Path data = dir.resolve("data");
+    inventory("host,region\nlocalhost,here\n", freePortPair(), 1);
+    Files.move(dir.resolve("net"), other);
+    inventory("host,region\nlocalhost,here\n", freePortPair(), 1);
+    Object[] mistaken = {
+      "--dir", other.resolve("hosts/localhost"), "--logs", other.resolve("logs")
+    };
+    Path logs = dir.resolve("logs");
+    host("format", "--data", data);
+    try {
+      List<String> pids =
+          pidsIn(host("start", "--data", data, "--logs", logs, "--listen", "127.0.0.1"));
+      Call start =
+          call(List.of("host", "start", "--data", data, "--listen", "127.0.0.1"), mistaken);
+      assertThat(start.errorCode()).isEqualTo("validator-exited");
+      assertThat(call(List.of("host", "stop"), mistaken).exitCode()).isZero();
+      assertThat(pidsIn(host("status", "--logs", logs))).isEqualTo(pids);
+    } finally {
+      host("stop", "--logs", logs);
+    }
+  }
+
+  private static List<String> pidsIn(Call report) {
+    return report.json().get("validators").list(row -> "" + row.get("pid").plain());
   }
 
   @Test
