@@ -12,6 +12,7 @@ const LIFETIME_MS = 60_000;
 /** Older programs booked room with these. The ledger ignores them, so they are optional. */
 const LEDGER_PARAMETERS = new Set(["roomBytes", "depositMax", "feeMax"]);
 
+const PAYER = "payer";
 const JOINT = " (*) ";
 
 /** What each sort admits, in the order of their tags. */
@@ -112,23 +113,21 @@ export class Program {
     });
   }
 
-  /** `a (*) b` needs the keys of both, and `a (*) #P` is for this program alone. */
+  /**
+   * `a (*) b` needs the keys of both, `a (*) #P` is for this program alone, and `#P` is short for
+   * `payer (*) #P`.
+   */
   #purse(name: string, given: Map<string, Purse>, caller: PublicKey): Purse {
     const purse = given.get(name);
-    if (purse !== undefined || !name.includes(JOINT))
-      return purse ?? Purse.of({ publicKey: caller });
-    const owners = new Set(
-      name
-        .split(JOINT)
-        .filter((part) => !part.startsWith("#"))
-        .flatMap((part) => this.#purse(part, given, caller).keys),
+    if (purse !== undefined) return purse;
+    const parts = name.split(JOINT);
+    const owners = parts.filter((part) => !part.startsWith("#"));
+    if (owners[0] === name) return Purse.of({ publicKey: caller });
+    const keys = new Set(
+      (owners.length > 0 ? owners : [PAYER]).flatMap((it) => this.#purse(it, given, caller).keys),
     );
-    return new Purse(
-      owners.size,
-      ownersWith([...owners]),
-      "",
-      name.includes("#") ? this.hash : undefined,
-    );
+    const program = owners.length < parts.length ? this.hash : undefined;
+    return new Purse(keys.size, ownersWith([...keys]), "", program);
   }
 }
 

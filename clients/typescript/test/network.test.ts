@@ -199,6 +199,22 @@ test("a joint purse is co-signed here and by the command line", async () => {
   assert.equal(fate.kind === "final" && fate.receipt.status, "executed");
 });
 
+test("a program's own purse is the payer's that is bound to it, as for the command", async () => {
+  for (const [index, name] of ["#P", "payer (*) #P"].entries()) {
+    const source = net.write(`own${index}.rho`, `new it in { {% it!(1) %}[${name}] }`);
+    const program = await net.build(`own${index}`, source);
+    const file = `own${index}-call.json`;
+    await net.run("deploy", `own${index}.json`, "--key", "dev:0", "--out", file);
+    const { purses } = program.call(net.network, { signers: [alice] }).intent;
+    assert.deepEqual(purses, Deployment.parse(net.read(file)).intent.purses);
+    const paidByBob = { signers: [alice] as const, purses: { payer: Purse.of(bob) } };
+    assert.deepEqual(
+      program.call(net.network, paidByBob).intent.purses.at(-1),
+      new Purse(1, [bob], "", program.hash),
+    );
+  }
+});
+
 test("a refusal is final, and its amounts are exact past 2^53", async () => {
   const amount = 2n ** 60n + 1n;
   const wallet = new Purse(1, [alice], "empty");
