@@ -237,7 +237,7 @@ test("the policy would stop markup even if a script tried to insert it", async (
 visit("a validator that goes away is not shown as ready", async (page) => {
   await page.goto(origin);
   await page.getByText("· ready").waitFor();
-  await page.route("**/v1/status", (route) => route.abort());
+  await page.route("**/v1/status*", (route) => route.abort());
   await page.getByText("Validator unreachable").waitFor();
   await page.unrouteAll();
   await page.getByText("· ready").waitFor();
@@ -262,10 +262,11 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
     };
     return `event: cut\ndata: ${JSON.stringify(cut)}\n\n`;
   });
-  await page.route("**/v1/network", (route) => route.fulfill({ json: { validators } }));
   const unlinked = [...validators.keys()].filter((lane) => lane % 4 === 3);
   const status = { validator: 0, phase: "ready", ready: true, height: 1200, ageMs: 300, unlinked };
-  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await page.route("**/v1/status*", (route) =>
+    route.fulfill({ json: { ...status, regions: validators.map(({ region }) => region) } }),
+  );
   await page.route("**/v1/live", (route) =>
     route.fulfill({ contentType: "text/event-stream", body: events.join("") }),
   );
@@ -285,6 +286,21 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
     await page.waitForFunction((width) => innerWidth === width, width);
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
   }
+});
+
+visit("the count follows a change of committee, in an open page too", async (page) => {
+  const says = (size: number, unlinked: number[]) => {
+    const regions = Array.from({ length: size }, () => "here");
+    const json = { validator: 0, phase: "ready", height: 1, ageMs: 300, unlinked, regions };
+    return page.route("**/v1/status*", (route) => route.fulfill({ json }));
+  };
+  await says(7, [5]);
+  await page.goto(origin);
+  await page.getByText("Validator 5 is down, or cut off from this one. 1 more can go.").waitFor();
+  await says(6, [5]);
+  await page.getByText("Validator 5 is down, or cut off from this one. No more can go.").waitFor();
+  await page.locator(".figure", { hasText: "5 of 65 make a quorum, so 0 more" }).waitFor();
+  assert.equal(await page.locator(".cell").count(), 6);
 });
 
 visit("an id with no receipt is not shown as an empty purse", async (page) => {
@@ -402,11 +418,12 @@ visit("a deployment says that it has more follow-ups than it shows", async (page
 visit("a validator that is away or starting says nothing of the others", async (page) => {
   await page.goto(origin);
   await page.getByText("4 of 4").waitFor();
-  await page.route("**/v1/status", (route) => route.abort());
+  await page.route("**/v1/status*", (route) => route.abort());
   await page.locator(".figure", { hasText: "Validators up–" }).waitFor();
   assert.equal(await page.getByText("1 of 1 up").count(), 0);
   const json = { validator: 0, phase: "starting", height: 1, ageMs: 9_000, unlinked: [1, 2, 3] };
-  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  const regions = ["a", "b", "c", "d"];
+  await page.route("**/v1/status*", (route) => route.fulfill({ json: { ...json, regions } }));
   await page.getByText("· starting").waitFor();
   assert.doesNotMatch((await page.locator(".banner").textContent()) ?? "", /stalled/);
 });

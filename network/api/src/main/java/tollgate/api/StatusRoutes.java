@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tollgate.api.http.Exchange;
+import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
+import tollgate.crypto.Member;
 import tollgate.crypto.Votes;
 import tollgate.kernel.Tariff;
 import tollgate.protocol.Checkpoint;
@@ -24,11 +26,13 @@ final class StatusRoutes {
 
   private final ValidatorProxy validator;
   private final NetworkFile network;
+  private final List<String> regions;
   private final LiveCuts live;
 
   StatusRoutes(ValidatorProxy validator, NetworkFile network, Watchers watchers) {
     this.validator = validator;
     this.network = network;
+    this.regions = network.members().stream().map(Member::region).toList();
     this.live = new LiveCuts(validator, watchers);
   }
 
@@ -36,7 +40,7 @@ final class StatusRoutes {
     router
         .get("/v1/health", (_, exchange) -> exchange.asProbe().replyJson(Json.object("ok", true)))
         .get("/v1/ready", (_, exchange) -> ready(exchange.asProbe()))
-        .get("/v1/status", (_, exchange) -> status(exchange.asStatus()))
+        .get("/v1/status", (request, exchange) -> status(request, exchange.asStatus()))
         .get("/v1/network", (_, exchange) -> describe(exchange))
         .get("/v1/live", (_, exchange) -> live.follow(exchange));
   }
@@ -60,22 +64,23 @@ final class StatusRoutes {
    * A validator that has yet to catch up answers 503, lest its height pass for current. One that
    * had caught up and then saw the network stall does not: its height is what people come to ask.
    */
-  private void status(Exchange exchange) {
+  private void status(Request request, Exchange exchange) {
+    boolean listsRegions = request.number("regions", 0, 1) == 1;
     Phase phase = validator.phase();
     ValidatorStatus status = validator.status();
     boolean hasCaughtUp =
         phase == Phase.READY || (phase == Phase.STALE && status.checkpoint() != null);
     int code = hasCaughtUp ? OK : ErrorCode.NOT_READY.httpStatus();
-    exchange.reply(
-        code, MediaType.JSON, Json.toBytes(summarize(status, status.forOperators(phase))));
+    Status summary = summarize(status, status.forOperators(phase), listsRegions);
+    exchange.reply(code, MediaType.JSON, Json.toBytes(summary));
   }
 
-  private Status summarize(ValidatorStatus status, Phase phase) {
+  private Status summarize(ValidatorStatus status, Phase phase, boolean listsRegions) {
     Optional<Checkpoint> checkpoint = Optional.ofNullable(status.checkpoint());
     return new Status(
         network.networkId(),
         status.index(),
-        network.validators().get(status.index()).member().region(),
+        regions.get(status.index()),
         Json.word(phase),
         phase == Phase.READY,
         status.height(),
@@ -87,6 +92,7 @@ final class StatusRoutes {
             .map(gap -> new Status.Gap(gap.fromHeight(), gap.toHeight()))
             .toList(),
         status.unlinked(),
+        Optional.of(regions).filter(_ -> listsRegions),
         status.mempool(),
         status.rules().inForce(),
         status.rules().supported(),

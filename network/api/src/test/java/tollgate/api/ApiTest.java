@@ -152,6 +152,13 @@ class ApiTest {
   }
 
   @Test
+  void theStatusListsTheCommitteesRegionsIfAsked() throws Exception {
+    assertThat(api.get("/v1/status").json().find("regions")).isEmpty();
+    assertThat(api.get("/v1/status?regions=1").json().get("regions").list(JsonValue::text))
+        .containsExactly("here");
+  }
+
+  @Test
   void aDryRunNeedsNoSignatureAndChangesNothing() throws Exception {
     Deployment signed = call(5, PRINT, "dry");
     Deployment unsigned =

@@ -14,6 +14,7 @@ import tollgate.crypto.PublicKey;
  * @param retainedFromHeight the lowest height whose receipts it still has
  * @param gaps the heights above that which it lacks
  * @param unlinked the validators that it has no link to
+ * @param regions of each member of its committee, by their numbers. Absent unless asked for
  * @param pending deployments that it has admitted and that have no receipt yet
  * @param rules the version in force, or 0 while it has yet to load its state
  * @param rulesSupported the newest version that its release has
@@ -35,6 +36,7 @@ public record Status(
     long retainedFromHeight,
     List<Gap> gaps,
     List<Integer> unlinked,
+    Optional<List<String>> regions,
     long pending,
     long rules,
     long rulesSupported,
@@ -103,6 +105,7 @@ public record Status(
         json.get("retainedFromHeight").integer(),
         json.find("gaps").map(all -> all.list(Gap::fromJson)).orElse(List.of()),
         json.find("unlinked").map(all -> all.list(each -> (int) each.nat())).orElse(List.of()),
+        json.find("regions").map(all -> all.list(JsonValue::text)),
         json.get("pending").nat(),
         json.find("rules").map(JsonValue::nat).orElse(RULES_UNSTATED),
         json.find("rulesSupported").map(JsonValue::nat).orElse(RULES_UNSTATED),

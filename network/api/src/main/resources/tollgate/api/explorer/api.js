@@ -38,8 +38,7 @@
  * @typedef {{receipts: Receipt[], cursor: string, more: boolean, retainedFromHeight: number}} History
  * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint
  * @typedef {{cuts: {checkpoint: Checkpoint, receipts: Receipt[]}[]}} Cuts
- * @typedef {{networkId: string, validators: {region: string, api: string}[]}} Network
- * @typedef {{validator: number, region: string, phase: string, ready: boolean, height: number, ageMs: number, unlinked: number[]}} Status
+ * @typedef {{validator: number, region: string, phase: string, ready: boolean, height: number, ageMs: number, unlinked: number[], regions: string[]}} Status
  *
  * @typedef {object} LiveCut
  * @property {number} height
@@ -51,6 +50,8 @@
  */
 
 export const TIMEOUT_MS = 10_000;
+/** It comes with the committee that its numbers refer to, which a handover changes. */
+const STATUS = "status?regions=1";
 
 export class ApiError extends Error {
   /** @param {{code: string, reason?: string, message: string}} error */
@@ -83,7 +84,7 @@ async function get(path) {
   const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   const body = parse(await response.text());
   // A validator that is not ready still describes itself.
-  if (response.ok || path === "status") return body;
+  if (response.ok || path === STATUS) return body;
   throw new ApiError(/** @type {{error: ApiError}} */ (body).error);
 }
 
@@ -91,8 +92,7 @@ async function get(path) {
 const pathOf = (...parts) => parts.map(encodeURIComponent).join("/");
 
 export const api = {
-  network: () => /** @type {Promise<Network>} */ (get("network")),
-  status: () => /** @type {Promise<Status>} */ (get("status")),
+  status: () => /** @type {Promise<Status>} */ (get(STATUS)),
   /** @param {string} id */
   receipt: (id) => /** @type {Promise<Receipt>} */ (get(pathOf("deployments", id))),
   /** @param {string} hash */

@@ -1,7 +1,7 @@
 // The validators' lanes, by region: as a timeline, and as a grid.
 import { count, el } from "./dom.js";
 
-/** @import { LiveCut, Network } from "./api.js" */
+/** @import { LiveCut } from "./api.js" */
 
 const TIMELINE_MS = 15_000;
 const TONES = 6;
@@ -13,11 +13,11 @@ const [GUTTER_PX, CUTS_ROW_PX, GAP_PX, AXIS_PX] = [84, 16, 6, 16];
 /** @typedef {{name: string, tone: string, lanes: number[]}} Region */
 
 /**
- * @param {Network} network
+ * @param {string[]} names the region of each lane
  * @returns {Region[]}
  */
-export function regionsOf({ validators }) {
-  const groups = Map.groupBy(validators.keys(), (lane) => validators[lane]?.region ?? "");
+export function regionsOf(names) {
+  const groups = Map.groupBy(names.keys(), (lane) => names[lane] ?? "");
   return [...groups].map(([name, lanes], index) => ({
     name,
     lanes,

@@ -30,8 +30,6 @@ const search = /** @type {HTMLFormElement} */ (document.getElementById("search")
 const feed = new Feed();
 /** @type {Overview | undefined} */
 let overview;
-/** @type {import("./api.js").Network | undefined} */
-let network;
 
 const isOnOverview = () => !document.hidden && overview?.parts[0]?.isConnected === true;
 
@@ -50,7 +48,7 @@ async function render(fragment) {
   const [, kind = "", ...parts] = fragment.split("/").map(decodeURIComponent);
   const lookUp = PAGES.get(kind);
   if (lookUp) return lookUp(...parts);
-  overview ??= new Overview(feed, await api.network(), (await api.status()).validator);
+  overview ??= new Overview(feed);
   overview.draw();
   return overview.parts;
 }
@@ -58,12 +56,11 @@ async function render(fragment) {
 async function poll() {
   const before = feed.status;
   try {
-    network ??= await api.network();
     feed.status = await api.status();
   } catch {
     feed.status = undefined;
   }
-  fill(outlook, warning(feed.status, before, network?.validators.length ?? 0));
+  fill(outlook, warning(feed.status, before));
   if (!feed.status) {
     showHealth("Validator unreachable", false);
     return;

@@ -14,11 +14,11 @@ export function quorumOf(validators) {
  * A line for the top of every page, or nothing while all is well.
  * @param {Status | undefined} status absent if this validator does not answer
  * @param {Status | undefined} before the answer to the poll before
- * @param {number} validators
  */
-export function warning(status, before, validators) {
+export function warning(status, before) {
   if (!status) return banner("refused", "This validator does not answer, so nothing here is live.");
   const { unlinked, phase, height, ageMs } = status;
+  const validators = status.regions.length;
   const spare = validators - unlinked.length - quorumOf(validators);
   const down = unlinked.length === 0 ? "" : `${named(unlinked)} down, or cut off from this one. `;
   const since = `The last cut is ${count(height)}, ${count(Math.round(ageMs / 1000))} s ago.`;

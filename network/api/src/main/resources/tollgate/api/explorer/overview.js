@@ -5,7 +5,7 @@ import { plot } from "./plot.js";
 import { figure, receiptTable } from "./receipts.js";
 
 /**
- * @import { LiveCut, Network, Receipt } from "./api.js"
+ * @import { LiveCut, Receipt } from "./api.js"
  * @import { Feed } from "./feed.js"
  */
 
@@ -25,8 +25,8 @@ export class Overview {
   #latest = el("div");
   #troubled = el("div");
   #feed;
-  #regions;
-  #self;
+  /** Those of the last status that came. */
+  #regions = regionsOf([]);
 
   parts = [
     this.#figures,
@@ -58,15 +58,9 @@ export class Overview {
     ),
   ];
 
-  /**
-   * @param {Feed} feed
-   * @param {Network} network
-   * @param {number} self
-   */
-  constructor(feed, network, self) {
+  /** @param {Feed} feed */
+  constructor(feed) {
     this.#feed = feed;
-    this.#regions = regionsOf(network);
-    this.#self = self;
   }
 
   drawTimeline() {
@@ -75,6 +69,7 @@ export class Overview {
 
   draw() {
     const { cuts, waits, nowMs, latest, troubled, status } = this.#feed;
+    if (status) this.#regions = regionsOf(status.regions);
     const seconds = bySecond(cuts);
     fill(this.#figures, ...this.#headline(seconds.slice(-RECENT_SECONDS)));
     const statuses = /** @type {const} */ (["executed", "refused", "faulted"]);
@@ -116,7 +111,9 @@ export class Overview {
     );
     fillUnlessInUse(
       this.#grid,
-      status ? regionGrid(this.#regions, cuts, this.#self, status.unlinked) : el("p.note", UNKNOWN),
+      status
+        ? regionGrid(this.#regions, cuts, status.validator, status.unlinked)
+        : el("p.note", UNKNOWN),
     );
     fillUnlessInUse(this.#latest, sampled(latest));
     fillUnlessInUse(this.#troubled, sampled(troubled));
