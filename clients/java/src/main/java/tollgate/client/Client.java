@@ -130,10 +130,19 @@ public final class Client implements AutoCloseable {
     return read(validator -> validator.balance(address, minHeight));
   }
 
-  /** A balance, and what two or three validators agree is held. */
+  /**
+   * What two or three validators agree is held, and the newest of their balances. If anything is
+   * held they must agree on the balance too, or one from another height could count it twice.
+   */
   public CompletableFuture<Holdings> holdings(Hash address, long minHeight) {
-    return borneOut(
-        validator -> validator.holdings(address, minHeight), it -> List.of(it.held(), it.places()));
+    return readUntil(
+        validator -> validator.holdings(address, minHeight),
+        new Agreement<>(
+            dispatch::fewWitnesses,
+            it ->
+                List.of(it.held(), it.places(), it.held() > 0 ? it.balance().proof().balance() : 0),
+            BinaryOperator.maxBy(
+                Comparator.comparingLong(it -> it.balance().certified().checkpoint().height()))));
   }
 
   /**

@@ -27,7 +27,9 @@ import tollgate.protocol.WholeRun;
 import tollgate.schema.Balances;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
+import tollgate.schema.Json;
 import tollgate.schema.Problem;
+import tollgate.schema.Shapes;
 
 @Timeout(60)
 class ReadTest {
@@ -191,6 +193,42 @@ class ReadTest {
     try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(300))) {
       assertThat(problemOf(hasty.balance(PURSE, 0))).isEqualTo(ErrorCode.UNREACHABLE);
     }
+  }
+
+  @Test
+  void aLiarDoesNotPairWhatIsHeldWithAnOlderBalance() {
+    for (long held : List.of(900L, 0L)) {
+      for (int i = 0; i < 4; i++) {
+        network.get(i).onRead = i == 0 ? holdings(8, 1_000, held) : holdings(9, 100, held);
+      }
+      assertThat(IntStream.range(0, 40).mapToObj(_ -> client.holdings(PURSE, 0).join()))
+          .allMatch(it -> it.balance().proof().balance() == 100);
+    }
+  }
+
+  @Test
+  void norWithANewerOneThatHasItBack() {
+    for (int i = 0; i < 4; i++) {
+      network.get(i).onRead = i == 0 ? holdings(10, 1_000, 900) : holdings(9, 100, 900);
+    }
+    assertThat(IntStream.range(0, 40).mapToObj(_ -> client.holdings(PURSE, 0).join()))
+        .allMatch(it -> it.balance().proof().balance() == 100);
+  }
+
+  @Test
+  void aPurseThatHoldsNothingIsReadThoughEachCutChangesIt() {
+    IntStream.range(0, 4).forEach(i -> network.get(i).onRead = holdings(9 + i, 100 + i, 0));
+    assertThat(client.holdings(PURSE, 0).join().balance().proof().balance()).isBetween(101L, 103L);
+  }
+
+  private byte[] holdings(long height, long tokens, long held) {
+    BalanceProof proof = proof(PURSE, tokens);
+    long timeMs = System.currentTimeMillis();
+    CertifiedCheckpoint certified =
+        network.certify(height, timeMs, proof.stateRoot(), Hash.ZERO, network.quorum());
+    var json = Shapes.of(new CertifiedBalance(proof, certified));
+    json.putAll(Json.object("held", held, "holdings", List.of()));
+    return Json.toBytes(json);
   }
 
   private CompletableFuture<CertifiedBalance> askFirst(long minHeight) {

@@ -1,11 +1,12 @@
 package tollgate.cli.user;
 
+import static java.util.stream.Collectors.toMap;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
-import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tollgate.cli.Action;
@@ -45,10 +46,11 @@ final class NameCommand implements Action {
     return OK;
   }
 
-  private static List<?> gistOf(JsonValue name) {
-    return Stream.of("publisher", "deployment", "program", "messages")
-        .map(field -> name.find(field).map(JsonValue::plain))
-        .toList();
+  /** All of it is printed, so all but its height must be borne out. */
+  private static Map<String, ?> gistOf(JsonValue name) {
+    return name.fields().entrySet().stream()
+        .filter(field -> !field.getKey().equals("height"))
+        .collect(toMap(Map.Entry::getKey, field -> Optional.ofNullable(field.getValue().plain())));
   }
 
   private static String describe(JsonValue message) {
