@@ -19,7 +19,7 @@ import tollgate.schema.Shapes;
 import tollgate.state.Ledger;
 import tollgate.validator.door.LaterRules;
 
-/** Foresees a deployment's receipt. It is excused only from its signatures. */
+/** Foresees a new deployment's receipt. It is excused only from its signatures. */
 final class DryRunRoute {
   private static final LedgerReads.Cost COST = new LedgerReads.Cost(5_000, 1 << 20);
 
@@ -60,19 +60,14 @@ final class DryRunRoute {
   }
 
   private static Outcome tryOut(Deployment deployment, Ledger ledger) {
-    if (deployment.window().untilMs() < ledger.checkpoint().timeMs()) {
-      // Not expired, which would say that it never ran.
-      return new Refused(
-          new Problem(
-              ErrorCode.NOT_ADMITTED,
-              "window-closed",
-              "its window has closed, so it cannot run now. Look up its id to learn whether it has"));
-    }
-    Optional<Problem> notYet =
-        LaterRules.neededBy(deployment, ledger.rules())
-            .map(why -> Replies.problemOf(why, ErrorCode.NOT_ADMITTED));
-    if (notYet.isPresent()) {
-      return new Refused(notYet.get());
+    Optional<Problem> notNow =
+        whyNotNew(deployment, ledger)
+            .or(
+                () ->
+                    LaterRules.neededBy(deployment, ledger.rules())
+                        .map(why -> Replies.problemOf(why, ErrorCode.NOT_ADMITTED)));
+    if (notNow.isPresent()) {
+      return new Refused(notNow.get());
     }
     Optional<VerifiedProgram> known = ledger.program(deployment.programHash());
     if (known.isEmpty() && deployment.programBytes().isEmpty()) {
@@ -88,6 +83,29 @@ final class DryRunRoute {
       case Verdict.Rejected<Call>(Invalid why) -> new Refused(Problem.of(why));
       case Verdict.Valid<Call>(Call fits) -> new Foreseen(ledger.dryRun(fits));
     };
+  }
+
+  /**
+   * Of an id that the ledger has had, or may have had, a foreseen refusal would invite a second
+   * payment, and so would {@code expired}.
+   */
+  static Optional<Problem> whyNotNew(Deployment deployment, Ledger ledger) {
+    if (ledger.isJudged(deployment)) {
+      return lookItUp(
+          "judged", "it has already been accepted or refused, and an id is judged once");
+    }
+    if (ledger.isDelayed(deployment.id())) {
+      return lookItUp("delayed", "it has already been sent, and waits in the ledger for its turn");
+    }
+    if (deployment.window().untilMs() < ledger.checkpoint().timeMs()) {
+      return lookItUp("window-closed", "its window has closed, and it may have run");
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Problem> lookItUp(String reason, String why) {
+    return Optional.of(
+        new Problem(ErrorCode.NOT_ADMITTED, reason, why + ". Look up its id for the receipt"));
   }
 
   private static void replyWith(Outcome outcome, Request request, Exchange exchange) {

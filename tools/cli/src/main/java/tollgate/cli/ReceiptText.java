@@ -18,10 +18,17 @@ import tollgate.schema.Json;
 
 /** A receipt for people to read. */
 public final class ReceiptText {
+  private static final String NEVER_RAN = "nothing: it never ran";
+
   private ReceiptText() {}
 
   public static String of(Receipt receipt) {
-    return of(receipt, receipt.movements(), List.of(receipt));
+    return of(receipt, receipt.movements(), List.of(receipt), NEVER_RAN);
+  }
+
+  /** A dry run cannot tell that a deployment never ran, since it may be on its way. */
+  public static String ofDryRun(Receipt receipt) {
+    return of(receipt, receipt.movements(), List.of(receipt), "nothing");
   }
 
   /** The last receipt, with the movements and effects of them all. */
@@ -29,10 +36,12 @@ public final class ReceiptText {
     return of(
         run.last(),
         new Movements(run.debits(), run.credits(), run.last().reductions()),
-        run.parts());
+        run.parts(),
+        NEVER_RAN);
   }
 
-  private static String of(Receipt receipt, Movements movements, List<Receipt> parts) {
+  private static String of(
+      Receipt receipt, Movements movements, List<Receipt> parts, String ifRefused) {
     List<String> lines = new ArrayList<>();
     lines.add(Json.word(receipt.status()) + " at height " + receipt.height());
     lines.add(row("id", receipt.id()));
@@ -43,7 +52,7 @@ public final class ReceiptText {
     if (refusal != null) {
       lines.add(row("why", refusal.message() + " (" + refusal.code() + ")"));
       String held = ". " + count(receipt.charge().held()) + " is held until its window closes";
-      lines.add(row("charge", "nothing: it never ran" + (receipt.charge().held() > 0 ? held : "")));
+      lines.add(row("charge", ifRefused + (receipt.charge().held() > 0 ? held : "")));
     } else if (receipt.status() == Receipt.Status.FOLLOW_UP) {
       lines.add(row("reductions", count(receipt.reductions())));
     } else {

@@ -50,7 +50,7 @@ final class Sending {
     Receipt receipt = Session.await(target.session().client().dryRun(deployment));
     String verdict =
         receipt.status() == Receipt.Status.RUNNING ? CANNOT_TELL : "dry run: would be ";
-    console.result(Shapes.ofDryRun(receipt), verdict + ReceiptText.of(receipt));
+    console.result(Shapes.ofDryRun(receipt), verdict + ReceiptText.ofDryRun(receipt));
     return exitCode(receipt);
   }
 

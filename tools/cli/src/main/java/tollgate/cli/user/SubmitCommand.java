@@ -22,9 +22,12 @@ final class SubmitCommand implements Action {
   public int run(Console console) throws IOException {
     try (var _ = sending.open()) {
       Deployment deployment = DeploymentFile.read(file);
-      return sending.isDryRun
-          ? sending.dryRun(deployment, console)
-          : sending.send(deployment, file, console);
+      if (!sending.isDryRun) {
+        return sending.send(deployment, file, console);
+      }
+      console.progress(
+          "A dry run is no receipt. If this file has been sent, make another only once submit, without --dry-run, says `refused` or `expired`.");
+      return sending.dryRun(deployment, console);
     }
   }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,10 +32,12 @@ import tollgate.codec.TextForm;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
 import tollgate.protocol.Receipt;
+import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
 
 /** Against four real validators. */
 @Timeout(300)
@@ -106,6 +109,55 @@ class UserCommandsTest {
     assertThat(brief.out()).contains("would be faulted", "division");
     assertThat(endless.out()).startsWith("dry run: cannot tell");
     assertThat(List.of(brief, endless)).extracting(Call::exitCode).containsOnly(1);
+  }
+
+  @Test
+  void aDryRunOfAFileNeverSaysThatItHasNotRun() throws IOException {
+    desk.type("tollgate key new tried.key", false);
+    desk.type("tollgate transfer 1000 --from dev:41 --to tried.key", false);
+    desk.type("tollgate balance tried.key", false);
+    String pay = "tollgate transfer 600 --from tried.key --to dev:41 --out ";
+    desk.type(pay + "triedFirst.json", false);
+    desk.type(pay + "triedSecond.json", false);
+    assertThat(desk.type("tollgate submit triedFirst.json --dry-run", false))
+        .contains("be executed");
+    desk.type("tollgate submit triedFirst.json", false);
+    desk.type("tollgate balance tried.key", false);
+    assertThat(desk.type("tollgate submit triedSecond.json --dry-run", true))
+        .contains("would be refused")
+        .doesNotContain("never ran");
+    assertThat(desk.type("tollgate submit triedSecond.json", true)).contains("never ran");
+    desk.type("tollgate balance tried.key", false);
+
+    for (String file : List.of("triedFirst.json", "triedSecond.json")) {
+      Call again = desk.run("submit " + file + " --dry-run --json");
+      assertThat(again.json().get("error").get("reason").text()).isEqualTo("judged");
+      assertThat(again.err()).contains("make another only once");
+    }
+  }
+
+  @Test
+  void noFieldOfANameIsOneValidatorsToWrite() throws IOException {
+    deploy("new it in { publish it | contract it() = { Nil } }", "--key dev:42");
+    desk.type("tollgate balance dev:42", false);
+    JsonValue truth = desk.run("name dev:42 it --json").json();
+    for (String field : List.of("label", "type", "code", "advice")) {
+      Map<String, Object> lie = new LinkedHashMap<>(truth.fields());
+      lie.put(field, "a lie");
+      // Two are busy, so that only the liar could bear out validator 1.
+      StandIns.Answers answers =
+          (validator, path) ->
+              Optional.of(
+                      validator == 0
+                          ? new StandIns.Reply(200, lie)
+                          : StandIns.Reply.of(new Problem(ErrorCode.BUSY, "later")))
+                  .filter(_ -> validator != 1 && path.startsWith("/v1/names"));
+      try (StandIns standIns = new StandIns(NetworkFile.read(desk.net()), answers)) {
+        Path file = Files.writeString(folder.resolve("liar.json"), standIns.network.toText());
+        Call call = Call.of("name", "dev:42", "it", "--network", file, "--timeout=1");
+        assertThat(call.exitCode()).as(field).isOne();
+      }
+    }
   }
 
   @Test
