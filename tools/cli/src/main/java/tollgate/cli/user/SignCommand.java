@@ -37,8 +37,13 @@ final class SignCommand implements Action {
   private Deployment signed(Deployment checked) throws IOException, InterruptedException {
     Instant until = Instant.ofEpochMilli(checked.window().untilMs());
     if (Instant.now().isAfter(until)) {
-      throw Failure.of("expired", "its window closed at " + until + ", so it was not signed")
-          .explained("Write another with --out. For more time to sign, add --valid-for.");
+      // Not expired, which would say that it never ran.
+      throw Failure.of(
+              "window-closed",
+              "its window closed at %s, so it was not signed now. It may have run, if all had signed a copy"
+                  .formatted(until))
+          .explained(
+              "If they had, make another only once submit of that copy says `refused` or `expired`. For more time to sign, add --valid-for.");
     }
     try (Turn turn = Turn.at(file)) {
       Deployment deployment = DeploymentFile.read(turn.file());

@@ -139,7 +139,9 @@ class OfflineCommandsTest {
   void whatHasExpiredIsShownButNotSigned() {
     Path file = folder.resolve("late.json");
     transferTo(file, "--signer", "dev:2", "--valid-from", "2020-01-01T00:00Z");
-    assertThat(Call.of("sign", file, "--key", "dev:2", "--json").errorCode()).isEqualTo("expired");
+    Call late = Call.of("sign", file, "--key", "dev:2", "--json");
+    assertThat(late.errorCode()).isEqualTo("window-closed");
+    assertThat(late.out()).contains("It may have run");
     assertThat(Call.of("sign", file).out()).contains("awaited     tgpub1", "to = tg1");
   }
 
