@@ -9,7 +9,9 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Body;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Header;
@@ -21,8 +23,8 @@ import tollgate.kernel.Program;
 
 /**
  * What a program's source calls its names. Compiled code has no words, so they are read where it
- * sends. A run numbers its names in the order that it makes them, which the code tells until its
- * first activation makes one in a branch.
+ * sends, and after {@code keeps}. A run numbers its names in the order that it makes them, which
+ * the code tells until its first activation makes one in a branch.
  */
 final class Spellings {
   /** The index of no name. */
@@ -31,6 +33,11 @@ final class Spellings {
   private static final int WORD_CHARS_MAX = 64;
   private static final java.util.regex.Pattern IDENTIFIER =
       java.util.regex.Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_']*");
+  private static final int HEAD_CHARS_MAX = 2_000;
+  private static final java.util.regex.Pattern COMMENT =
+      java.util.regex.Pattern.compile("//[^\\n]*|(?s)/\\*.*?(?:\\*/|\\z)");
+  private static final java.util.regex.Pattern KEEPS =
+      java.util.regex.Pattern.compile("\\)\\s*keeps\\s");
 
   private final List<String> source;
   private final Map<Long, SequencedSet<String>> byIndex = new TreeMap<>();
@@ -66,15 +73,33 @@ final class Spellings {
   }
 
   Optional<String> wordAt(int at) {
-    int line = Position.line(at) - 1;
-    String text = line >= 0 && line < source.size() ? source.get(line) : "";
-    int from = 0;
-    for (int column = 1; column < Position.column(at) && from < text.length(); column++) {
-      from += Character.charCount(text.codePointAt(from));
-    }
-    Matcher word =
-        IDENTIFIER.matcher(text).region(from, Math.min(text.length(), from + WORD_CHARS_MAX));
+    Matcher word = IDENTIFIER.matcher(textAt(at, WORD_CHARS_MAX));
     return word.lookingAt() ? Optional.of(word.group()) : Optional.empty();
+  }
+
+  private String textAt(int at, int charsMax) {
+    int line = Position.line(at) - 1;
+    String first = line >= 0 && line < source.size() ? source.get(line) : "";
+    int from = 0;
+    for (int column = 1; column < Position.column(at) && from < first.length(); column++) {
+      from += Character.charCount(first.codePointAt(from));
+    }
+    StringBuilder text = new StringBuilder();
+    for (; line >= 0 && line < source.size() && text.length() < charsMax; line++, from = 0) {
+      String each = source.get(line);
+      text.append(each, from, Math.min(each.length(), from + charsMax - text.length()));
+      text.append('\n');
+    }
+    return text.toString();
+  }
+
+  /** The words after {@code keeps} in the head of the upgradable contract that begins there. */
+  private List<String> keptAt(int at) {
+    String head = COMMENT.matcher(textAt(at, HEAD_CHARS_MAX)).replaceAll(" ").split("=", 2)[0];
+    String[] parts = KEEPS.split(head, 2);
+    return parts.length < 2
+        ? List.of()
+        : IDENTIFIER.matcher(parts[1]).results().map(MatchResult::group).toList();
   }
 
   /** The names are the index in each slot that has a known one. */
@@ -134,12 +159,36 @@ final class Spellings {
   }
 
   private void note(String word, Proc.Send send, Map<Integer, Long> names) {
-    Long index = send.channel() instanceof Expr.Var variable ? names.get(variable.slot()) : null;
+    if (word.equals("upgradable")) {
+      noteKept(send, names);
+    }
+    Long index = indexOf(send.channel(), names);
     if (index == null) {
       untracedArities.computeIfAbsent(word, _ -> new TreeSet<>()).add(send.arguments().size());
     } else {
-      byIndex.computeIfAbsent(index, _ -> new LinkedHashSet<>()).add(word);
+      call(index, word);
     }
+  }
+
+  /** Only a later version may send on the kept names. This send hands them to it, in order. */
+  private void noteKept(Proc.Send send, Map<Integer, Long> names) {
+    List<Expr> handed = send.arguments();
+    List<String> words =
+        handed.stream().allMatch(Expr.Var.class::isInstance) ? keptAt(send.at()) : List.of();
+    for (int i = 0; words.size() == handed.size() && i < words.size(); i++) {
+      Long index = indexOf(handed.get(i), names);
+      if (index != null) {
+        call(index, words.get(i));
+      }
+    }
+  }
+
+  private void call(long index, String word) {
+    byIndex.computeIfAbsent(index, _ -> new LinkedHashSet<>()).add(word);
+  }
+
+  private static @Nullable Long indexOf(Expr name, Map<Integer, Long> names) {
+    return name instanceof Expr.Var variable ? names.get(variable.slot()) : null;
   }
 
   private void loseCount(Path path) {

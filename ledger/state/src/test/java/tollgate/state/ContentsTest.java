@@ -115,6 +115,23 @@ class ContentsTest {
   }
 
   @Test
+  void aKeptNameIsKnownThoughOnlyAnUpgradeSendsOnIt() {
+    String head = "contract mark(@id) // it keeps due, x =\n keeps due, /* late, */ paid = ";
+    CheckedCut.Entry first =
+        exchange.deploy(
+            2, "new mark, paid, due in { publish mark | upgradable<100> " + head + "{ Nil } }");
+    exchange.cut(first);
+    String upgrade = "import mark\nupgrade " + head + "{ try { paid!(id) } else { Nil } }";
+    exchange.cut(exchange.callOf(2, upgrade, first, "mark"));
+    exchange.settle();
+    exchange.cut(exchange.callOf(3, "import mark\nmark!(7)", first, "mark"));
+    exchange.settle();
+
+    assertThat(channelsIn(2, "mark", Optional.of("paid"))).containsExactly("paid");
+    assertThat(channelsIn(2, "mark", Optional.of("due"))).isEmpty();
+  }
+
+  @Test
   void whatAStrangerLeavesOnANameComputedFromAPublishedOneIsNotListed() {
     CheckedCut.Entry desk = exchange.deploy(2, "new c in { publish c | contract c() = { Nil } }");
     exchange.cut(desk);
