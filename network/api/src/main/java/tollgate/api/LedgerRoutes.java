@@ -114,7 +114,7 @@ final class LedgerRoutes {
           Balances balances = new Balances(reading.value(), reading.certified());
           long bytes = PROOF_BYTES * (1 + balances.proofs().size());
           Weight weight = Weight.of(bytes, 2 * bytes);
-          Replies.reply(request, exchange, weight, balances::encode, () -> toJson(balances));
+          Replies.reply(request, exchange, weight, balances::encode, () -> Shapes.of(balances));
         });
   }
 
@@ -127,15 +127,6 @@ final class LedgerRoutes {
       throw new MalformedException("ask for at most " + Balances.PURSES_MAX + " purses at once");
     }
     return addresses;
-  }
-
-  private static Object toJson(Balances balances) {
-    List<?> each =
-        balances.proofs().stream()
-            .map(proof -> Json.object("address", proof.address(), "balance", proof.balance()))
-            .toList();
-    long height = balances.certified().checkpoint().height();
-    return Shapes.withProof(Json.object("height", height, "balances", each), balances::encode);
   }
 
   private void published(Request request, Exchange exchange) {

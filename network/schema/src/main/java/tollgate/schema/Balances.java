@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -33,9 +34,16 @@ public record Balances(List<BalanceProof> proofs, CertifiedCheckpoint certified)
     return certified.encode(out.u8(VERSION).list(proofs, BalanceProof::encode));
   }
 
+  public boolean isValid(Committee committee) {
+    return areIncluded() && certified.isValid(committee);
+  }
+
   public boolean isValid(Predicate<Votes> isCertificate) {
+    return areIncluded() && certified.isValid(isCertificate);
+  }
+
+  private boolean areIncluded() {
     Hash root = certified.checkpoint().stateRoot();
-    return proofs.stream().allMatch(proof -> proof.stateRoot().equals(root))
-        && certified.isValid(isCertificate);
+    return proofs.stream().allMatch(proof -> proof.stateRoot().equals(root));
   }
 }

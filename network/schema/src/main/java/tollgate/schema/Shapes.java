@@ -149,6 +149,15 @@ public final class Shapes {
         certified::encode);
   }
 
+  public static Map<String, @Nullable Object> of(Balances balances) {
+    List<?> each =
+        balances.proofs().stream()
+            .map(proof -> Json.object("address", proof.address(), "balance", proof.balance()))
+            .toList();
+    long height = balances.certified().checkpoint().height();
+    return withProof(Json.object("height", height, "balances", each), balances::encode);
+  }
+
   public static Map<String, @Nullable Object> withProof(
       Map<String, @Nullable Object> json, UnaryOperator<Encoder> encode) {
     json.put("proof", base64(encode.apply(new Encoder(1024)).toArray()));

@@ -8,6 +8,9 @@ public interface Action {
   int BAD_RESULT = 1;
   int BAD_CALL = 2;
 
+  /** It worked, and its answer could not be written. */
+  int ANSWER_LOST = 3;
+
   /**
    * Does the work, reports one result and returns the exit code.
    *

@@ -3,6 +3,7 @@ package tollgate.cli;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,15 +24,21 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The entry point of the {@code tollgate} command. */
 public final class Main {
   private static final String JSON = "--json";
+  private static final String ANSWER_LOST =
+      "error: what the command did stands, so if it sent a deployment, do not repeat it. Its answer could not be written: ";
 
   private Main() {}
 
   public static void main(String[] args) {
     // Picocli would otherwise load java.sql and java.time at every start, to convert options.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
-    System.setOut(utf8(FileDescriptor.out));
-    System.setErr(utf8(FileDescriptor.err));
-    System.exit(run(System.out, System.err, args));
+    StandardOutput out = new StandardOutput();
+    System.setOut(utf8(out));
+    System.setErr(utf8(new FileOutputStream(FileDescriptor.err)));
+    int exitCode = run(System.out, System.err, args);
+    Optional<String> loss = out.loss();
+    loss.ifPresent(why -> System.err.println(ANSWER_LOST + why));
+    System.exit(loss.isPresent() && exitCode == Action.OK ? Action.ANSWER_LOST : exitCode);
   }
 
   /** Runs one command and returns its exit code. */
@@ -138,7 +146,7 @@ public final class Main {
         .replaceFirst("is not (a long|an int)$", "is not a whole number in range");
   }
 
-  private static PrintStream utf8(FileDescriptor descriptor) {
-    return new PrintStream(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
+  private static PrintStream utf8(OutputStream out) {
+    return new PrintStream(out, true, StandardCharsets.UTF_8);
   }
 }

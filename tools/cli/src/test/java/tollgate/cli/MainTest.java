@@ -3,8 +3,10 @@ package tollgate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class MainTest {
@@ -42,6 +44,26 @@ class MainTest {
       assertThat(call.exitCode()).isZero();
       assertThat(call.out()).startsWith("Usage: tollgate " + entry.name());
     }
+  }
+
+  @Test
+  void anAnswerThatCannotBeWrittenIsAnErrorUnlessItsReaderHasLeft() throws Exception {
+    Process full = version().redirectOutput(new File("/dev/full")).start();
+    assertThat(full.errorReader().lines()).anyMatch(it -> it.contains("do not repeat it"));
+    assertThat(full.waitFor()).isEqualTo(3);
+
+    Process piped = version().start();
+    piped.getInputStream().close();
+    assertThat(piped.waitFor()).isZero();
+  }
+
+  private static ProcessBuilder version() {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String classes = System.getProperty("java.class.path");
+    ProcessBuilder process =
+        new ProcessBuilder(java, "-cp", classes, Main.class.getName(), "--version");
+    process.environment().put("LC_ALL", "C.UTF-8");
+    return process;
   }
 
   @Test

@@ -99,29 +99,23 @@ final class StatusCommand implements Action {
         .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
         .thenApply(
             said ->
-                new Row(
-                    index,
-                    region,
-                    api,
-                    said.phase(),
-                    said.ready(),
-                    said.height(),
-                    said.rules(),
-                    said.rulesSupported(),
-                    said.storage(),
-                    said.warnings()))
-        .exceptionally(
-            _ ->
-                new Row(
-                    index,
-                    region,
-                    api,
-                    "unreachable",
-                    false,
-                    0,
-                    0,
-                    0,
-                    Optional.empty(),
-                    List.of()));
+                said.networkId().equals(client.network().networkId())
+                    ? new Row(
+                        index,
+                        region,
+                        api,
+                        said.phase(),
+                        said.ready(),
+                        said.height(),
+                        said.rules(),
+                        said.rulesSupported(),
+                        said.storage(),
+                        said.warnings())
+                    : absent(index, region, api, "other-network"))
+        .exceptionally(_ -> absent(index, region, api, "unreachable"));
+  }
+
+  private static Row absent(int index, String region, String api, String why) {
+    return new Row(index, region, api, why, false, 0, 0, 0, Optional.empty(), List.of());
   }
 }

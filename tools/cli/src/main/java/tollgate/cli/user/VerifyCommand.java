@@ -21,12 +21,14 @@ import tollgate.cli.ReceiptText;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
+import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
+import tollgate.schema.Balances;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
@@ -175,17 +177,22 @@ final class VerifyCommand implements Action {
     }
     if (saved.find("balance").isPresent()) {
       CertifiedBalance proof = Decoder.whole(bytes, CertifiedBalance::decode);
-      String text =
-          "%s held %d at height %d"
-              .formatted(
-                  proof.proof().address(),
-                  proof.proof().balance(),
-                  proof.certified().checkpoint().height());
+      String text = describe(proof.proof(), proof.certified());
       return new Claim(proof.isValid(committee), Shapes.of(proof), text);
+    }
+    if (saved.find("balances").isPresent()) {
+      Balances all = Decoder.whole(bytes, Balances::decode);
+      List<String> lines = all.proofs().stream().map(it -> describe(it, all.certified())).toList();
+      return new Claim(all.isValid(committee), Shapes.of(all), String.join("\n", lines));
     }
     CertifiedCheckpoint proof = Decoder.whole(bytes, CertifiedCheckpoint::decode);
     String text =
         "state " + proof.checkpoint().stateRoot() + " at height " + proof.checkpoint().height();
     return new Claim(proof.isValid(committee), Shapes.of(proof), text);
+  }
+
+  private static String describe(BalanceProof proof, CertifiedCheckpoint at) {
+    return "%s held %d at height %d"
+        .formatted(proof.address(), proof.balance(), at.checkpoint().height());
   }
 }

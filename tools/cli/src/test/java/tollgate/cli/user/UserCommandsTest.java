@@ -31,7 +31,9 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
+import tollgate.schema.Balances;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
 import tollgate.schema.Json;
@@ -394,6 +396,33 @@ class UserCommandsTest {
     desk.run("key new empty.key");
     Call call = desk.run("transfer 1 --from empty.key --to dev:0 --timeout 86400 --json");
     assertThat(call.json().get("error").get("reason").text()).isEqualTo("short-of-funds");
+  }
+
+  @Test
+  void theStatusOfAnotherNetworkAtTheSameAddressesIsNotThisOnes() throws IOException {
+    NetworkFile running = NetworkFile.read(desk.net());
+    String text = running.toText().replace(running.networkId().toString(), Hash.ZERO.toString());
+    Path file = Files.writeString(folder.resolve("earlier.json"), text);
+    Call status = Call.of("status", "--network", file);
+    assertThat(status.out()).startsWith("0 of 4 ready");
+    assertThat(status.exitCode()).isOne();
+  }
+
+  @Test
+  void aSavedListOfBalancesVerifiesUntilItIsEdited() throws IOException {
+    List<Hash> purses = List.of(DevelopmentPurses.purse(43, 0).address(), Hash.ZERO);
+    var call = tollgate.client.http.Call.post("/v1/balances", Balances.encodeRequest(purses));
+    String saved;
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      saved = Json.toText(client.read(validator -> validator.json(call)).join());
+    }
+    Path file = Files.writeString(folder.resolve("many.json"), saved);
+    assertThat(desk.run("verify many.json").out()).contains(Hash.ZERO + " held 0 at height");
+    Path other = Devnet.openOrCreate(folder.resolve("other"), Devnet.Shape.SMALL).folder();
+    assertThat(Call.of("verify", file, "--dir", other, "--json").errorCode())
+        .isEqualTo("not-certified");
+    Files.writeString(file, saved.replace("\"balance\":0", "\"balance\":9"));
+    assertThat(desk.run("verify many.json --json").errorCode()).isEqualTo("altered");
   }
 
   @Test
