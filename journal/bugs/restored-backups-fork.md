@@ -10,7 +10,7 @@
 **Cause.** In a stall a validator votes from its log after that wait, so that a power cut needs no operator. It could not tell a restored folder from a crashed one.
 
 **Fix.** It now can, if files were copied. No tool sets a file's time of birth. Each run leaves an empty file in the store that is named after its own, so a copy of it has the wrong name.
-A store of an earlier release has no such file, and counts as a copy if all its logs were last written as they were born.
+A store of an earlier release has no such file, and counts as a copy [by other signs](restored-copy-unnoticed.md).
 The verdict stays in the file `copied` until the validator has voted. Meanwhile no wait stands in for silent peers: it votes past its fence, or once all have answered, or more are ready than a quorum can leave out.
 A recovery ignores the verdict, since its operators name the disks that count.
 

@@ -172,7 +172,7 @@ class Devnet:
 
     def _files(self, validator: int) -> list[Path]:
         store = self._own(validator) / "data" / "store"
-        return sorted(file for file in store.iterdir() if file.stat().st_size)
+        return sorted(file for file in store.iterdir() if _size_if_there(file))
 
     def _mark(self, validator: int) -> Path:
         return self._own(validator) / "validator.key.voted"
@@ -202,6 +202,12 @@ def _flip(file: Path, bits: int, chance: random.Random) -> None:
         for at in (chance.randrange(written) for _ in range(bits)):
             byte = os.pread(opened.fileno(), 1, at)[0] ^ 1 << chance.randrange(8)
             os.pwrite(opened.fileno(), bytes([byte]), at)
+
+
+def _size_if_there(file: Path) -> int:
+    with contextlib.suppress(FileNotFoundError):
+        return file.stat().st_size
+    return 0
 
 
 def _copy_if_there(source: str | Path, target: str | Path) -> None:

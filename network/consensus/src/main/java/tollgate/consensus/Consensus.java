@@ -3,6 +3,7 @@ package tollgate.consensus;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -62,6 +63,11 @@ public final class Consensus {
       new Archive(disk, () -> VoteLog.markLost(disk)).close();
     }
     return VoteLog.reaches(disk, votedView);
+  }
+
+  /** The time of the newest cut, of any epoch, that a stopped validator's disk has voted for. */
+  public static OptionalLong lastVotedCutMs(Disk disk) {
+    return EpochDisk.allOn(disk).flatMapToLong(VoteLog::votedCutsMs).max();
   }
 
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
@@ -90,18 +92,35 @@ final class VoteLog {
       return false;
     }
     LongSummaryStatistics views = new LongSummaryStatistics();
-    Log.open(
-            disk,
-            NAME,
-            SEGMENT_BYTES,
-            (_, record) -> views.accept(viewOf(Decoder.whole(record, VoteLog::decode))),
-            () -> markLost(disk))
-        .close();
+    scan(disk, entry -> views.accept(viewOf(entry)));
     return isIntact(disk) && views.getMax() >= view;
   }
 
   static boolean isIntact(Disk disk) {
     return disk.names().contains(INTACT_MARK);
+  }
+
+  /** The times of the cuts that a stopped validator's log shows it to have voted for. */
+  static LongStream votedCutsMs(Disk disk) {
+    LongStream.Builder times = LongStream.builder();
+    scan(
+        disk,
+        entry -> {
+          if (entry instanceof Entry.Held held) {
+            times.add(held.cut.timeMs());
+          }
+        });
+    return times.build();
+  }
+
+  private static void scan(Disk disk, Consumer<Entry> reader) {
+    Log.open(
+            disk,
+            NAME,
+            SEGMENT_BYTES,
+            (_, record) -> reader.accept(Decoder.whole(record, VoteLog::decode)),
+            () -> markLost(disk))
+        .close();
   }
 
   /** Whether it was found intact, and has not been marked as lost since. */

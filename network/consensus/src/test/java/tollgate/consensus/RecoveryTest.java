@@ -116,6 +116,22 @@ final class RecoveryTest {
     assertThat(restored).allMatch(member -> member.consensus.status().standing() == Standing.LOST);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "epoch7-"})
+  void aDiskSaysWhenItLastVotedInAnyEpoch(String prefix) {
+    Cluster cluster = busy(4);
+    Member member = cluster.get(0);
+    long nowMs = member.loop.wallMicros() / 1000;
+    member.loop.kill();
+    MemoryDisk disk = member.disk.copy();
+    if (!prefix.isEmpty()) {
+      disk.names().forEach(name -> disk.rename(name, prefix + name));
+      Consensus.format(disk);
+    }
+    assertThat(Consensus.lastVotedCutMs(disk).orElseThrow()).isBetween(nowMs - 1000, nowMs + 500);
+    assertThat(Consensus.lastVotedCutMs(new MemoryDisk())).isEmpty();
+  }
+
   @Test
   void copiesThatAreCurrentGoOnOnceAllHaveAnswered() {
     Cluster cluster = busy(4);

@@ -39,6 +39,7 @@ import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.genesis.Founding;
 import tollgate.node.host.DataFolder;
+import tollgate.node.host.ReachMark;
 import tollgate.node.host.SetupException;
 import tollgate.node.host.ThreadLoop;
 import tollgate.node.host.UnpackedLibraries;
@@ -138,11 +139,12 @@ final class Node {
                 network.currentEpoch(),
                 config.data()));
     VoteMark mark = files.voteMark();
+    ReachMark reach = data.reachMark(committee);
     boolean isCopy = data.copyWatch().isCopy();
     loop.after(
         0,
         () -> {
-          validator.expectVoteIn(mark.read());
+          validator.expectVoteIn(Math.max(mark.read(), reach.read()));
           validator.inheritFrom(
               LeaverApi.placesIn(network, retention.isArchive()).stream()
                   .<Leaver>map(it -> new LeaverApi(loop, it))
@@ -159,7 +161,7 @@ final class Node {
             validator.doubtDisk();
           }
           validator.start();
-          keepMarking(mark);
+          keepMarking(mark, reach);
           var epochWatch = new EpochWatch(loop, validator, files, nextEpoch::complete);
           mesh.exchange(new Tidings(network.handovers(), epochWatch::onTidings));
           mesh.start(validator);
@@ -240,12 +242,16 @@ final class Node {
     }
   }
 
-  private void keepMarking(VoteMark mark) {
+  private void keepMarking(VoteMark mark, ReachMark reach) {
     long view = noteVotes();
     loop.work(
         Loop.Worker.BULK,
-        () -> mark.write(view),
-        () -> loop.after(view == 0 ? MARK_MICROS / 20 : MARK_MICROS, () -> keepMarking(mark)));
+        () -> {
+          mark.write(view);
+          reach.write(view);
+        },
+        () ->
+            loop.after(view == 0 ? MARK_MICROS / 20 : MARK_MICROS, () -> keepMarking(mark, reach)));
   }
 
   /** Returns how far this run has voted. Its first vote ends any doubt of the disk. */

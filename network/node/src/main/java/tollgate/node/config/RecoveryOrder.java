@@ -73,7 +73,8 @@ public final class RecoveryOrder {
       throws IOException {
     // First, since reading the vote log changes the times by which a copy may be known.
     Optional<Path> doubt = data.copyWatch().doubt();
-    if (!Consensus.remembersVotes(EpochDisk.of(data.disk(), committee), files.voteMark().read())) {
+    long votedView = Math.max(files.voteMark().read(), data.reachMark(committee).read());
+    if (!Consensus.remembersVotes(EpochDisk.of(data.disk(), committee), votedView)) {
       throw new SetupException(
           "not-a-survivor",
           "this validator is named as a survivor, but its data folder is empty, was lost or damaged, or is an old copy. Approve a recovery without it");

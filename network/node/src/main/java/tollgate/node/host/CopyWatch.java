@@ -5,11 +5,14 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import tollgate.schema.TextFile;
 
 /**
@@ -22,9 +25,9 @@ public final class CopyWatch {
   private static final System.Logger LOG = System.getLogger(CopyWatch.class.getName());
   private static final String BORN = "born-";
   private static final String DRAFT = "being-born";
-
-  /** Copying a segment of a log takes less, and writing one takes more. */
-  private static final Duration COPYING_TIME_MAX = Duration.ofMillis(250);
+  private static final String BIRTH = "creationTime";
+  private static final String WRITTEN = "lastModifiedTime";
+  private static final String CHANGED = "unix:ctime";
 
   /** A vote log of no more than this has only been formatted. */
   private static final int FORMATTED_BYTES_MAX = 64;
@@ -33,8 +36,10 @@ public final class CopyWatch {
   private final FileDisk disk;
   private final FileDisk folder;
   private final Path verdict;
+  private final Supplier<OptionalLong> lastVotedCutMs;
 
-  CopyWatch(Path folder) {
+  CopyWatch(Path folder, Supplier<OptionalLong> lastVotedCutMs) {
+    this.lastVotedCutMs = lastVotedCutMs;
     this.store = folder.resolve("store");
     this.disk = new FileDisk(store);
     this.folder = new FileDisk(folder);
@@ -57,9 +62,9 @@ public final class CopyWatch {
   /** As {@link #isCopy}, with no warning: the file that an operator deletes to vouch for a copy. */
   public Optional<Path> doubt() throws IOException {
     List<String> births = births();
-    if (births.isEmpty()
-        ? hasCopiedLogs()
-        : births.stream().anyMatch(name -> !name.equals(nameFor(name)))) {
+    if (births.stream().anyMatch(name -> !name.equals(nameFor(name)))
+        || hasBackdatedLog(births)
+        || (births.isEmpty() && isYoungerThanItsVotes())) {
       TextFile.replace(verdict, "This folder was copied, and may lack its key's last votes.\n");
       noteBirth();
     }
@@ -93,32 +98,42 @@ public final class CopyWatch {
   }
 
   /**
-   * Releases before 0.5.0 noted no birth. But a copy's logs were all last written as they were
-   * born.
+   * Whether the newest vote log came after the last birth was noted, with the times of another
+   * file. A tool that copies only what differs leaves that note alone. A clock that is set back
+   * would backdate the log's last change too.
    */
-  private boolean hasCopiedLogs() {
-    List<BasicFileAttributes> logs =
-        disk.names().stream()
-            .filter(name -> name.matches("(.*-)?(votes|cuts)-v1-[0-9]+"))
-            .map(this::attributesOf)
-            .filter(log -> log.size() > FORMATTED_BYTES_MAX)
-            .toList();
-    return !logs.isEmpty()
-        && logs.stream()
-            .allMatch(
-                log ->
-                    log.lastModifiedTime()
-                        .toInstant()
-                        .isBefore(log.creationTime().toInstant().plus(COPYING_TIME_MAX)));
+  private boolean hasBackdatedLog(List<String> births) {
+    return disk.names().stream()
+        .filter(name -> name.matches("(.*-)?votes-v1-[0-9]+"))
+        .filter(log -> store.resolve(log).toFile().length() > FORMATTED_BYTES_MAX)
+        .max(Comparator.comparing(log -> timeOf(log, WRITTEN)))
+        .filter(log -> timeOf(log, WRITTEN).isBefore(timeOf(log, BIRTH)))
+        .filter(log -> !timeOf(log, CHANGED).isBefore(timeOf(log, BIRTH)))
+        .filter(log -> births.stream().allMatch(it -> isBornAfter(log, timeOf(it, BIRTH))))
+        .isPresent();
+  }
+
+  /**
+   * Releases before 0.5.0 noted no birth. But a store is older than the last cut that it voted for,
+   * and a copy is younger, however long it took to make.
+   */
+  private boolean isYoungerThanItsVotes() {
+    return lastVotedCutMs.get().stream()
+        .mapToObj(Instant::ofEpochMilli)
+        .anyMatch(voted -> disk.names().stream().allMatch(name -> isBornAfter(name, voted)));
+  }
+
+  private boolean isBornAfter(String file, Instant time) {
+    return timeOf(file, BIRTH).isAfter(time);
   }
 
   private String nameFor(String file) {
-    return BORN + attributesOf(file).creationTime().to(TimeUnit.MICROSECONDS);
+    return BORN + ChronoUnit.MICROS.between(Instant.EPOCH, timeOf(file, BIRTH));
   }
 
-  private BasicFileAttributes attributesOf(String file) {
+  private Instant timeOf(String file, String attribute) {
     try {
-      return Files.readAttributes(store.resolve(file), BasicFileAttributes.class);
+      return ((FileTime) Files.getAttribute(store.resolve(file), attribute)).toInstant();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,6 +13,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
+import tollgate.consensus.Consensus;
+import tollgate.consensus.EpochDisk;
+import tollgate.crypto.Committee;
 import tollgate.crypto.PublicKey;
 import tollgate.host.Disk;
 
@@ -91,7 +94,11 @@ public final class DataFolder implements AutoCloseable {
 
   /** Tells whether the folder has been copied or restored since its validator last ran. */
   public CopyWatch copyWatch() {
-    return new CopyWatch(path);
+    return new CopyWatch(path, () -> Consensus.lastVotedCutMs(store));
+  }
+
+  public ReachMark reachMark(Committee committee) {
+    return new ReachMark(EpochDisk.of(store, committee));
   }
 
   /** Closes the store's files too, so no thread may still use them. */

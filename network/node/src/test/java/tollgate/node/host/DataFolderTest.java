@@ -8,21 +8,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 
 class DataFolderTest {
   private static final PublicKey KEY = new PublicKey(Bytes.fromHex("11".repeat(32)));
+  private static final String LOG = "data/store/votes-v1-0";
+  private static final String SLOWLY = "sleep 0.4; touch " + LOG;
 
   @TempDir Path folder;
+  private OptionalLong lastVotedCutMs = OptionalLong.empty();
 
   @Test
   void aMissingFolderOpensAsAnEmptyDiskWithAPinnedStamp() throws IOException {
@@ -73,15 +76,26 @@ class DataFolderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-a", "-r"})
-  void aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs(String option) throws Exception {
-    shell("mkdir -p data/store; for _ in 1 2; do seq 99 >> data/store/votes-v1-0; sleep 0.4; done");
+  @ValueSource(strings = {"cp -a backup data", "cp -r backup data", "cp -r backup data; " + SLOWLY})
+  void aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs(String deed) throws Exception {
+    shell("mkdir -p data/store; seq 99 > " + LOG + "; sleep 0.1");
+    lastVotedCutMs = OptionalLong.of(System.currentTimeMillis());
+    shell("sleep 0.1; seq 99 >> " + LOG + "; touch data/store/cuts-v1-0");
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
-    shell("mv data backup; cp " + option + " backup data");
-    if (option.equals("-r")) {
-      dateTheLogAsWrittenAtOnce();
-    }
+    shell("mv data backup; " + deed);
     assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
+  }
+
+  /** As {@code rsync -a --delete} does, which leaves alone the files that are the same. */
+  @Test
+  void aLogThatAloneWasReplacedMakesACopyUntilAnOperatorVouchesForIt() throws Exception {
+    assertThat(isCopyAtAStart(/* votes= */ true)).isFalse();
+    shell("seq 99 > " + LOG + "; cp -a " + LOG + " old; sleep 0.1; seq 99 >> " + LOG);
+    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
+    shell("cp -a --remove-destination old " + LOG);
+    assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
+    shell("rm data/copied");
+    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
   }
 
   /**
@@ -94,28 +108,26 @@ class DataFolderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/wiped-folder-seems-copied.md",
-      withExceptions = AssertionError.class)
   void aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce() throws Exception {
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
-    shell("seq 99 > data/store/votes-v1-0");
+    shell("seq 99 > " + LOG);
     dateTheLogAsWrittenAtOnce();
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
   }
 
   /** A busy machine can take any time between making a file and writing it. */
   private void dateTheLogAsWrittenAtOnce() throws IOException {
-    Path log = folder.resolve("data/store/votes-v1-0");
+    Path log = folder.resolve(LOG);
     FileTime birth = Files.readAttributes(log, BasicFileAttributes.class).creationTime();
     Files.setLastModifiedTime(log, FileTime.from(birth.toInstant().plusMillis(200)));
   }
 
   private boolean isCopyAtAStart(boolean votes) throws IOException {
-    try (DataFolder opened = DataFolder.open(folder.resolve("data"), Hash.ZERO, KEY)) {
-      boolean isCopy = opened.copyWatch().isCopy();
+    try (DataFolder _ = DataFolder.open(folder.resolve("data"), Hash.ZERO, KEY)) {
+      CopyWatch watch = new CopyWatch(folder.resolve("data"), () -> lastVotedCutMs);
+      boolean isCopy = watch.isCopy();
       if (votes) {
-        opened.copyWatch().onTrusted();
+        watch.onTrusted();
       }
       return isCopy;
     }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.launch.Devnet;
+import tollgate.launch.ValidatorProcess;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.host.DataFolder;
@@ -144,6 +145,40 @@ class RunbooksTest {
     assertThat(recover(change, devnet, 1).errorCode()).isEqualTo("not-a-survivor");
     assertThat(recover(change, devnet, 2).errorCode()).isEqualTo("not-a-survivor");
     ok("committee", "recover", change, "--config", devnet.validator(0).configFile());
+  }
+
+  @Test
+  void aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
+    devnet.up(_ -> {});
+    Path change = approved(3, "--survivors", "0,1,2");
+    ValidatorProcess restored = devnet.validator(2);
+    NodeFiles files = NodeFiles.read(NodeConfig.read(restored.configFile()));
+    awaitMarks(files, 3);
+    restored.pause();
+    shellIn(restored.folder(), "cp -a data backup || test -d backup; cp *.voted backup");
+    restored.resume();
+    awaitMarks(files, 5);
+    devnet.down();
+    shellIn(restored.folder(), "mv backup/*.voted .; cp -a backup/. data");
+
+    assertThat(recover(change, devnet, 2).errorCode()).isEqualTo("not-a-survivor");
+    devnet.up(_ -> {});
+    assertThat(restored.logFile()).content().contains("which the disk does not reach");
+  }
+
+  private static void awaitMarks(NodeFiles files, int count) throws InterruptedException {
+    for (int i = 0; i < count; i++) {
+      long view = files.voteMark().read();
+      while (files.voteMark().read() == view) {
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  private static void shellIn(Path folder, String script) throws Exception {
+    Process shell = new ProcessBuilder("sh", "-ec", script).directory(folder.toFile()).start();
+    assertThat(shell.waitFor()).isZero();
   }
 
   @Test

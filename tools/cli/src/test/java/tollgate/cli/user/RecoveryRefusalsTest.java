@@ -99,10 +99,10 @@ class RecoveryRefusalsTest {
     try (var logs = Files.newDirectoryStream(store, "votes-v1-*")) {
       Path log = logs.iterator().next();
       Files.write(log, new byte[4096], StandardOpenOption.APPEND);
-      Files.setLastModifiedTime(log, (FileTime) Files.getAttribute(log, "creationTime"));
+      // As a copy that keeps the times leaves it.
+      FileTime birth = (FileTime) Files.getAttribute(log, "creationTime");
+      Files.setLastModifiedTime(log, FileTime.from(birth.toInstant().minusSeconds(1)));
     }
-    // Longer than copying a log may take.
-    Thread.sleep(300);
 
     Call refused = recover(change, 1);
     assertThat(refused.exitCode()).isNotZero();
