@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.Amount;
@@ -153,6 +154,25 @@ class DiskTest {
       assertThat(Cache.loadedBytes(seen)).isLessThan(1 << 10);
       assertThat(view.balance(address(7))).isEqualTo(8);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/mixed-state-logs.md", withExceptions = AssertionError.class)
+  void aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed() {
+    MemoryLog other = new MemoryLog();
+    savedWithBalance(other, 1);
+    SavedRoot saved = savedWithBalance(log, 2);
+    log.frames.putAll(other.frames.headMap(Frames.offset(saved.place())));
+
+    assertThatThrownBy(() -> Store.open(storage(0), saved, 0).balance(address(5)))
+        .isInstanceOf(DamagedStateException.class);
+  }
+
+  private static SavedRoot savedWithBalance(MemoryLog on, long tokens) {
+    Store store = new Store(new Storage(on, 1 << 20, 1 << 20));
+    store.move(address(5), 0, tokens);
+    store.commit();
+    return save(store);
   }
 
   @Test
