@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.machine.Budget;
 import tollgate.machine.Contents;
@@ -116,10 +117,20 @@ class ContentsTest {
 
   @Test
   void aKeptNameIsKnownThoughOnlyAnUpgradeSendsOnIt() {
+    checkKeptNames("new mark, paid, due in { publish mark | %s }");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/state-misses-late-kept-name.md")
+  void soIsOneThatIsMadeAfterAReceive() {
+    checkKeptNames(
+        "new mark, go in { publish mark | go!() | for (<- go) { new paid, due in { %s } } }");
+  }
+
+  private void checkKeptNames(String aroundContract) {
     String head = "contract mark(@id) // it keeps due, x =\n keeps due, /* late, */ paid = ";
     CheckedCut.Entry first =
-        exchange.deploy(
-            2, "new mark, paid, due in { publish mark | upgradable<100> " + head + "{ Nil } }");
+        exchange.deploy(2, aroundContract.formatted("upgradable<100> " + head + "{ Nil }"));
     exchange.cut(first);
     String upgrade = "import mark\nupgrade " + head + "{ try { paid!(id) } else { Nil } }";
     exchange.cut(exchange.callOf(2, upgrade, first, "mark"));
