@@ -3,8 +3,8 @@
 - Ids: `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts`
 - Status: open
 - Found by: a model tester, and generated histories
-- Test: [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`GapsTest.anElseWaitsOnlyForWhatIsSureToBeThere`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.aJoinIsNoTurnForAnEmptyEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) pass
-- Exposed: running contracts that wait `until now()` with another entry in hand, even on an idle network, or that send an empty entry with no state in hand, once a long call is passed. A one-time payment can be made again. The prover refuses a new one, unless the wait is in another version, or the `else` only answers "missing" or writes other state
+- Test: [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail, and so are [`GapsTest.norDoesAnElseWaitForStateThatAMatchByShapeMayDrop`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.norForStateThatGoesBackOnASignalWhichMayNotBeSent`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java). [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`GapsTest.anElseWaitsOnlyForWhatIsSureToBeThere`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.aJoinIsNoTurnForAnEmptyEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) pass
+- Exposed: running contracts that wait `until now()` with another entry in hand, even on an idle network, or that send an empty entry with no state in hand, once a long call is passed. A one-time payment can be made again. The prover refuses a new one, unless the wait is in another version, the `else` only answers "missing" or writes other state, or the awaited message can be dropped by a `match` by shape or type that finds no case, or behind a signal that is never sent or does not match
 - Meanwhile: prove the source again. Add a missing entry in the `else` itself, before any wait. Or take a turn first, and test with an empty entry, as `examples/large/registry.rho` does
 
 **How it showed.** A bank's `transfer` took the sender's account and looked for the payee's, both with `until now()`. Three transfers to a missing payee and an `open` in one cut paid the sender's welcome gift again.
@@ -25,9 +25,11 @@ An empty entry that a join takes is refused too, unless the join merges two entr
 A first version refused a wait for state that is named after `keeps`, since the next version can get that name.
 
 **Cost.** With such an entry in hand, a call may not wait for a pot that another call takes for good without `retire()`, or for a second entry that can be removed or has a stored key, even where the author knows that it is there.
+A model tester was also refused safe programs that read settings by a list, map or nested tuple pattern, or put a phase back in a `match` with no case `_`. The manual says how to write those.
 Of some 1,600 sources that proved, this bug's own is refused, and two generated ones that wait for an entry which another call posts.
 
 **What remains.** The prover does not see a wait that only another version makes, or an `else` that only answers "missing" or writes other state, beyond the two first shapes. It takes any unkeyed state for a turn, though two messages there would let two calls in.
+It takes a `match` by shape or type to find a case, since it cannot tell one that may not from a `let` that takes a value apart. It takes a call's own signal to come if each send of it is prompt. A wait [under another key](wider-trust-in-the-prover.md) is refused whatever it finds there.
 
 **A regression.** So that a contract could mark an entry as busy and take it again after an import's answer, any such answer was taken to set an entry apart from an empty one. The same tester had two calls paid through that.
 It now counts only for an entry that was first found missing.

@@ -3,6 +3,7 @@ package tollgate.prover;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An `else` may add an entry, or pay, only if no call can have that entry out of sight. */
 class GapsTest {
@@ -124,6 +125,7 @@ class GapsTest {
           for (<<- turn) { PUT | GIFT }; for (<- turn) { PEEK { turn!() } }; missing
           for (<<- turn) { PUT | GIFT }; for (<- turn) { for (@p <- pot) { pot!(p) | turn!() } } | for (@p <- pot) { ASK { pot!(p) } } }; missing
           for (@p <- pot) { PUT | pot!(p) }; for (@p <- pot) { ASK { pot!(p) } } }; missing
+          for (<- turn & <- turn) { turn!() | turn!() | PUT | GIFT }; turn!(); missing
           for (@=me <- oks) { PUT | GIFT }; oks!(to); missing
           for (@=me <<- oks) { PUT | GIFT }; oks!(to); missing
           for (@false <<- paused) { PUT | GIFT }; for (_ <- paused) { paused!(true) | ASK { for (_ <- paused) { paused!(false) } } } }; missing
@@ -192,6 +194,61 @@ class GapsTest {
           """)
   void aJoinIsNoTurnForAnEmptyEntry(String visit, String verdict) {
     check(visit, "oks!(to)", verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          for (@=by, _ <- inbox) { inbox!(by, [me]); match q { [x ...rest] => { emit(x) | inbox!(k, rest) } }
+          for (@=by, _ <- inbox) { inbox!(by, [me]); new done in { if (q != []) { emit(q) | done!() } | for (<- done) { inbox!(k, []) } }
+          for (@=by, @m <- inbox & @=also, @n <- inbox) { inbox!(by, m) | inbox!(also, n); inbox!(k, q)
+          """)
+  void anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings(String wait, String read) {
+    AbsencesTest.assertVerdict(
+        """
+        new enrol, read, claim, members, inbox, seen, pot in {
+          publish enrol | publish read | publish claim | pot!(draw(payer, 1000)) |
+          contract enrol() = { let @k <- caller() in { members!(k) | inbox!(k, []) } } |
+          contract read() = { let @k <- caller() in for (@=k, @q <- inbox) { %s } } |
+          contract claim(@by: Address, @also: Address) = { let @me <- caller() in
+            for (@=by <<- members) { for (@=also <<- members) {
+              for (@=me <<- seen) { Nil } until now() else { %s | seen!(me) | %s } } } } } }"""
+            .formatted(read, wait, GIFT),
+        "a message of `seen` missing");
+  }
+
+  @Test
+  void aJoinMayWaitForTwoSettingsWithDifferentNames() {
+    AbsencesTest.assertVerdict(
+        """
+        new visit, rows, settings in { publish visit | settings!("low", 1) | settings!("high", 9) |
+          contract visit(@n: Int) = { for (@=n <<- rows) { Nil } until now() else {
+            for (@"low", @low <<- settings & @"high", @high <<- settings) { rows!(n) | emit(low, high) } } } }""",
+        "proves");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-lookups-pay-twice.md",
+      withExceptions = AssertionError.class)
+  void norDoesAnElseWaitForStateThatAMatchByShapeMayDrop() {
+    check(
+        "PEEK { Nil } NOW { for (_ <<- paused) { PUT | GIFT } }",
+        "for (@was <- paused) { match [was] { [a, b] => paused!(a) } }",
+        "missing");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-lookups-pay-twice.md",
+      withExceptions = AssertionError.class)
+  void norForStateThatGoesBackOnASignalWhichMayNotBeSent() {
+    check(
+        "PEEK { Nil } NOW { for (<<- turn) { PUT | GIFT } }",
+        "for (<- turn) { new done in { if (me == to) { done!() } | for (<- done) { turn!() } } }",
+        "missing");
   }
 
   @Test

@@ -117,6 +117,20 @@ class LocksTest {
     assertThat(verdict(source)).isEqualTo(verdict);
   }
 
+  @Test
+  void aFlagThatACallBringsOnOneWayRoundALoopIsNoPhase() {
+    String source =
+        """
+        new save, take, force, a, b, state in { publish save | publish take | publish force | state!(0, false, ()) |
+          contract save(@m: Stack) = { for (@n, @open, @pot <- state) { state!(n + count(m), open, join(pot, m)) } } |
+          contract a(@go, @left) = { if (go) { emit(left) } | if (left > 0) { b!(go, left - 1) } } |
+          contract b(@go, @left) = { if (left > 0) { a!(go, left - 1) } else { if (go) {
+            for (@n, @open, @pot <- state) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } } } } |
+          contract take() = { for (@n, @open, @pot <- state) { state!(n, open, pot) | a!(open, 3) } } |
+          contract force(@go: Bool) = { a!(go, 3) } }""";
+    assertThat(verdict(source)).isEqualTo("product");
+  }
+
   @ParameterizedTest
   @CsvSource({"due, deploys", "m, product"})
   void changeGoesRoundOnlyIfItWasCounted(String counted, String verdict) {
@@ -304,6 +318,28 @@ class LocksTest {
             .formatted(claim)
             .replace("PAY", "for (@p <- pot) { emit(prize) | deposit(p, caller()) }");
     AbsencesTest.assertVerdict(source, verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          Int; i % 3; true; out of range
+          Int; i; i < 3; out of range
+          Int; i; 0 <= i and i < 3; proves
+          Nat; i % 3; true; proves
+          """)
+  void aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative(
+      String sort, String index, String test, String verdict) {
+    AbsencesTest.assertVerdict(
+        """
+        param first: %s
+        new claim, round, pot in { publish claim | round!(first) | pot!(draw(payer, 500)) |
+          contract claim() = { for (@i <- round & @p <- pot) { round!(i + 1) |
+            if (%s) { emit([5, 7, 9].nth(%s)) } | deposit(p, caller()) } } }"""
+            .formatted(sort, test, index),
+        verdict);
   }
 
   @Test

@@ -28,6 +28,7 @@ class MarksTest {
           new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(note) | seen!(all.set(me, note)) } else { r!("") | seen!(all) } } } | for (@n <- r) { emit(n) | GIFT } }; skip
           new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(true) | seen!(all.set(me, note)) } else { r!(false) | seen!(all) } } } | for (@ok <- r) { if (ok) { GIFT } } }; proves
           new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!() | seen!(all.set(me, note)) } else { seen!(all) } } } | for (<- r) { GIFT } }; proves
+          for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { settle!(me, true) | seen!(all.set(me, note)) } else { settle!(me, false) | seen!(all) } } }; skip
           GIFT | try { emit((0, note)) | retire() } else { Nil }; skip
           GIFT | try { emit((0, note)) | retire() } else { if (note == "") { retire() } }; skip
           GIFT | try { emit((0, note)) | rows!(me, 0) } else { Nil } | for (_, _ <- rows) { retire() }; skip
@@ -49,13 +50,16 @@ class MarksTest {
   void whatATrySkipsBesideAPaymentDecidesNoPayment(String body, String verdict) {
     String helpers =
         (body.contains("give!") ? "contract give(@me) = { GIFT } |" : "")
+            + (body.contains("settle!")
+                ? "contract settle(@me, @ok) = { for (@n, @log <- both) { if (n < 9) { GIFT } | if (ok) { both!(n + 1, log) } else { both!(n, log) } } } |"
+                : "")
             + (body.contains("put!") ? "contract put(@all) = { seen!(all) } |" : "")
             + (body.contains("mark!")
                 ? "contract mark(@me, @note) = { for (@all <- seen) { TRY } } |"
                 : "");
     String source =
         """
-        new claim, cash, give, put, mark, seen, rows, tickets, both, owed, pot in {
+        new claim, cash, give, settle, put, mark, seen, rows, tickets, both, owed, pot in {
           publish claim | publish cash | %s
           seen!({}) | tickets!(payer, 0) | both!(0, []) | owed!(0) | pot!(draw(payer, 10000)) |
           contract cash() = { for (@n <- owed & @p <- pot) { owed!(0) |

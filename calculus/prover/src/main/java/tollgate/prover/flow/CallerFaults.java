@@ -28,7 +28,7 @@ public final class CallerFaults {
       "State the field's sort (`@x: Nat`), so that a bad value faults in its sender, or `match` it with a type (`n /\\ Int`); or do this before taking the state, or under `try { ... } else { ... }`. A test with `if` will do for a key, a sign, or a divisor that no caller sent. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
 
   private static final String LOCK_ADVICE =
-      "The fault would come again on every call, also before the state is taken. Test the value with `if`, as in `if (0 <= i and i < xs.length())`, `if (m.contains(key))` or `if (b <= a)`, and let the other branch reach the tokens too. Or use `getOrElse`, or `try { ... } else { ... }`. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
+      "The fault would come again on every call, also before the state is taken. Name the value with `let` and test it, as in `if (0 <= i and i < xs.length())`, `if (m.contains(key))` or `if (b <= a)`, and let the other branch reach the tokens too. Or use `getOrElse`, or `try { ... } else { ... }`. A product needs a literal or a parameter for one side. Emit a stack's `count` in its place.";
 
   private static final String JOIN_ADVICE =
       "What this call pays or writes in another activation would stand, also with a `try` here. Do both in one, by a join, `for (@all <- seen & @p <- pot)`, or by calling the payer from the body that writes. ";

@@ -26,7 +26,22 @@ final class Choices {
   /** Whether each send on a private route fills a field from its call. A loop's turns do. */
   private final SequencedMap<List<Object>, Boolean> passedOn = new LinkedHashMap<>();
 
+  /** Whether what goes round a loop of private calls may count as the call's on a mere guess. */
+  private final boolean keepsGuesses;
+
   Choices(Flow flow, Routes routes, Triggers triggers, Custody custody) {
+    this(flow, routes, triggers, custody, false);
+  }
+
+  /** For a check that is the stricter, the more a call brings. */
+  static Choices erringTowardsTheCall(
+      Flow flow, Routes routes, Triggers triggers, Custody custody) {
+    return new Choices(flow, routes, triggers, custody, true);
+  }
+
+  private Choices(
+      Flow flow, Routes routes, Triggers triggers, Custody custody, boolean keepsGuesses) {
+    this.keepsGuesses = keepsGuesses;
     this.flow = flow;
     this.nesting = flow.nesting();
     this.routes = routes;
@@ -91,15 +106,15 @@ final class Choices {
           !custody.isState(route)
               && route.sends.stream()
                   .allMatch(it -> bearOn(it.arguments().get(field), it, ignoresKeys));
-      if (!known) {
+      if (!known && !keepsGuesses) {
         // What was found since may rest on the assumption.
         List<List<Object>> since =
             passedOn.sequencedKeySet().reversed().stream()
                 .takeWhile(it -> !it.equals(key))
                 .toList();
         since.forEach(it -> passedOn.remove(it, true));
-        passedOn.put(key, false);
       }
+      passedOn.put(key, known);
     }
     return known;
   }

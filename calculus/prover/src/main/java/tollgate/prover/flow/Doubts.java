@@ -356,7 +356,9 @@ final class Doubts {
     Expr length = lengthOf(sequence.expr());
     return numbers.isNatural(index)
         && (isMadeBelow(index.expr(), length)
-            || (isBelowAKnownLength(sequence, index) && !mayBeMissing(sequence))
+            || (isBelowAKnownLength(sequence, index)
+                && !mayBeMissing(sequence)
+                && numbers.isNaturalForAllArguments(index))
             || isPastAFirstItem(sequence.expr(), index.expr())
             || numbers.isBelow(index, it -> nesting.isSame(it, length), false));
   }

@@ -22,7 +22,7 @@ final class Gaps {
       "A timeout does not show that a message is missing. Write `until now()`, or keep the timeout and ask again with `until now()` in its `else`. To accept the risk, add --allow-faults.";
 
   private static final String WAIT_ADVICE =
-      "Put the message back, or add it, before this wait, and take it again afterwards: a field can mark it as busy. Or wait only for state that is always there: ask for no value in the pattern, and have each branch of all code that takes it put it back before any wait, or retire. An empty pot is `pot!(())`. A call that needs two entries takes a turn first, as all that use them must, and learns that one is missing as examples/large/registry.rho does. To accept the risk, add --allow-faults.";
+      "Put the message back, or add it, before this wait, and take it again afterwards: a field can mark it as busy. Or wait only for state that is always there: have only variables in the pattern, and have each branch of all code that takes it put it back before any wait, or retire. An empty pot is `pot!(())`. A call that needs two entries takes a turn first, as all that use them must, and learns that one is missing as examples/large/registry.rho does. To accept the risk, add --allow-faults.";
 
   private final Flow flow;
   private final Routes routes;
@@ -109,7 +109,7 @@ final class Gaps {
 
   private void checkWaits(Holder holder, Flow.Listener asker) {
     for (Proc proc : holder.owing()) {
-      if (stalls.mayStall(proc)
+      if (mayStall(proc, holder)
           && !sharesATurn(custody.at(proc).stillHeld(), asker)
           && holders.restOf(holder, proc).stream().anyMatch(it -> isOwed(it, proc, asker))) {
         throw new Objection(
@@ -120,6 +120,13 @@ final class Gaps {
             WAIT_ADVICE);
       }
     }
+  }
+
+  private boolean mayStall(Proc proc, Holder holder) {
+    Proc.Bind held = holder.listener().bind();
+    return stalls.mayStall(proc)
+        || (proc instanceof Proc.Receive wait
+            && stalls.dependsOnAnotherCall(wait, key -> holders.isAKeyOf(held, key, wait)));
   }
 
   /** Whether a process sends the asker's message, other than one that a wait itself looks for. */

@@ -66,7 +66,7 @@ final class Holders {
   }
 
   /** It may have gone through private calls. */
-  private boolean isAKeyOf(Proc.Bind bind, Expr key, Proc where) {
+  boolean isAKeyOf(Proc.Bind bind, Expr key, Proc where) {
     List<Site> made = origins.of(new Site(key, where));
     return Absences.keysOf(bind).stream()
         .flatMap(it -> origins.of(new Site(it, where)).stream())

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Objection;
@@ -171,13 +172,13 @@ final class Marks {
         .anyMatch(one -> tried.stream().anyMatch(it -> haveOnePayee(one, it)));
   }
 
-  /** Whether a send differs from its twins in a field that its receiver tests. */
+  /** Whether a send differs from its twins in a field that its receiver tests before a payout. */
   private boolean tellsOtherwise(Proc.Send send, List<Proc.Send> twins) {
     Influence told = new Influence(flow, routes, custody);
     changedBy(send)
         .filter(i -> twins.stream().noneMatch(it -> agree(send, it, i)))
         .forEach(i -> told.addAsStored(routes.of(send), i));
-    return told.tests().anyMatch(it -> sequels.of(it).stream().anyMatch(this::pays));
+    return told.tests().anyMatch(it -> sequels.of(it).stream().anyMatch(this::paysOut));
   }
 
   private boolean haveOnePayee(Proc one, Proc other) {
@@ -211,13 +212,17 @@ final class Marks {
   private boolean isPutBack(Proc.Send send, int field) {
     Expr sent = send.arguments().get(field);
     // A literal that some receive asks for is a phase, and may be a change.
-    return !(flow.nesting().resolve(sent) instanceof Expr.Const)
-        && routes.of(send).binds().stream().anyMatch(it -> custody.isAsTaken(sent, it, field));
+    return routes.of(send).binds().stream()
+        .filter(it -> !(it.patterns().get(field) instanceof Pattern.Literal))
+        .anyMatch(it -> custody.isAsTaken(sent, it, field));
+  }
+
+  private boolean paysOut(Proc proc) {
+    return payouts.givesAway(proc) || payouts.asksForOne(proc);
   }
 
   private boolean pays(Proc proc) {
-    return payouts.givesAway(proc)
-        || payouts.asksForOne(proc)
+    return paysOut(proc)
         || (payouts.isARecord(proc)
             && credits.computeIfAbsent(proc, _ -> isACredit((Proc.Send) proc)));
   }

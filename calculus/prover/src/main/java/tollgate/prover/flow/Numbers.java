@@ -27,6 +27,7 @@ final class Numbers {
   private final Flow flow;
   private final Nesting nesting;
   private final Origins origins;
+  private final boolean trustsArguments;
 
   /** For 0 and for 1, the terms that one question has assumed to be at least that. */
   private final List<Set<Expr>> assumed = List.of(identitySet(), identitySet());
@@ -35,6 +36,11 @@ final class Numbers {
   private int steps;
 
   Numbers(Flow flow, Origins origins) {
+    this(flow, origins, true);
+  }
+
+  private Numbers(Flow flow, Origins origins, boolean trustsArguments) {
+    this.trustsArguments = trustsArguments;
     this.flow = flow;
     this.nesting = flow.nesting();
     this.origins = origins;
@@ -42,6 +48,11 @@ final class Numbers {
 
   boolean isNatural(Site site) {
     return isAtLeast(site, 0);
+  }
+
+  /** The same, where an argument too needs its sort or a test to show that. */
+  boolean isNaturalForAllArguments(Site site) {
+    return new Numbers(flow, origins, false).isNatural(site);
   }
 
   boolean isNotZero(Site site) {
@@ -191,7 +202,7 @@ final class Numbers {
     if (site.expr() instanceof Expr.Const(Data literal)) {
       return !(literal instanceof Data.Int(long value)) || value >= floor;
     }
-    if (origins.isGiven(site) || assumed.get(floor).contains(site.expr())) {
+    if ((trustsArguments && origins.isGiven(site)) || assumed.get(floor).contains(site.expr())) {
       return true;
     }
     if (!(site.expr() instanceof Expr.Apply apply)) {

@@ -49,6 +49,30 @@ final class Stalls {
     };
   }
 
+  /**
+   * Whether it waits for a message that only another call sends, or under a key that is neither
+   * fixed nor known to the test. That counts whatever {@link #mayStall} finds, since a call can
+   * drop an entry in ways that it does not see.
+   */
+  boolean dependsOnAnotherCall(Proc.Receive wait, Predicate<Expr> isKnown) {
+    return !wait.persistent()
+        && !wait.binds().stream().allMatch(it -> hasASource(it, wait, isKnown));
+  }
+
+  private boolean hasASource(Proc.Bind bind, Proc.Receive wait, Predicate<Expr> isKnown) {
+    Route route = routes.of(bind);
+    boolean isKept = flow.successions().keeperOf(route) != null;
+    if (route.sends.isEmpty()) {
+      return isKept;
+    }
+    if (custody.at(wait).local().containsAll(route.channels) || custody.hasAStandIn(wait, route)) {
+      return true;
+    }
+    return Absences.isKeyed(bind)
+        ? Absences.keysOf(bind).stream().allMatch(isKnown.or(flow.trust::isFixed))
+        : isKept || route.sends.stream().anyMatch(it -> comesFirst(it, wait));
+  }
+
   /** Whether the other messages of a join are there, when one comes. */
   private boolean hasTheRest(Flow.Listener called) {
     return called.receive().binds().stream()
@@ -121,7 +145,20 @@ final class Stalls {
     // With a turn in hand, no other call takes the entry that this one has sent.
     return (hasAStandIn && !custody.turnsAt(wait).isEmpty())
         || ((hasAStandIn || isFirstState(bind, wait) || comesWithAnEntry(bind, wait))
+            && wait.binds().stream().noneMatch(it -> mayCompete(it, bind))
             && staysThere(bind));
+  }
+
+  /** Whether two binds of a join may both need the one message that is sure to be there. */
+  private boolean mayCompete(Proc.Bind one, Proc.Bind other) {
+    return one != other
+        && routes.of(one) == routes.of(other)
+        && IntStream.range(0, one.patterns().size())
+            .noneMatch(
+                i ->
+                    one.patterns().get(i) instanceof Pattern.Literal first
+                        && other.patterns().get(i) instanceof Pattern.Literal second
+                        && !first.equals(second));
   }
 
   private static boolean isAmong(List<Proc.Send> sends, Proc send) {

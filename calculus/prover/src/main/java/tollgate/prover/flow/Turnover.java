@@ -38,7 +38,7 @@ final class Turnover {
     this.origins = origins;
     Custody custody = new Custody(flow, routes);
     this.payouts = new Payouts(flow, routes, custody, triggers, Publishers.JUDGED);
-    this.choices = new Choices(flow, routes, triggers, custody);
+    this.choices = Choices.erringTowardsTheCall(flow, routes, triggers, custody);
     this.sequels = new Sequels(flow, routes, custody, triggers);
     this.routes = routes;
     this.flow = flow;
