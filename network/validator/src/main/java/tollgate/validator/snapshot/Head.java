@@ -45,6 +45,14 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
     return certified.checkpoint().height();
   }
 
+  /**
+   * Whether a quorum stands behind the checkpoint, but not plainly behind the anchor. An epoch's
+   * last checkpoint seals its cut, and until we have moved on that looks like a false anchor.
+   */
+  boolean mayEndEpoch(Committee committee) {
+    return !isAnchored(anchor, certified, committee) && certified.isValid(committee);
+  }
+
   /** Throws {@link MalformedException} unless a quorum stands behind every part of this head. */
   Restorer beginRestoring(
       Committee committee,

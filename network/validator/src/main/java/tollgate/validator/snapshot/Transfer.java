@@ -164,6 +164,9 @@ final class Transfer {
           if (head.height() != height) {
             throw new MalformedException("the snapshot is of another height");
           }
+          if (head.mayEndEpoch(peers.committee())) {
+            return () -> onUnusableHead(request.server());
+          }
           Optional<Snapshot> base = earlier.filter(_ -> head.isServedAsChanges());
           Restorer restorer =
               head.beginRestoring(
@@ -233,6 +236,12 @@ final class Transfer {
         WARNING, "validator " + request.server() + " served a bad snapshot: " + lie.getMessage());
     metrics.count(Count.BAD_SERVERS);
     drop(request.server());
+  }
+
+  /** The server may be honest, so it is dropped as one that has nothing, without blame. */
+  private void onUnusableHead(int server) {
+    fetcher.want(0);
+    drop(server);
   }
 
   private void onDamagedBase(int piece, DamagedStateException damage) {

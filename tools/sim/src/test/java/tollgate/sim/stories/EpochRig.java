@@ -64,6 +64,9 @@ final class EpochRig {
   /** Machines whose frames, and questions about handovers, are lost. */
   final BitSet cutOff = new BitSet();
 
+  /** Machines whose questions about handovers alone are lost. */
+  final BitSet untold = new BitSet();
+
   /** The longest time without a new receipt. */
   long longestSilenceMicros;
 
@@ -433,7 +436,8 @@ final class EpochRig {
       loop.after(100_000, this::watch);
       publish();
       var succession = validator().succession();
-      if (epoch < handovers.size() && !cutOff.get(key) && world.random().nextInt(20) == 0) {
+      boolean isTold = !cutOff.get(key) && !untold.get(key);
+      if (epoch < handovers.size() && isTold && world.random().nextInt(20) == 0) {
         validator().onNewestCommittee(committee());
         succession.onHandover(handovers.get(epoch));
       }

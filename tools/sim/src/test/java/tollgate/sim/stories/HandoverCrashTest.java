@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.codec.Invariant;
+import tollgate.consensus.Standing;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
 import tollgate.sim.stories.EpochRig.Machine;
@@ -40,6 +43,74 @@ final class HandoverCrashTest {
 
     founders.subList(1, 4).forEach(Machine::start);
     rig.at(4).join();
+    rig.audit();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/doubt-waited-twice.md",
+      withExceptions = AssertionError.class)
+  void aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.at(3).losePower();
+    rig.world.runFor(2 * SECOND);
+    List<Machine> up = rig.machines.subList(0, 3);
+    runToTheLastCut(rig, up);
+    up.forEach(Machine::start);
+    rig.world.runFor(40 * SECOND);
+
+    Invariant.check(rig.at(0).epoch() == 1 && rig.at(0).validator().isReady(), "it has gone on");
+    assertThat(rig.longestSilenceMicros).isLessThan(15 * SECOND);
+  }
+
+  /** To these three, all looks as in the test above. The fourth links only in its own epoch. */
+  @Test
+  void oldImagesThatRepeatAHandoverWaitAgainForOneWhoSawTheirLaterVotes() {
+    EpochRig rig = new EpochRig(1, 4);
+    List<Machine> restored = rig.machines.subList(0, 3);
+    runToTheLastCut(rig, restored);
+    List<Runnable> restores = restored.stream().map(Machine::backUp).toList();
+    rig.awaitEpoch(1);
+    rig.world.runFor(2 * SECOND);
+    restored.forEach(Machine::losePower);
+    rig.cutOff.set(3);
+    rig.untold.set(0, 3);
+    restores.forEach(Runnable::run);
+    rig.world.runFor(10 * SECOND);
+    assertThat(restored).allMatch(it -> it.epoch() == 0);
+    rig.await("they move on again", () -> restored.stream().allMatch(it -> it.epoch() == 1));
+    rig.world.runFor(5 * SECOND);
+    long lastHeight = rig.handovers.getFirst().last().height();
+    assertThat(restored).allMatch(it -> it.validator().executedHeight() == lastHeight);
+
+    rig.cutOff.clear();
+    rig.world.runFor(20 * SECOND);
+    assertThat(restored)
+        .extracting(it -> Objects.requireNonNull(it.validator().status().consensus()).standing())
+        .contains(Standing.LOST);
+  }
+
+  private static void runToTheLastCut(EpochRig rig, List<Machine> holders) {
+    CommitteeChange change = rig.change(FOUNDERS);
+    rig.propose(0, change);
+    rig.await("the last cut", () -> holders.stream().allMatch(it -> holds(it, "cuts", change)));
+  }
+
+  /** The leavers stay in the old epoch, and offer its last state. */
+  @Test
+  void aWipedValidatorThatHasNotHeardOfAHandoverBlamesNoOneForTheLastState() {
+    EpochRig rig = new EpochRig(1, 6);
+    Machine wiped = rig.at(0);
+    wiped.wipe(0);
+    rig.propose(1, rig.change(FOUNDERS));
+    rig.awaitEpoch(1);
+    rig.untold.set(0);
+    wiped.start();
+    rig.world.runFor(30 * SECOND);
+    assertThat(wiped.validator().metrics().of(Count.BAD_SERVERS)).isZero();
+    assertThat(wiped.validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
+
+    rig.untold.clear();
     rig.audit();
   }
 
