@@ -4,8 +4,8 @@
 - Status: open
 - Found by: a model, by reading
 - Test: [`OpenBugsTest.anIndexFromAnImportThatBarsTheWayToThePotIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.soMayAnIndexAKeyOrASize`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) and [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) pass
-- Exposed: running contracts whose only way to their tokens first works on other state. The prover refuses a new one, unless the bad value is an import's answer, or is an entry under a key that the call brings and is missing, too large or of the wrong type
-- Meanwhile: prove the source again. Test an import's answer, and that a map has a party's entry
+- Exposed: running contracts whose only way to their tokens first works on other state. The prover refuses a new one, unless the bad value is an import's answer, or is an entry under a key that the call brings and is missing, too large or of the wrong type, or is an index that adds a caller's number to the time, or one that a negative argument makes negative
+- Meanwhile: prove the source again. Test an import's answer, and that a map has a party's entry. Test each index, and give an argument that reaches one the sort `Nat`
 
 **Cause.** With no tokens in hand, a call that can be made again was checked only for overflows, divisors and signs. It was seen to prove, and not run.
 
@@ -19,3 +19,4 @@
 The same tester was refused `[5, 7, 9].nth(n % 3)`, which proves again. An index or a key that is read under a caller's key needs a test, even where only a stranger's call could fault.
 
 **What remains.** A stranger's call faults harmlessly on a key that is not in the map, and the prover cannot tell that from a party whose own entry faults for ever. That is so with the tokens in hand too. An import may answer better the next time.
+A caller is taken to be able to mend any value that it has a say in, though no `Nat` mends `nth(now() / period + k)`. The author answers for an argument's sign, as in `xs.nth(i % xs.length())`. A model tester saw both prove, and did not run them.
