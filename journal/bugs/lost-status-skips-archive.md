@@ -10,3 +10,5 @@
 **Cause.** After `pruned`, a client asks for the validator's status to learn where its history begins. If that request failed, the validator counted as one that keeps nothing, and was not asked again.
 
 **Fix.** The status's failure is the read's failure at that validator, so it is asked again like any other that is busy or slow. A first try in Java still failed the test: it read a `busy` answer as a status that does not decode, and so as a lie.
+
+**Cost.** A validator whose status always fails after `pruned` holds such a reader up, as [a busy liar](busy-liar-hides-pruned.md) does. The tester's proxy does that, and the reads now fail or wait.
