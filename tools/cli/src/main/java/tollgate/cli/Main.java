@@ -38,7 +38,14 @@ public final class Main {
     int exitCode = run(System.out, System.err, args);
     Optional<String> loss = out.loss();
     loss.ifPresent(why -> System.err.println(ANSWER_LOST + why));
-    System.exit(loss.isPresent() && exitCode == Action.OK ? Action.ANSWER_LOST : exitCode);
+    boolean isLost = loss.isPresent() && exitCode == Action.OK && !mayPay(args);
+    System.exit(isLost ? Action.ANSWER_LOST : exitCode);
+  }
+
+  /** Such a command that has worked exits with 0 whatever follows, or a script would pay again. */
+  private static boolean mayPay(String[] args) {
+    String command = Arrays.stream(args).filter(it -> !it.equals(JSON)).findFirst().orElse("");
+    return List.of("deploy", "transfer", "submit").contains(command);
   }
 
   /** Runs one command and returns its exit code. */

@@ -7,6 +7,7 @@ import java.io.File;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MainTest {
@@ -48,20 +49,27 @@ class MainTest {
 
   @Test
   void anAnswerThatCannotBeWrittenIsAnErrorUnlessItsReaderHasLeft() throws Exception {
-    Process full = version().redirectOutput(new File("/dev/full")).start();
+    Process full = launch("--version").redirectOutput(new File("/dev/full")).start();
     assertThat(full.errorReader().lines()).anyMatch(it -> it.contains("do not repeat it"));
     assertThat(full.waitFor()).isEqualTo(3);
 
-    Process piped = version().start();
+    Process piped = launch("--version").start();
     piped.getInputStream().close();
     assertThat(piped.waitFor()).isZero();
   }
 
-  private static ProcessBuilder version() {
+  @Test
+  void norIsItForACommandThatPays() throws Exception {
+    Process full = launch("transfer", "--help").redirectOutput(new File("/dev/full")).start();
+    assertThat(full.errorReader().lines()).anyMatch(it -> it.contains("do not repeat it"));
+    assertThat(full.waitFor()).isZero();
+  }
+
+  private static ProcessBuilder launch(String... words) {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
-    ProcessBuilder process =
-        new ProcessBuilder(java, "-cp", classes, Main.class.getName(), "--version");
+    ProcessBuilder process = new ProcessBuilder(java, "-cp", classes, Main.class.getName());
+    process.command().addAll(List.of(words));
     process.environment().put("LC_ALL", "C.UTF-8");
     return process;
   }
