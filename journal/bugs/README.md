@@ -9,6 +9,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | Bug | Ids | Test |
 |---|---|---|
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice` | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A bad index, key or size can fault every call before it takes the pot](fault-bars-the-way.md) | `prover/fault-bars-the-way` | [`OpenBugsTest.anIndexFromAnImportThatBarsTheWayToThePotIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.soMayAnIndexAKeyOrASize`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) and [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) pass |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
@@ -16,22 +17,23 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | none | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
 | [Lying or silent leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [The state files of two runs, laid together, may be read as one state](mixed-state-logs.md) | none | [`DiskTest.aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | none | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [A look-up with a timeout misses an entry that a long call has in hand, and can pay twice](short-timeout-pays-twice.md) | `final4/short-timeout-pays-twice` | [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) is expected to fail. [`GapsTest.aTimeoutShowsNothingIfACallMayKeepTheEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) passes |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
+| [A kept name that is made late is listed as empty if only an upgrade sends on it](state-misses-late-kept-name.md) | `web/state-misses-late-kept-name` | [`ContentsTest.soIsOneThatIsMadeAfterAReceive`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark`, `break-prover5/try-skips-retire-or-credit` | [`OpenBugsTest.aMarkOnANameFromAnAnswerThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`MarksTest.norDoesWhatItTellsAnotherProgram`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) and [`MarksTest.aRightThatALaterCallCashesIsAPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) pass |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`OpenBugsTest.aTotalOfTokensThatGoRoundAfterSomeTimeIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) passes |
-| [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts` | [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail. [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`GapsTest.anElseWaitsOnlyForWhatIsSureToBeThere`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.aJoinIsNoTurnForAnEmptyEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) pass |
+| [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts` | [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail, and so are [`GapsTest.norDoesAnElseWaitForStateThatAMatchByShapeMayDrop`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.norForStateThatGoesBackOnASignalWhichMayNotBeSent`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java). [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`GapsTest.anElseWaitsOnlyForWhatIsSureToBeThere`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.aJoinIsNoTurnForAnEmptyEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) pass |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [A validator that hears its peers but is not heard goes on admitting](unheard-door-admits.md) | none | [`BoundsUnderFaultsTest.oneThatHearsButIsNotHeardAdmitsNothingAfterFiveSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [An earlier release's small archive is pruned if its first start has a wrong config](unmarked-archive-is-pruned.md) | none | [`RetentionMarkTest.anEarlierReleasesSmallArchiveOutlivesAWrongConfig`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39 | [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java), for N38 |
-| [A wiped folder that restarts before its first vote can be taken for a copy](wiped-folder-seems-copied.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 
 ## Shown to have no fix
 
@@ -106,6 +108,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The rest of a split item went home, while the map still listed it](dropped-rest-empties-item.md) | `programs4/dropped-rest-empties-item` | [`AdviceTest.theRestOfAnItemGoesBackUnderItsKey`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java) |
 | [A dry run says `executed` of a deployment that can never run](dry-run-passes-what-cannot-run.md) | `guards/dry-run-passes-what-cannot-run` | [`HeavyRequestsTest.aDryRunRefusesWhatNoSignatureCouldMakeRun`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A dry run carried the signatures, so whoever saw it could make the payment](dry-run-pays.md) | `clients/dry-run-pays` | [`OneValidatorsWordTest.aDryRunCarriesNoSignature`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A dry run of a payment that was made says that it never ran](dry-run-says-never-ran.md) | `clients6/dry-run-says-never-ran` | [`DryRunRouteTest`](../../network/api/src/test/java/tollgate/api/DryRunRouteTest.java), [`UserCommandsTest.aDryRunOfAFileNeverSaysThatItHasNotRun`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [A dry run shows tokens as held that the real run returns](dry-run-shows-false-hold.md) | `ledger/dry-run-shows-false-hold`, `ledger/N17-dry-run-opened-and-closed-purse`, N17 | [`DryRunTest`](../../ledger/state/src/test/java/tollgate/state/DryRunTest.java) |
 | [`deploy --dry-run` passed what `deploy` refused, and `--out` asked a validator without saying why](dry-run-skips-checks.md) | none | [`UserCommandsTest.aDryRunIsRefusedWhatItsDeploymentWouldBe`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`OfflineCommandsTest.aProductThatTheSupplyDecidesIsWrittenOnceItsAdviceIsFollowed`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
 | [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -116,6 +119,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [An entry's own values got no check for a fault that comes on every call](entries-lock-their-tokens.md) | `programs4/keyed-entry-locks`, `programs4/heavy-argument-voids-close` | [`LocksTest.anEntryIsStateWhicheverCallMadeIt`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.anArgumentIsWeighedInAContractToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`TotalsTest.aTestOfATextsBytesKeepsItsEntryPayable`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
 | [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
+| [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
 | [The explorer named false counterparties, and stated what it did not know](explorer-false-statements.md) | the explorer's faults 1 to 6 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A split that found too few tokens still emptied the item of a collection](failed-split-empties-item.md) | `contracts/failed-split-empties-item`, `break-prover/second-split-empties-item`, `break-prover3/split-pieces-empty-item` | [`RightPartyTest.aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`ThirdPartiesTest.noClaimForTooMuchEmptiesAnItem`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java) |
 | [After a failed sync, a restart trusts votes that never reached the disk](failed-sync-trusted.md) | N49, H | [`LogTest.whatAFailedSyncLeftInTheCacheIsNotTakenForDurable`](../../foundation/host/src/test/java/tollgate/host/LogTest.java), [`ThreadLoopTest.aDiskThatFailsAJobWhileTheLoopClosesIsReported`](../../network/node/src/test/java/tollgate/node/host/ThreadLoopTest.java) |
@@ -159,8 +163,10 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [One lying or stale validator could repeat or hide receipts in a history or stream](history-on-one-word.md) | `clients/events-replayed`, `clients/cursor-poisoned`, `clients/events-stuck-on-stale`, `clients/events-hang-on-paused`, `clients/ts-stream-stuck-on-large-receipt`, `clients/history-hole-on-stale`, `clients/events-replays-from-stale`, `operator/left-validator-hides-history` | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A purse's list of holdings could leave places out in silence](holdings-incomplete.md) | N18 | [`HoldingsTest`](../../clients/java/src/test/java/tollgate/client/HoldingsTest.java) |
 | [One missing height in an archive makes its successor give up all that is older](hole-hides-older-history.md) | `ops/hole-hides-older-history` | [`BackfillTest.anArchiveIsNotDoneUntilItHasWhatLiesUnderTheHoldersHoles`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`LeaverApiTest.itGivesTheHighestThatALeaverCanProveInAGap`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
+| [A validator that had not heard of a handover accused honest peers of a bad snapshot](honest-peer-blamed.md) | `record6/honest-peer-blamed` | [`HandoverCrashTest.aWipedValidatorThatHasNotHeardOfAHandoverBlamesNoOneForTheLastState`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [`host start --archive` does nothing for validators that run, or for an archive's successor](host-archive-ignored.md) | `ops4/host-archive-ignored` | [`FoundingCommandsTest.aHostRefusesNewSettingsForThoseThatRunAndMakesAnArchivesSuccessorOne`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [`host start` drops an operator's settings, pins old ports, and reports a dead validator as started](host-start-settings.md) | `upkeep/host-start-discards-settings`, `operator/host-keeps-old-ports`, `operator/host-start-false-success`, `break-saved/host-start-drops-edited-listen` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`FoundingCommandsTest.aHostDoesNotTakeAnotherProcessAtItsPortForItsValidator`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
+| [`host stop` lists validators as stopped while they run](host-stop-says-stopped.md) | `ops6/host-stop-says-stopped` | [`FoundingCommandsTest.aHostFindsItsValidatorWhateverBecameOfItsLogs`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), and `aHostDoesNotStopAnotherKeysValidatorThatHasItsDataFolder` beside it |
 | [A validator whose disk hangs says that it is ready, and does not vote](hung-disk-says-ready.md) | `operator/hung-disk-says-ready` | [`StateOnDiskTest.oneWhoseDiskHangsIsNotReadyUntilItAnswers`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A Java follower that caught up kept every page, and ran out of heap](java-catch-up-fills-heap.md) | `exchange4/java-catch-up-fills-heap` | [`HistoryTest.aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [In a private join, `caller()` is whoever called first](join-names-earlier-caller.md) | `programs/join-names-an-earlier-caller` | [`RewritesTest.whoeverCalledIsTheCallerAtTheEndOfAnyChain`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
@@ -187,6 +193,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [One liar froze a TypeScript process, with a long page or with fast streams](liar-freezes-typescript.md) | `apps/long-page-freezes-typescript`, `apps/bell-flood-starves-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar removed the notice that `events --after 0` had passed over pruned heights](liar-hides-pruned-notice.md) | `exchange5/liar-hides-pruned-notice` | [`HistoryTest.thePageOfAllThatIsKeptSaysWhereItBeganWhateverValidatorsClaim`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [One liar made a follower of a quiet purse miss a payment](liar-holds-quiet-stream-until-pruned.md) | `users/liar-holds-quiet-stream-until-pruned` | [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who plays the archive" |
+| [One liar writes fields of `name --json`, and makes `balance` count tokens twice](liar-in-name-and-balance.md) | `clients6/liar-in-name-and-balance` | [`UserCommandsTest.noFieldOfANameIsOneValidatorsToWrite`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`ReadTest.aLiarDoesNotPairWhatIsHeldWithAnOlderBalance`](../../clients/java/src/test/java/tollgate/client/ReadTest.java) |
 | [One liar set the height of a page of state below the least that was asked for](liar-lowers-state-height.md) | `apps/liar-sets-state-height` | [`OneValidatorsWordTest.norLowerItPastTheLeastThatWasAskedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar could make a reader miss receipts that few validators keep](liar-passes-a-crowded-archive.md) | none | [`HistoryTest.aLiarLeadsNoReaderPastAnArchiveThatIsCrowded`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveDoesNotHideThatReceiptsArePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar made TypeScript say that a payment would not run, and it then ran](liar-says-it-will-not-run.md) | `exchange4/liar-says-it-will-not-run` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "no reason lets one validator say that a payment will not run" |
@@ -216,6 +223,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A liar with two addresses made readers skip a ready archive](moved-liar-cancels-its-lack.md) | `exchange5/moved-liar-cancels-its-lack` | [`HistoryTest.aLiarWhoGivesAPageAtOneAddressDoesNotCallItPrunedAtAnother`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A liar with two addresses was both the archive and those who had pruned](moved-liar-counts-twice.md) | `users/moved-liar-counts-twice` | [`HistoryTest.aLiarWithTwoAddressesIsNotBothTheArchiveAndOneOfThoseWhoHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar with two addresses" |
 | [A change of committee undoes a move, or an old move undoes a change](moves-against-changes.md) | `ops/handover-undoes-move`, `ops/move-back-ignored` | [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`MovedValidatorsTest.anEditEndsWithTheFirstChangeThatListsItsValidatorOtherwise`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
+| [`format` says that a new key has voted](new-key-has-voted.md) | `ops6/new-key-has-voted` | [`FoundingCommandsTest.aNewKeyIsFormattedAtThePathOfOneThatHasLeft`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.onlyAWholeMarkOfAnEpochWithoutTheKeyIsAnothers`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
 | [One liar put a hole in the newest page of a history](newest-page-has-a-hole.md) | `users/newest-page-has-a-hole` | [`HistoryTest.aLiarWhoIsAheadPutsNoHoleInTheNewestPage`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead" |
 | [A fault in a body that ends in `Nil` can retire the program](nil-retires-a-program.md) | the lead on `Proc.NIL` | [`CollectorTest.aFaultInABodyThatEndsInNilRetiresNothing`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [The advised look-up denied a payment that had run or would run](no-receipt-advice.md) | `clients/no-receipt-advice`, `clients/receipt-denied-by-cut-off`, `commands/wait-exits-0-running` | [`UserCommandsTest.aPaymentWithNoReceiptIsNotDeniedAndCanBeSettled`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`HistoryTest.staleValidatorsDoNotDenyAReceipt`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`OneValidatorsWordTest.aLedgerWhoseTimeLagsIsWaitedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java) |
@@ -267,6 +275,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
+| [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed` | [`DataFolderTest.aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [The runbook called an archive's backup useless, and left out the certificate of an https address](runbook-omits-steps.md) | `ops4/archive-backup-is-of-use`, `ops4/https-card-serves-plain` | none: the faults were in the text. The tester's controls are the steps that it now gives |
@@ -277,6 +286,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`genesis` reads `1000,000` as 1,000 tokens, against `--decimal-mark .`](sheet-ignores-decimal-mark.md) | `operator/sheet-ignores-decimal-mark` | [`BalanceSheetTest.aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused`](../../network/node/src/test/java/tollgate/node/genesis/BalanceSheetTest.java) |
 | [A third of the validators' keys could forge the receipt that clients took by default](short-receipt-by-default.md) | N11, N12 | [`OneValidatorsWordTest.theFullFormIsTheDefault`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [`sign` showed different payments alike, vouched for false signatures, and lost true ones](sign-misleads.md) | `clients/sign-hides`, `commands/sign-unchecked`, `commands/sign-race` | [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [`sign` says `expired` of a payment that ran](sign-says-expired-of-paid.md) | `clients6/sign-says-expired-of-paid` | [`OfflineCommandsTest.whatHasExpiredIsShownButNotSigned`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
 | [A wiped validator pays a round trip for each 440 KiB of old receipts](slow-backfill.md) | N26 | [`BackfillTest.aLongGapTakesFewerRoundTripsThanAQuarterOfItsBatches`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [While a slow clock's vote was needed, time that a restart had lost was not made up](slow-clock-after-a-stop.md) | N42, `core/slow-clock-loses-time-in-a-stall` | [`SlowClockTest.norDoesOneWhoseLinksStall`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoesOneThatRestartsMeanwhile`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoHandovers`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`ClockTest.onSlowLinksOnlyAClockThatIsSlowIsNamed`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java) |
 | [After a power cut everywhere, one slow clock and one latecomer halted the network for good](slow-clock-and-a-latecomer.md) | none | [`SlowClockTest.oneThatLostItsDiskInAPowerCutEverywhereGetsReadyBesideASlowClock`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.allGetReadyThoughALiarShowsARightClockAndNeverVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`ClockTest.theClocksOfThoseWhoAreCatchingUpDoNotStandInForASlowOne`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java) |
@@ -298,6 +308,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A validator that restarts across a handover says that it has caught up while it replays](stale-before-caught-up.md) | `record4/stale-before-caught-up` | [`ChangingCommitteeTest.oneThatRestartsAsItsEpochEndsHasNotCaughtUpWhileItReplays`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A channel that holds messages is listed as empty](state-channel-empty.md) | `commands/state-channel-empty`, `clients/state-channel-late-name` | [`ContentsTest`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [A large state uses up the process's file descriptors](state-log-uses-up-descriptors.md) | none; a lead from reading | [`StateLogTest`](../../network/validator/src/test/java/tollgate/validator/snapshot/StateLogTest.java) |
+| [A kept name is listed as empty if only an upgrade sends on it](state-misses-upgrades-channel.md) | `clients6/state-misses-upgrades-channel` | [`ContentsTest.aKeptNameIsKnownThoughOnlyAnUpgradeSendsOnIt`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [`devnet down` and `host stop` can return while the data folder is still locked](stop-returns-too-soon.md) | none; a test that failed once | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A follower's cursor jumps over the receipts just under a damaged file](stranded-heights-skipped.md) | `core/damaged-file-stream-skips-receipts` | [`ShelfTest.heightsWhoseCertificateLiesInAGapArePartOfIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Strangers make an accepted run fault as `no-room`](strangers-cause-no-room.md) | `ledger/N1-strangers-cause-no-room`, N1 | [`CreditTest.howeverManyRunsWaitForRoomNoneFaultsAndOthersAreServed`](../../ledger/state/src/test/java/tollgate/state/CreditTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
@@ -307,6 +318,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
+| [Exit 0 with the answer lost, a true proof called damaged, and another network called ready](three-small-falsehoods.md) | `clients6/three-small-falsehoods` | [`MainTest.anAnswerThatCannotBeWrittenIsAnErrorUnlessItsReaderHasLeft`](../../tools/cli/src/test/java/tollgate/cli/MainTest.java), [`UserCommandsTest.aSavedListOfBalancesVerifiesUntilItIsEdited`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.theStatusOfAnotherNetworkAtTheSameAddressesIsNotThisOnes`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [An index that grew with the time faulted every call before it took the pot](time-index-bars-the-way.md) | `break-prover5/time-index-bars-the-way` | [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [An amount times the time that had passed overflowed, and locked the pot](time-overflows-a-product.md) | `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product`, `programs4/split-part-hides-product`, `programs4/timer-count-product-voids` | [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aProductOfAPaymentIsSparedOnlyIfLessWouldDo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.aCountOfItsOwnTokensGoesUpToWhatItDraws`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After trouble had ended, a paused leader still cost 3 to 8 s](timeouts-stay-stretched.md) | `core/timeouts-stay-stretched` | [`SlowLinksTest.onceLinksAreQuickAgainAPausedLeaderIsReplacedWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java), [`SlowLinksTest.soItIsOnceCutsAreNoLongerLost`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |
@@ -314,6 +326,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A deployment was sent although its tolls could not be tried](tolls-untried-in-silence.md) | none | [`SignedAsShownTest.aDeploymentWhoseTollsCannotBeTriedIsNotSent`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [A program that a later checker accepts would split a network that still runs rules 4](too-new-program-splits-rules-4.md) | C | [`OtherRulesTest.soItIsUnderLaterRulesThatKnowOnlyTheOlderVersion`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
 | [A TypeScript backend that follows thousands of idle purses stops paying](ts-followers-starve-backend.md) | `break-clients/ts-followers-starve-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "idle followers make few requests" and the two after it; [`HistoryTest.followersShareWhatAValidatorSaysOfItself`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`FloodTest.aCrowdThatAsksForTheStatusHoldsUpNoProbe`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
+| [For a purse `#P`, TypeScript spends the caller's main purse](ts-spends-main-purse.md) | `clients6/ts-spends-main-purse` | [`network.test.ts`](../../clients/typescript/test/network.test.ts), "a program's own purse is the payer's that is bound to it, as for the command" |
 | [A key that runs in two places goes on voting](twins-go-on-voting.md) | N51 | [`RecoveryTest.aTwinStopsVotingUntilTheOtherHasGone`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`HostileTest.aTwinIsKnownByItsVoteInACertificate`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [No whole run of the tests had been made on 2 cores](two-cores-untested.md) | N69 | `taskset -c 0,1 .ci/run` |
 | [Two direct debits beside state were refused](two-debits-refused.md) | `money/two-debits-refused` | [`BusinessTest`, "so do a price and a fee"](../../tools/cli/src/test/resources/business.txt) |
@@ -338,6 +351,8 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |
 | [Tests of the TypeScript client and the explorer took it that no validator lags](web-tests-read-too-soon.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run from ending" |
 | [One liar's answers to polls stopped a Java client's payments](wide-answers-stop-java.md) | `exchange4/wide-answers-stop-java` | [`ReadTest.whatOneValidatorsAnswerTakesHoldsUpNoOther`](../../clients/java/src/test/java/tollgate/client/ReadTest.java), and the two after it |
+| [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.aFlagThatACallBringsOnOneWayRoundALoopIsNoPhase`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
+| [A wiped folder that restarts before its first vote can be taken for a copy](wiped-folder-seems-copied.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
 | [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A worker that only the owner may start takes every stranger for the owner](worker-trusts-all.md) | `break-programs/owner-started-worker-trusts-all` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
