@@ -6,6 +6,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tollgate.schema.TextFile;
 
 /**
@@ -28,6 +30,9 @@ public final class CopyWatch {
   private static final String BIRTH = "creationTime";
   private static final String WRITTEN = "lastModifiedTime";
   private static final String CHANGED = "unix:ctime";
+
+  /** Copying a segment of a log mostly takes less, and writing one takes more. */
+  private static final Duration COPYING_TIME_MAX = Duration.ofMillis(250);
 
   /** A vote log of no more than this has only been formatted. */
   private static final int FORMATTED_BYTES_MAX = 64;
@@ -64,7 +69,7 @@ public final class CopyWatch {
     List<String> births = births();
     if (births.stream().anyMatch(name -> !name.equals(nameFor(name)))
         || hasBackdatedLog(births)
-        || (births.isEmpty() && isYoungerThanItsVotes())) {
+        || (births.isEmpty() && isUnmarkedCopy())) {
       TextFile.replace(verdict, "This folder was copied, and may lack its key's last votes.\n");
       noteBirth();
     }
@@ -103,9 +108,7 @@ public final class CopyWatch {
    * would backdate the log's last change too.
    */
   private boolean hasBackdatedLog(List<String> births) {
-    return disk.names().stream()
-        .filter(name -> name.matches("(.*-)?votes-v1-[0-9]+"))
-        .filter(log -> store.resolve(log).toFile().length() > FORMATTED_BYTES_MAX)
+    return logs("votes")
         .max(Comparator.comparing(log -> timeOf(log, WRITTEN)))
         .filter(log -> timeOf(log, WRITTEN).isBefore(timeOf(log, BIRTH)))
         .filter(log -> !timeOf(log, CHANGED).isBefore(timeOf(log, BIRTH)))
@@ -115,12 +118,24 @@ public final class CopyWatch {
 
   /**
    * Releases before 0.5.0 noted no birth. But a store is older than the last cut that it voted for,
-   * and a copy is younger, however long it took to make.
+   * and a copy is younger, however long it took to make. If the original voted meanwhile, the copy
+   * shows only in logs that were written at once.
    */
-  private boolean isYoungerThanItsVotes() {
-    return lastVotedCutMs.get().stream()
-        .mapToObj(Instant::ofEpochMilli)
-        .anyMatch(voted -> disk.names().stream().allMatch(name -> isBornAfter(name, voted)));
+  private boolean isUnmarkedCopy() {
+    OptionalLong votedMs = lastVotedCutMs.get();
+    if (votedMs.isEmpty()) {
+      return false;
+    }
+    Instant voted = Instant.ofEpochMilli(votedMs.getAsLong());
+    return disk.names().stream().allMatch(name -> isBornAfter(name, voted))
+        || logs("votes|cuts")
+            .allMatch(log -> isBornAfter(log, timeOf(log, WRITTEN).minus(COPYING_TIME_MAX)));
+  }
+
+  private Stream<String> logs(String kinds) {
+    return disk.names().stream()
+        .filter(name -> name.matches("(.*-)?(" + kinds + ")-v1-[0-9]+"))
+        .filter(log -> store.resolve(log).toFile().length() > FORMATTED_BYTES_MAX);
   }
 
   private boolean isBornAfter(String file, Instant time) {

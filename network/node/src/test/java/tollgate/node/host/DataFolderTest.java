@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
@@ -80,10 +81,43 @@ class DataFolderTest {
   void aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs(String deed) throws Exception {
     shell("mkdir -p data/store; seq 99 > " + LOG + "; sleep 0.1");
     lastVotedCutMs = OptionalLong.of(System.currentTimeMillis());
-    shell("sleep 0.1; seq 99 >> " + LOG + "; touch data/store/cuts-v1-0");
+    shell("sleep 0.4; seq 99 >> " + LOG + "; touch data/store/cuts-v1-0");
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
     shell("mv data backup; " + deed);
     assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
+  }
+
+  @Test
+  void soIsOneWhoseOriginalVotedWhileItWasCopied() throws Exception {
+    copyWhileItVotes();
+    dateTheLogAsWrittenAtOnce();
+    assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unmarked-folders-misjudged.md",
+      withExceptions = AssertionError.class)
+  void evenIfItsLogWasCopiedSlowly() throws Exception {
+    copyWhileItVotes();
+    shell(SLOWLY);
+    assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/unmarked-folders-misjudged.md",
+      withExceptions = AssertionError.class)
+  void anEarlierReleasesFolderThatWasMadeUnderAFastClockIsNoCopy() throws Exception {
+    shell("mkdir -p data/store; seq 99 > " + LOG + "; " + SLOWLY);
+    lastVotedCutMs = OptionalLong.of(System.currentTimeMillis() - 7_200_000);
+    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
+  }
+
+  private void copyWhileItVotes() throws Exception {
+    shell("mkdir -p data/store; touch data/store/cuts-v1-0; sleep 0.1");
+    lastVotedCutMs = OptionalLong.of(System.currentTimeMillis());
+    shell("seq 99 > " + LOG);
   }
 
   /** As {@code rsync -a --delete} does, which leaves alone the files that are the same. */

@@ -3,6 +3,7 @@ package tollgate.cli.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -165,6 +166,26 @@ class RunbooksTest {
     assertThat(recover(change, devnet, 2).errorCode()).isEqualTo("not-a-survivor");
     devnet.up(_ -> {});
     assertThat(restored.logFile()).content().contains("which the disk does not reach");
+  }
+
+  @Test
+  void aFolderWithNoMarksOfThisReleaseIsACopyOnlyOnceItIsCopied() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
+    devnet.up(_ -> {});
+    NodeFiles files = NodeFiles.read(NodeConfig.read(devnet.validator(0).configFile()));
+    awaitMarks(files, 3);
+    devnet.down();
+
+    shellIn(devnet.validator(0).folder(), "rm data/store/born-* data/store/votes-reach-*");
+    assertThat(isCopy(files)).isFalse();
+    shellIn(devnet.validator(0).folder(), "mv data backup; cp -r backup data");
+    assertThat(isCopy(files)).isTrue();
+  }
+
+  private static boolean isCopy(NodeFiles files) throws IOException {
+    try (DataFolder data = files.openData()) {
+      return data.copyWatch().isCopy();
+    }
   }
 
   private static void awaitMarks(NodeFiles files, int count) throws InterruptedException {
