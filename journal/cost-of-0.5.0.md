@@ -32,18 +32,19 @@ The wait was longer in each pair of runs, by 26 to 54 ms at the p99. So was the 
 
 ## The release
 
-The same runs, with `c82e1099`, which has all of the release's code.
+The same runs, with `030291b2`. Later commits change only the noticing of copied folders, the launcher and tests. The host was busy during the third run of `030291b2`.
 
-| | 0.4.0, short receipts | `c82e1099`, full receipts |
+| | 0.4.0, short receipts | `030291b2`, full receipts |
 |---|---|---|
-| p50, ms | 347, 358, 350 | 387, 390, 389 |
-| p99, ms | 436, 440, 435 | 499, 501, 502 |
+| p50, ms | 353, 362, 350 | 383, 387, 402 |
+| p99, ms | 444, 445, 438 | 493, 498, 541 |
 | Unserved; violations | 0; 0 | 0; 0 |
-| The largest validator's peak memory, MiB | 689, 501, 509 | 510, 522, 507 |
-| `bench ledger`, a second | 23,145; 24,998; 21,824 | 20,590; 20,026; 21,840 |
-| `bench merge`, 300 × 2,000, ms | 305, 299, 342 | 309, 293, 306 |
-| CPU of a whole run, s | 1,114; 1,085; 1,060 | 1,131; 1,150; 1,140 |
+| The largest validator's peak memory, MiB | 702, 512, 511 | 519, 500, 494 |
+| `bench ledger`, a second | 26,391; 22,207; 25,652 | 23,014; 22,394; 20,091 |
+| `bench merge`, 300 × 2,000, ms | 268, 295, 311 | 305, 287, 330 |
+| CPU of a whole run, s | 1,106; 1,071; 1,056 | 1,025; 1,092; 1,118 |
 
-The wait is about 40 ms longer at the median and 65 ms at the p99, and a run takes 5% more CPU. The ledger's median rate is 11% lower; the ranges barely overlap, and we did not look for the cause.
+The wait is about 35 ms longer at the median and 55 ms at the p99. The ledger's median rate is 13% lower, and we did not look for the cause.
 
-An earlier set, with `640eaeca`, had a busy host in its second pair. The p99 was 428, 513, 447 against 500, 552, 509, and the ledger's rate 23,783; 16,953; 21,979 against 20,479; 15,830; 21,554.
+Two earlier sets agree. With `c82e1099` the p99 was 436, 440, 435 against 499, 501, 502, the ledger's rate 23,145; 24,998; 21,824 against 20,590; 20,026; 21,840, and a run took 5% more CPU.
+With `640eaeca`, and a busy host in the second pair, the p99 was 428, 513, 447 against 500, 552, 509, and the ledger's rate 23,783; 16,953; 21,979 against 20,479; 15,830; 21,554.

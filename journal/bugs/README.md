@@ -32,6 +32,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [A validator that hears its peers but is not heard goes on admitting](unheard-door-admits.md) | none | [`BoundsUnderFaultsTest.oneThatHearsButIsNotHeardAdmitsNothingAfterFiveSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [An earlier release's small archive is pruned if its first start has a wrong config](unmarked-archive-is-pruned.md) | none | [`RetentionMarkTest.anEarlierReleasesSmallArchiveOutlivesAWrongConfig`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java) |
+| [A slow copy of a running 0.4.0 validator goes unnoticed, and a folder made under a fast clock seems a copy](unmarked-folders-misjudged.md) | `break-saved7/fast-clock-upgrade-seems-copied` | [`DataFolderTest.evenIfItsLogWasCopiedSlowly`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) and [`DataFolderTest.anEarlierReleasesFolderThatWasMadeUnderAFastClockIsNoCopy`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) are expected to fail |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39 | [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java), for N38 |
 
@@ -79,6 +80,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Tests of the Java client failed now and then on a busy machine](client-tests-need-quick-mocks.md) | none | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`SubmitTest`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java) |
 | [Clients failed at a handover, called honest validators liars, and never moved to the new committee](clients-at-a-handover.md) | `clients/reads-die-at-handover`, `clients/slow-link-cannot-follow-handover`, `clients/java-follow-committee-freezes`, D | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A clock that was 40 s ahead stopped histories, names and dry runs](clock-ahead-stops-reads.md) | none | [`HistoryTest.aClockThatIsAheadStopsNoRead`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.anOldCheckpointNeedsAQuorumsWord`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
+| [In German, French or Spanish a closed pipe counts as a lost answer](closed-pipe-exits-3.md) | `break-clients7/closed-pipe-exits-3` | `test_release` in [`tools/test`](../../tools/test), where the C library's German messages are installed |
 | [Calls are certified as executed, and dropped while their contract's state waits for room](collector-drops-waiting-calls.md) | `ledger/write-dropped-while-run-waits`, the lead on `Exits.takeStranded` | [`CollectorTest.callsWaitForStateThatWaitsForRoom`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [One heavy term stops the collector for everyone](collector-stuck.md) | `proofs/collector-stuck` | [`CollectorTest.aTermThatTakesACutsWholeShareToLoadStopsNoOne`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -275,7 +277,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
-| [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed` | [`DataFolderTest.aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`DataFolderTest.aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [The runbook called an archive's backup useless, and left out the certificate of an https address](runbook-omits-steps.md) | `ops4/archive-backup-is-of-use`, `ops4/https-card-serves-plain` | none: the faults were in the text. The tester's controls are the steps that it now gives |

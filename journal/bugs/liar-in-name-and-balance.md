@@ -15,3 +15,4 @@
 So where nothing is held, that is as of the honest witness's answer, and the balance may be a moment newer.
 
 **Cost.** The balance of a purse that has tokens held, and changes with each cut, is asked for again until two or three validators agree, as a busy contract's state is.
+That read can now fail. With two of seven validators down, and the others 5 to 2,000 ms away, a model tester saw 4 of 5 reads fail after 30 s, against none of 42 before. At 2 to 90 ms they took twice as long, and none failed.
