@@ -343,6 +343,17 @@ class LocksTest {
   }
 
   @Test
+  void norOneThatAnEntryOfAnArgumentMayMakeNegative() {
+    AbsencesTest.assertVerdict(
+        """
+        param settings: Map
+        new claim, round, pot in { publish claim | round!(settings.getOrElse("first", 0)) | pot!(draw(payer, 500)) |
+          contract claim() = { for (@i <- round & @p <- pot) { round!(i + 1) |
+            let @v <- [5, 7, 9].nth(i % 3) in { emit(v) | deposit(p, caller()) } } } }""",
+        "out of range");
+  }
+
+  @Test
   void anIndexFromTheStateStaysSoInContractsThatCallEachOther() {
     AbsencesTest.assertVerdict(
         """

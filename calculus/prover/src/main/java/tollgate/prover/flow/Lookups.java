@@ -19,8 +19,9 @@ final class Lookups {
    * What a look-up may find.
    *
    * @param isComplete whether the values are all that a caller can bring about
+   * @param isAllSeen whether no argument or import adds any either
    */
-  record Found(List<Site> values, boolean mayBeMissing, boolean isComplete) {}
+  record Found(List<Site> values, boolean mayBeMissing, boolean isComplete, boolean isAllSeen) {}
 
   private final Flow flow;
 
@@ -29,6 +30,7 @@ final class Lookups {
   private final Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private boolean mayBeMissing;
   private boolean isComplete = true;
+  private boolean isAllSeen = true;
 
   private Lookups(Flow flow, Expr key) {
     this.flow = flow;
@@ -42,7 +44,7 @@ final class Lookups {
     for (Deque<Site> due = new ArrayDeque<>(List.of(lookUp.operand(0))); !due.isEmpty(); ) {
       origins.of(due.remove()).forEach(map -> lookups.read(map, due));
     }
-    return new Found(lookups.values, lookups.mayBeMissing, lookups.isComplete);
+    return new Found(lookups.values, lookups.mayBeMissing, lookups.isComplete, lookups.isAllSeen);
   }
 
   private void read(Site map, Deque<Site> bases) {
@@ -74,6 +76,7 @@ final class Lookups {
                     .allMatch(it -> it instanceof Value.Foreign && !Flow.isFromCaller(it));
         mayBeMissing |= !isGiven || !flow.trust.isFixed(key);
         isComplete &= isGiven;
+        isAllSeen = false;
       }
     }
   }

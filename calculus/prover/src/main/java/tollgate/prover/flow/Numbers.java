@@ -221,7 +221,7 @@ final class Numbers {
       case GET, GET_OR_ELSE -> {
         Lookups.Found found = Lookups.of(flow, origins, site);
         yield (apply.op() == Op.GET || isAtLeast(site.operand(2), floor))
-            && found.isComplete()
+            && (trustsArguments ? found.isComplete() : found.isAllSeen())
             && found.values().stream().allMatch(it -> isAtLeast(it, floor));
       }
       default -> false;
