@@ -32,7 +32,7 @@ The wait was longer in each pair of runs, by 26 to 54 ms at the p99. So was the 
 
 ## The release
 
-The same runs, with `030291b2`. Later commits change only the noticing of copied folders, the launcher and tests. The host was busy during the third run of `030291b2`.
+The same runs, with `030291b2`. Later commits change only the noticing of copied folders, one rule of the prover, the launcher and tests. The host was busy during the third run of `030291b2`.
 
 | | 0.4.0, short receipts | `030291b2`, full receipts |
 |---|---|---|

@@ -353,7 +353,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |
 | [Tests of the TypeScript client and the explorer took it that no validator lags](web-tests-read-too-soon.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run from ending" |
 | [One liar's answers to polls stopped a Java client's payments](wide-answers-stop-java.md) | `exchange4/wide-answers-stop-java` | [`ReadTest.whatOneValidatorsAnswerTakesHoldsUpNoOther`](../../clients/java/src/test/java/tollgate/client/ReadTest.java), and the two after it |
-| [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.aFlagThatACallBringsOnOneWayRoundALoopIsNoPhase`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
+| [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index`, `break-prover7/negative-index-from-a-map` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.aFlagThatACallBringsOnOneWayRoundALoopIsNoPhase`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A wiped folder that restarts before its first vote can be taken for a copy](wiped-folder-seems-copied.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
 | [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |

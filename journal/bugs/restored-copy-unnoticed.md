@@ -13,7 +13,8 @@ or one of 0.4.0, laid over a folder that had since run 0.5.0; or a running valid
 **Fix.**
 
 - A store with no note is a copy if all its files were born after the last cut that it voted for. The speed of copying no longer matters.
-  At first that replaced the rule of 250 ms, and a model tester forked a network with a copy of a running 0.4.0 validator, which voted while it was copied. So both rules hold, for a store that has voted. [Some cases remain](unmarked-folders-misjudged.md).
+  At first that replaced the rule of 250 ms, and a model tester forked a network with a copy of a running 0.4.0 validator, which voted while it was copied. So both rules hold, for a store that has voted.
+  The first try at that still forked, as another tester showed: it read the vote log before its times, which is [a mistake made once already](recover-accepts-old-backup.md), and its test stubbed the reading. [Some cases remain](unmarked-folders-misjudged.md).
 - Each second the store notes how far it has voted in the name of an empty file. A backup cannot overwrite a name that it does not have, and a log that falls short of it counts as a lost disk.
 - A tool that deletes that file, and replaces only the files that differ, leaves a vote log that was last written before it was born. That makes a copy too.
 

@@ -122,14 +122,16 @@ public final class CopyWatch {
    * shows only in logs that were written at once.
    */
   private boolean isUnmarkedCopy() {
+    // First, since reading the vote log dates it anew.
+    boolean isWrittenAtOnce =
+        logs("votes|cuts")
+            .allMatch(log -> isBornAfter(log, timeOf(log, WRITTEN).minus(COPYING_TIME_MAX)));
     OptionalLong votedMs = lastVotedCutMs.get();
     if (votedMs.isEmpty()) {
       return false;
     }
     Instant voted = Instant.ofEpochMilli(votedMs.getAsLong());
-    return disk.names().stream().allMatch(name -> isBornAfter(name, voted))
-        || logs("votes|cuts")
-            .allMatch(log -> isBornAfter(log, timeOf(log, WRITTEN).minus(COPYING_TIME_MAX)));
+    return isWrittenAtOnce || disk.names().stream().allMatch(name -> isBornAfter(name, voted));
   }
 
   private Stream<String> logs(String kinds) {

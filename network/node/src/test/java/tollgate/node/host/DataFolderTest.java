@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,7 +92,13 @@ class DataFolderTest {
   void soIsOneWhoseOriginalVotedWhileItWasCopied() throws Exception {
     copyWhileItVotes();
     dateTheLogAsWrittenAtOnce();
-    assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
+    // Reading a real log cuts off its reserve, and so dates it anew.
+    Supplier<OptionalLong> reading =
+        () -> {
+          folder.resolve(LOG).toFile().setLastModified(System.currentTimeMillis() + 1_000);
+          return lastVotedCutMs;
+        };
+    assertThat(new CopyWatch(folder.resolve("data"), reading).isCopy()).isTrue();
   }
 
   @Test

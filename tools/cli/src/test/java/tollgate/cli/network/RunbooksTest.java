@@ -6,6 +6,8 @@ import static tollgate.cli.network.DevnetCommandTest.ok;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -179,6 +181,21 @@ class RunbooksTest {
     shellIn(devnet.validator(0).folder(), "rm data/store/born-* data/store/votes-reach-*");
     assertThat(isCopy(files)).isFalse();
     shellIn(devnet.validator(0).folder(), "mv data backup; cp -r backup data");
+    assertThat(isCopy(files)).isTrue();
+
+    // As if it had voted while it was copied: some files are older than its last vote.
+    shellIn(
+        devnet.validator(0).folder(),
+        "rm -r data; cp -r backup data; mv backup/store/history-* data/store");
+    Path store = files.config().data().resolve("store");
+    try (var logs = Files.newDirectoryStream(store, "{votes,cuts}-v1-*")) {
+      for (Path log : logs) {
+        Files.write(log, new byte[4096], StandardOpenOption.APPEND);
+        Files.setLastModifiedTime(log, (FileTime) Files.getAttribute(log, "creationTime"));
+      }
+    }
+    // Longer than copying a log may take.
+    Thread.sleep(300);
     assertThat(isCopy(files)).isTrue();
   }
 
