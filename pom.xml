@@ -15,7 +15,9 @@
     <module>calculus/kernel</module>
     <module>calculus/machine</module>
     <module>calculus/syntax</module>
+    <module>calculus/service-compiler</module>
     <module>calculus/prover</module>
+    <module>calculus/service-runtime</module>
     <module>calculus/soundness</module>
     <module>ledger/protocol</module>
     <module>ledger/merge</module>

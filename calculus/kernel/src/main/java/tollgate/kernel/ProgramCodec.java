@@ -17,6 +17,9 @@ public final class ProgramCodec {
   /** Adds {@link Formula}s and products of measures. A network takes these from its rules 4 on. */
   public static final int NONLINEAR_VERSION = 2;
 
+  /** A service or an {@code atomic} block. A network takes these from its rules 6 on. */
+  public static final int SERVICE_VERSION = 3;
+
   public static final int VERSION_MAX = NONLINEAR_VERSION;
 
   private ProgramCodec() {}

@@ -26,11 +26,13 @@ final class ArchitectureTest {
       kernel: codec
       hostile: kernel
       syntax:
-      prover: syntax kernel
+      compiler: syntax kernel
+      prover: compiler
       machine: kernel crypto
+      runtime: machine
       protocol: kernel crypto
       merge: protocol
-      state: merge machine
+      state: merge runtime
       rules3: state
       schema: protocol
       consensus: crypto host
@@ -51,6 +53,7 @@ final class ArchitectureTest {
           Stream.of(
               "kernel",
               "machine",
+              "runtime",
               "protocol",
               "merge",
               "state",

@@ -1,0 +1,72 @@
+package tollgate.kernel.service;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a service keeps, and its methods. Terms refer to each by its index. The names are for users,
+ * and are distinct within each list.
+ *
+ * @param assets those that it issues. Only a service that never ends has any
+ * @param methods each may call only those before it
+ * @param ending null if it never ends
+ * @param upgrading null if its code is final
+ */
+public record Service(
+    List<Asset> assets,
+    List<Field> cells,
+    List<Table> tables,
+    List<Routine> methods,
+    @Nullable Ending ending,
+    @Nullable Upgrading upgrading) {
+  public static final int NO_METHOD = -1;
+
+  public record Asset(String name, boolean isFreezable) {}
+
+  /**
+   * Rows in ascending order of key: numbers by value, false before true, bytes and UTF-8 text as
+   * unsigned bytes with a prefix first, and tuples field by field. A key holds no list or stack.
+   */
+  public record Table(String name, Type key, Type value) {}
+
+  /**
+   * {@code ends by latestMs to heir}.
+   *
+   * @param onEnd has no parameters, result or caller. It may call all of the service's methods
+   */
+  public record Ending(Term.Given latestMs, Term.Given heir, Routine onEnd) {}
+
+  /**
+   * {@code upgradable by admin after noticeMs}. Room to grow is in the signatures' costs.
+   *
+   * @param admin a {@link Term.Given} or a {@link Term.Cell}
+   */
+  public record Upgrading(Term admin, Term.Given noticeMs) {}
+
+  /** The index of the method or view of that name that others may call, or {@link #NO_METHOD}. */
+  public int indexOf(String name) {
+    for (int i = 0; i < methods.size(); i++) {
+      Signature signature = methods.get(i).signature();
+      if (signature.isPublic() && signature.name().equals(name)) {
+        return i;
+      }
+    }
+    return NO_METHOD;
+  }
+
+  /** What others may call. */
+  public List<Signature> published() {
+    return methods.stream().map(Routine::signature).filter(Signature::isPublic).toList();
+  }
+
+  /** Whether a proof that assumed these methods holds of this service. The merge asks. */
+  public boolean allows(List<Signature> assumed) {
+    for (Signature each : assumed) {
+      int index = indexOf(each.name());
+      if (index == NO_METHOD || !methods.get(index).signature().allows(each)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,42 @@
+package tollgate.kernel.service;
+
+import tollgate.kernel.Limits;
+
+/** The ceilings of services, beside the {@link Limits} that they share with all programs. */
+public final class ServiceLimits {
+  /**
+   * The depth of a routine's terms and patterns, counted on through calls of its own service's
+   * methods. It is low, so that every walk may recurse.
+   */
+  public static final int NESTING_MAX = 96;
+
+  /**
+   * Each of a service's assets, cells, tables and methods, and the methods assumed of an import.
+   */
+  public static final int MEMBERS_MAX = 64;
+
+  /** The services that one call can reach: its imports, and theirs. */
+  public static final int FOOTPRINT_MAX = 16;
+
+  /** The nodes of a type, written or inferred. */
+  public static final int TYPE_NODES_MAX = 48;
+
+  public static final int KEY_BYTES_MAX = 512;
+
+  /** The value of a row. */
+  public static final int ROW_BYTES_MAX = 4096;
+
+  /** All of a service's cells together, and all of a method's parameters. */
+  public static final int FIELDS_BYTES_MAX = Limits.VALUE_BYTES_MAX;
+
+  /** The bits of any number, its sign included. */
+  public static final int NUMBER_BITS = 256;
+
+  /** The ticks of one call. */
+  public static final long WORK_MAX = 1 << 21;
+
+  /** The steps or the room of one call, its timers included. */
+  public static final long COUNT_MAX = Integer.MAX_VALUE;
+
+  private ServiceLimits() {}
+}

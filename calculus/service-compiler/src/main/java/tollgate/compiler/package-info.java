@@ -1,0 +1,2 @@
+/** Compiles services and atomic blocks from source to terms. */
+package tollgate.compiler;

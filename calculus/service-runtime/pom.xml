@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>tollgate</groupId>
+    <artifactId>tollgate-parent</artifactId>
+    <version>0.6.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tollgate-service-runtime</artifactId>
+  <description>Runs services: the evaluator, cells and tables</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>tollgate</groupId>
+      <artifactId>tollgate-machine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** Runs services: the evaluator, cells and tables. */
+package tollgate.runtime;
