@@ -29,6 +29,23 @@ public final class Inspection {
   }
 
   /**
+   * Why today's checks would refuse a deployment, whichever release built its program.
+   *
+   * @param imported the programs of all its imports, in order, or none if they are not at hand
+   * @param pins the deployments that its imports are pinned to, in order, or none
+   */
+  public static Optional<Unproved> objection(
+      Instance deployment,
+      List<VerifiedProgram> imported,
+      List<Hash> pins,
+      LongSupplier supply,
+      long nowMs) {
+    return objectionToBuilt(deployment.program(), imported)
+        .or(() -> objectionToPins(deployment.program(), pins))
+        .or(() -> objectionToArguments(deployment, supply, nowMs));
+  }
+
+  /**
    * Why the prover would refuse a program that was built elsewhere, or by an earlier release.
    *
    * @param imported the programs of all its imports, in order, or none if they are not at hand
