@@ -2,7 +2,9 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.Instance;
 
@@ -13,6 +15,8 @@ import tollgate.kernel.check.Instance;
  * @param signers their addresses. The first is the deployer, under whom it publishes
  * @param company the joint purse that the signers speak for, if any
  * @param hasBoundPurse whether one of its purses can be spent by no other program
+ * @param intent encodes what was signed, which is kept if the deployment stays. If that is empty,
+ *     nothing is kept
  */
 public record Accepted(
     Hash id,
@@ -21,11 +25,12 @@ public record Accepted(
     List<Hash> signers,
     @Nullable Hash company,
     boolean hasBoundPurse,
-    Deposit deposit) {
+    Deposit deposit,
+    Supplier<Bytes> intent) {
   /** One that speaks for its first signer alone. */
   public Accepted(
       Hash id, Instance instance, List<Publication> imports, List<Hash> signers, Deposit deposit) {
-    this(id, instance, imports, signers, null, false, deposit);
+    this(id, instance, imports, signers, null, false, deposit, () -> Bytes.EMPTY);
   }
 
   public Accepted {

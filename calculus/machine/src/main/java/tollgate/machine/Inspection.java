@@ -2,7 +2,10 @@ package tollgate.machine;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -12,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Limits;
 import tollgate.machine.state.Channel;
+import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Message;
 import tollgate.machine.state.Port;
 import tollgate.machine.state.State;
@@ -36,6 +40,11 @@ final class Inspection {
   private final Spellings spellings;
   private final @Nullable Value key;
 
+  /** By each name's port of no arity. */
+  private final Map<Port.Id, Captured> captured = new LinkedHashMap<>();
+
+  private record Captured(Name name, SequencedSet<String> words) {}
+
   Inspection(State state, Name published, Contents.Query query) {
     this.state = state;
     this.published = published;
@@ -45,14 +54,45 @@ final class Inspection {
     this.key = query.key().map(Value::of).orElse(null);
   }
 
+  /**
+   * The code cannot tell the index of a name that is made late, but a contract that holds it can.
+   */
+  private void noteCaptures(ReadLimit limit) {
+    noteCapturesOn(published);
+    for (String label : owner.labels()) {
+      if (limit.allowsMore()
+          && state.directory().published(owner.deployer(), label) instanceof Term.Published other
+          && other.name().run() == published.run()
+          && other.name().index() != published.index()) {
+        noteCapturesOn(other.name());
+      }
+    }
+  }
+
+  private void noteCapturesOn(Name called) {
+    for (Continuation waiting : new Listeners(state).on(called)) {
+      Spellings slots = spellings.ofCaptures(waiting.receive());
+      for (int slot = 0; slot < waiting.values().size(); slot++) {
+        if (waiting.values().get(slot) instanceof Name name
+            && name.owner().serial() == owner.serial()) {
+          captured
+              .computeIfAbsent(Port.Id.of(name, 0), _ -> new Captured(name, new LinkedHashSet<>()))
+              .words()
+              .addAll(slots.of(slot));
+        }
+      }
+    }
+  }
+
   Contents read() {
+    ReadLimit limit = new ReadLimit(state);
+    noteCaptures(limit);
     LongFunction<@Nullable Term> firstFrom =
         query
             .channel()
             .map(this::messagesOn)
             .orElse(serial -> state.space().firstOwnedBy(owner.serial(), serial));
     List<Contents.Row> rows = new ArrayList<>();
-    ReadLimit limit = new ReadLimit(state);
     long bytes = 0;
     Term term = firstFrom.apply(query.fromSerial());
     for (int visits = 0;
@@ -87,11 +127,19 @@ final class Inspection {
 
   /** Those of the names that the source calls so, and of the others that it may. */
   private List<Channel> channelsFor(String label) {
-    List<Channel> channels = new ArrayList<>();
+    List<Name> names = new ArrayList<>();
     for (int index = 0; index < NAMES_MAX; index++) {
-      Name name =
-          new Name(published.origin(), published.run(), index, owner, published.typeIndex(), false);
-      boolean isCalledSo = spellings.of(index).contains(label);
+      names.add(
+          new Name(
+              published.origin(), published.run(), index, owner, published.typeIndex(), false));
+    }
+    captured.values().stream()
+        .filter(it -> it.words().contains(label))
+        .limit(NAMES_MAX)
+        .forEach(it -> names.add(it.name()));
+    List<Channel> channels = new ArrayList<>();
+    for (Name name : names) {
+      boolean isCalledSo = wordsFor(name).contains(label);
       IntStream.rangeClosed(0, Limits.ARITY_MAX)
           .filter(arity -> isCalledSo || spellings.untracedArities(label).contains(arity))
           .mapToObj(arity -> state.space().channel(Port.ofUnforgeable(name, arity)))
@@ -151,9 +199,18 @@ final class Inspection {
   }
 
   private SequencedSet<String> wordsForNameOf(Message message) {
-    Name name = anchorOf(message);
-    boolean isOfFirstRun = message.port().open() == null && name.run() == published.run();
-    return spellings.of(isOfFirstRun ? name.index() : Spellings.UNKNOWN);
+    return message.port().open() == null ? wordsFor(anchorOf(message)) : new LinkedHashSet<>();
+  }
+
+  private SequencedSet<String> wordsFor(Name name) {
+    SequencedSet<String> words =
+        new LinkedHashSet<>(
+            spellings.of(name.run() == published.run() ? name.index() : Spellings.UNKNOWN));
+    Captured held = captured.get(Port.Id.of(name, 0));
+    if (held != null) {
+      words.addAll(held.words());
+    }
+    return words;
   }
 
   private Optional<String> wordOf(Message.Sender sender) {

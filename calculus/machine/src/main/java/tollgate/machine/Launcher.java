@@ -57,7 +57,8 @@ final class Launcher {
     cut.books().turnTo(run);
     cut.books().debit(demand);
     Hash payer = instance.purses().getFirst();
-    cut.placeholders().begin(author, Stack.of(id, payer, deposit.tokensForProgram()));
+    cut.placeholders()
+        .begin(author, deployment.intent(), Stack.of(id, payer, deposit.tokensForProgram()));
     cut.deposits().begin(run, Stack.of(id, payer, deposit.tokensForTerms()));
     if (deposit.keptId() != null) {
       cut.placeholders().keep(deposit.keptId());

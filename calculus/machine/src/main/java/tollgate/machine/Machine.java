@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
@@ -18,6 +20,7 @@ import tollgate.kernel.Limits;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Agenda;
@@ -31,6 +34,7 @@ import tollgate.machine.state.State;
 import tollgate.machine.state.Term;
 import tollgate.machine.state.Usage;
 import tollgate.machine.value.Bundle;
+import tollgate.machine.value.Code;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Value;
 
@@ -173,8 +177,28 @@ public final class Machine {
     return state.counters().usage();
   }
 
+  /** Of one that has no {@linkplain Accepted#intent intent} to keep. */
   public Need needOf(Instance instance) {
-    return Need.of(instance, state.codeOf(instance.program()).profile(), state.edition());
+    return needOf(instance, () -> Bytes.EMPTY);
+  }
+
+  public Need needOf(Instance instance, Supplier<Bytes> intent) {
+    return Need.of(instance, state.codeOf(instance.program()).profile(), state.edition(), intent);
+  }
+
+  /** What the signers of a stored deployment signed, unless it began before rules 6. */
+  public Optional<Bytes> intent(Hash id) {
+    return state.intents().find(id);
+  }
+
+  /** The program of some stored deployment. */
+  public Optional<VerifiedProgram> program(Hash hash) {
+    return Optional.ofNullable(state.storedCode(hash)).map(Code::program);
+  }
+
+  /** The deployment whose code has replaced that of an upgradable contract, if any has. */
+  public Optional<Hash> upgradeOf(Publication published) {
+    return new Listeners(state).upgradeOf(published.name());
   }
 
   public Optional<Publication> published(Hash publisher, String label) {

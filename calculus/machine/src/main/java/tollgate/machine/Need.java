@@ -3,6 +3,8 @@ package tollgate.machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
@@ -10,6 +12,7 @@ import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Intents;
 import tollgate.machine.value.Growth;
 import tollgate.machine.value.Profile;
 import tollgate.machine.value.Value;
@@ -21,12 +24,19 @@ import tollgate.machine.value.Weight;
  * @param growth that of its own code, with its arguments
  * @param payees the addresses among its arguments and purses that its root pays
  * @param spareBytes what its payer has chosen to put up for besides, so that its run never waits
+ * @param intentBytes the size of what was signed, if that may be kept
  */
 public record Need(
-    Instance instance, Profile profile, Growth growth, List<Hash> payees, long spareBytes) {
+    Instance instance,
+    Profile profile,
+    Growth growth,
+    List<Hash> payees,
+    long spareBytes,
+    int intentBytes) {
   private static final Gate TAKES_SPARE_BYTES = Gate.since(5);
 
-  public static Need of(Instance instance, Profile profile, Edition edition) {
+  public static Need of(
+      Instance instance, Profile profile, Edition edition, Supplier<Bytes> intent) {
     long valueBytes = 0;
     if (profile.rootBytes() > 0) {
       for (Data argument : instance.arguments()) {
@@ -39,7 +49,8 @@ public record Need(
         profile,
         growth,
         payeesOf(instance, profile),
-        edition.has(TAKES_SPARE_BYTES) ? spareBytesOf(instance) : 0);
+        edition.has(TAKES_SPARE_BYTES) ? spareBytesOf(instance) : 0,
+        profile.mayStay() && edition.has(Intents.ARE_KEPT) ? intent.get().length() : 0);
   }
 
   /**
@@ -54,7 +65,8 @@ public record Need(
       all = all.or(imported);
     }
     long bytes = profile.rootBytes() + profile.rootCopies() * growth.valueBytes();
-    long forProgram = profile.mayStay() ? Weight.unitsOf(instance.program()) : 0;
+    long forProgram =
+        profile.mayStay() ? Weight.unitsOf(instance.program()) + Intents.unitsOf(intentBytes) : 0;
     long units =
         forProgram
             + Tariff.units(spareBytes)

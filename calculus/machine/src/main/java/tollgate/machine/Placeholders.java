@@ -5,11 +5,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Cost;
+import tollgate.machine.state.Intents;
 import tollgate.machine.state.State;
 import tollgate.machine.state.Term.Placeholder;
 import tollgate.machine.state.Term.Placeholder.Subject;
@@ -21,7 +24,7 @@ import tollgate.machine.value.Weight;
  * Keeps a {@link Placeholder}, and so a deposit, for each stored program, opened purse and kept id.
  */
 final class Placeholders {
-  private record Started(Author author, Stack deposit) {}
+  private record Started(Author author, Supplier<Bytes> intent, Stack deposit) {}
 
   /** A purse whose tokens are all held is open, for the merge as well as here. */
   static final Gate KNOWS_EMPTY_PURSES = Gate.since(5);
@@ -47,8 +50,8 @@ final class Placeholders {
   }
 
   /** Sets the deposit for a program aside until it is known whether the program stays. */
-  void begin(Author author, Stack deposit) {
-    started.add(new Started(author, deposit));
+  void begin(Author author, Supplier<Bytes> intent, Stack deposit) {
+    started.add(new Started(author, intent, deposit));
   }
 
   /** Keeps an id, whose deposit has been debited. */
@@ -89,13 +92,22 @@ final class Placeholders {
     for (Started each : started) {
       Author author = each.author();
       if (state.isStored(author)) {
-        long units = Weight.unitsOf(author.code().program());
+        long units = Weight.unitsOf(author.code().program()) + keepIntent(each);
         Subject subject = Subject.program(author.serial());
         deposits.add(new Placeholder(state.takeSerial(), subject, units), each.deposit());
       } else {
         deposits.refund(each.deposit());
       }
     }
+  }
+
+  /** Returns the units that it takes. */
+  private long keepIntent(Started staying) {
+    Bytes intent = state.edition().has(Intents.ARE_KEPT) ? staying.intent().get() : Bytes.EMPTY;
+    if (intent.length() > 0) {
+      state.intents().keep(staying.author().id(), intent);
+    }
+    return Intents.unitsOf(intent.length());
   }
 
   /** Refunds a program that is no longer stored or else an id past its time, if there is one. */

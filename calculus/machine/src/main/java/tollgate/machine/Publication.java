@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.VerifiedProgram;
@@ -27,6 +28,11 @@ public final class Publication {
     return name.owner().code().program();
   }
 
+  /** The addresses of that deployment's signers. */
+  public List<Hash> signers() {
+    return name.owner().signers();
+  }
+
   public ChannelType type() {
     return name.type();
   }
@@ -34,6 +40,10 @@ public final class Publication {
   /** How fast a call can add to the state. */
   public Growth growth() {
     return name.owner().growth();
+  }
+
+  Name name() {
+    return name;
   }
 
   Author author() {

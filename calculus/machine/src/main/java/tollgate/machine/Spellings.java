@@ -55,11 +55,23 @@ final class Spellings {
     }
   }
 
+  private Spellings(List<String> source) {
+    this.source = source;
+  }
+
   Spellings(Program program) {
-    source = program.source().lines().toList();
+    this(program.source().lines().toList());
     Header header = program.header();
     int slot = header.firstDrawSlot() - header.opens().size() - header.publications().size();
     walk(program.body(), withNames(Map.of(), slot, header.publications().size()), Path.SURELY);
+  }
+
+  /** The words for what a receive has captured, whose indexes are its slots. */
+  Spellings ofCaptures(Proc.Receive receive) {
+    Spellings captures = new Spellings(source);
+    Map<Integer, Long> slots = captures.withNames(Map.of(), 0, receive.body().captures().size());
+    captures.walk(receive.body().proc(), slots, Path.LATER);
+    return captures;
   }
 
   /** The words for the name of an index in the deployment's first run, if that is known. */

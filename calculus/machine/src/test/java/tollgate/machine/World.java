@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import tollgate.codec.Bytes;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
@@ -147,7 +148,8 @@ final class World {
         List.of(address(signer)),
         company,
         false,
-        depositFor(instance, imports));
+        depositFor(instance, imports),
+        () -> Bytes.EMPTY);
   }
 
   /** From now on signers speak for a joint purse. */

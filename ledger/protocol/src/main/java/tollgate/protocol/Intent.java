@@ -76,6 +76,10 @@ public record Intent(
         .list(imports, Import::encode);
   }
 
+  public Bytes toBytes() {
+    return Bytes.wrap(encode(new Encoder(384 + arguments.length())).toArray());
+  }
+
   /** Throws {@link tollgate.codec.MalformedException} if they are not a list of ground data. */
   public List<Data> readArguments() {
     return Decoder.whole(arguments.array(), in -> in.list(Limits.HEADER_ENTRIES_MAX, Data::read));

@@ -94,7 +94,14 @@ record Books(
   @Override
   public Optional<PublishedName> publishedName(Name name) {
     return published(name)
-        .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
+        .map(
+            found ->
+                new PublishedName(
+                    found.deployment(),
+                    found.type(),
+                    found.program(),
+                    found.signers(),
+                    Optional.empty()));
   }
 
   @Override

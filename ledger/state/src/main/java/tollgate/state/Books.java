@@ -6,12 +6,14 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
@@ -141,7 +143,24 @@ record Books(
   public Optional<PublishedName> publishedName(Name name) {
     return machine
         .published(name.publisher(), name.label())
-        .map(found -> new PublishedName(found.deployment(), found.type(), found.program()));
+        .map(
+            found ->
+                new PublishedName(
+                    found.deployment(),
+                    found.type(),
+                    found.program(),
+                    found.signers(),
+                    machine.upgradeOf(found)));
+  }
+
+  @Override
+  public Optional<Bytes> intent(Hash id) {
+    return machine.intent(id);
+  }
+
+  @Override
+  public Optional<VerifiedProgram> storedProgram(Hash hash) {
+    return machine.program(hash);
   }
 
   @Override

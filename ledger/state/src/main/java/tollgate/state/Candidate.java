@@ -55,7 +55,14 @@ record Candidate(
     Hash company = call.intent().isJoint() ? call.parties().payer() : null;
     boolean isBound = call.intent().purses().stream().anyMatch(it -> it.policy().program() != null);
     return new Accepted(
-        id, call.instance(), found, call.parties().signers(), company, isBound, deposit);
+        id,
+        call.instance(),
+        found,
+        call.parties().signers(),
+        company,
+        isBound,
+        deposit,
+        call.intent()::toBytes);
   }
 
   @Override

@@ -98,6 +98,7 @@ final class DelayedQueue {
     long sinceMs = in.nat();
     Call call =
         Call.of(Intent.decode(in), checker.apply(in.bytes(Limits.PROGRAM_BYTES_MAX))).orThrow();
-    return new Waiting(height, position, sinceMs, call, machine.needOf(call.instance()));
+    return new Waiting(
+        height, position, sinceMs, call, machine.needOf(call.instance(), call.intent()::toBytes));
   }
 }

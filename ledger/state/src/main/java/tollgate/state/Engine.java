@@ -3,11 +3,13 @@ package tollgate.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
@@ -57,6 +59,16 @@ public interface Engine {
 
   /** Rules 3 shows none. */
   default Optional<Contents> contents(Name name, Contents.Query query) {
+    return Optional.empty();
+  }
+
+  /** Rules 3 keep none. */
+  default Optional<Bytes> intent(Hash id) {
+    return Optional.empty();
+  }
+
+  /** Rules 3 show a program only by a name that it publishes. */
+  default Optional<VerifiedProgram> storedProgram(Hash hash) {
     return Optional.empty();
   }
 

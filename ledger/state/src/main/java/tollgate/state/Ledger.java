@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
@@ -22,6 +23,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Supply;
@@ -181,6 +183,16 @@ public final class Ledger {
   /** A program that a deployment may name by its hash alone. Any thread may ask. */
   public Optional<VerifiedProgram> program(Hash hash) {
     return Optional.ofNullable(commons.programs().find(hash));
+  }
+
+  /** The program of a running contract, however long ago it was deployed. */
+  public Optional<VerifiedProgram> storedProgram(Hash hash) {
+    return engine().storedProgram(hash);
+  }
+
+  /** What the signers of a running contract signed, unless it began before rules 6. */
+  public Optional<Intent> intent(Hash id) {
+    return engine().intent(id).map(bytes -> Decoder.whole(bytes.array(), Intent::decode));
   }
 
   public Optional<PublishedName> published(Name name) {

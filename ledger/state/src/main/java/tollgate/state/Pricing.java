@@ -45,7 +45,7 @@ final class Pricing {
   }
 
   Need needOf(Call call) {
-    return books.machine().needOf(call.instance());
+    return books.machine().needOf(call.instance(), call.intent()::toBytes);
   }
 
   /** One whose import has yet to come is priced again in each cut that it waits. */

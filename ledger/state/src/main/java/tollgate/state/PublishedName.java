@@ -1,8 +1,20 @@
 package tollgate.state;
 
+import java.util.List;
+import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.VerifiedProgram;
 
-/** What stands behind a live published name: the id to pin, its type, and the code. */
-public record PublishedName(Hash deployment, ChannelType type, VerifiedProgram program) {}
+/**
+ * What stands behind a live published name: the id to pin, its type, and the code.
+ *
+ * @param signers their addresses
+ * @param upgrade the deployment whose code now answers its calls, if it has been upgraded
+ */
+public record PublishedName(
+    Hash deployment,
+    ChannelType type,
+    VerifiedProgram program,
+    List<Hash> signers,
+    Optional<Hash> upgrade) {}

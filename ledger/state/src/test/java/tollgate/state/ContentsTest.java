@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.Data;
 import tollgate.machine.Budget;
 import tollgate.machine.Contents;
@@ -121,7 +120,6 @@ class ContentsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/state-misses-late-kept-name.md")
   void soIsOneThatIsMadeAfterAReceive() {
     checkKeptNames(
         "new mark, go in { publish mark | go!() | for (<- go) { new paid, due in { %s } } }");

@@ -93,6 +93,15 @@ final class Programs {
     return code;
   }
 
+  /** For a reader between cuts. It counts no load. */
+  @Nullable Code find(Hash programHash) {
+    Hash key = keyOf(programHash);
+    cache.trim();
+    // A reader chooses the hash, and so may name any record.
+    byte[] record = records.get(key);
+    return record != null && Frame.of(record).type() == RecordType.CODE ? read(key) : null;
+  }
+
   /** A {@link CodeSource}, which has loaded nothing yet. */
   Shared stored(Hash key) {
     return slots.computeIfAbsent(key, Slot::new);
@@ -113,13 +122,18 @@ final class Programs {
     cache.trim();
   }
 
-  private Code load(Slot slot) {
-    Code code = cache.get(slot.key);
+  private Code read(Hash key) {
+    Code code = cache.get(key);
     if (code == null) {
-      Frame frame = frameOf(slot.key);
+      Frame frame = frameOf(key);
       code = (Code) new RecordReader(frame, this::stored).shared(frame.type());
-      cache.put(slot.key, code);
+      cache.put(key, code);
     }
+    return code;
+  }
+
+  private Code load(Slot slot) {
+    Code code = read(slot.key);
     loadedBytes += code.footprint();
     for (int left = loaded.size(); left > 0 && loadedBytes > LOADED_BYTES_MAX; left--) {
       letGo(loaded.remove());

@@ -152,6 +152,12 @@ final class RecordReader {
     };
   }
 
+  /** Reads a deployment's record only as far as its id. */
+  Hash authorId() {
+    in.nat();
+    return hash();
+  }
+
   private Author author() {
     long serial = in.nat();
     Hash id = hash();

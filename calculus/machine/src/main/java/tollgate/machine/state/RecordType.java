@@ -37,7 +37,8 @@ enum RecordType {
   SUSPECT,
   PAGE,
   HOLDERS,
-  HELD_JOURNAL;
+  HELD_JOURNAL,
+  INTENT;
 
   static final int VERSION = 2;
 

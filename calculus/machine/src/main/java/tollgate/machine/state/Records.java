@@ -32,7 +32,8 @@ final class Records {
     PURSE,
     RETIRED,
     WORK,
-    HELD_JOURNAL;
+    HELD_JOURNAL,
+    INTENT;
 
     /** No digest has so many zero bits, and the store hashes every key again. */
     Hash key(long number) {

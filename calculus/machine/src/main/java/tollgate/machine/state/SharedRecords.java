@@ -35,6 +35,7 @@ final class SharedRecords {
   private final Records records;
   private final Programs programs;
   private final Tally tally;
+  private final Intents intents;
   private final List<Long> releasedAuthors = new ArrayList<>();
   private final Encoder scratch = new Encoder();
 
@@ -53,6 +54,11 @@ final class SharedRecords {
     this.records = records;
     this.programs = programs;
     this.tally = tally;
+    this.intents = new Intents(records, tally);
+  }
+
+  Intents intents() {
+    return intents;
   }
 
   /** What a record refers to. A stack's node is read when it is first used. */
@@ -166,10 +172,10 @@ final class SharedRecords {
       Count count = countOf(key);
       if (count.change < 0 && !count.isReleased && holdersBefore(key, count) + count.change == 0) {
         count.isReleased = true;
-        List<Hash> references = Frame.of(records.require(key)).references();
-        references.forEach(this::release);
-        lowered.addAll(references);
-        remove(key);
+        Frame frame = Frame.of(records.require(key));
+        frame.references().forEach(this::release);
+        lowered.addAll(frame.references());
+        remove(key, frame);
       }
     }
     counts.forEach(this::storeCount);
@@ -230,13 +236,14 @@ final class SharedRecords {
     return Family.AUTHOR.hasNumbered(key) && key.w3() >= tally.firstSerial;
   }
 
-  private void remove(Hash key) {
+  private void remove(Hash key, Frame frame) {
     records.remove(key);
     presence.put(key, false);
     touched.remove(key);
     loaded.remove(key);
     if (Family.AUTHOR.hasNumbered(key)) {
       releasedAuthors.add(key.w3());
+      intents.drop(new RecordReader(frame, programs::stored).authorId());
     }
   }
 

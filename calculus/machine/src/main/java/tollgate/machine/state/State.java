@@ -113,6 +113,14 @@ public final class State {
     return held;
   }
 
+  public Intents intents() {
+    return pager.shared().intents();
+  }
+
+  public @Nullable Code storedCode(Hash programHash) {
+    return pager.programs().find(programHash);
+  }
+
   public Code codeOf(VerifiedProgram program) {
     return pager.programs().codeOf(program);
   }

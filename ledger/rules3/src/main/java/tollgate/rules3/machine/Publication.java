@@ -1,5 +1,6 @@
 package tollgate.rules3.machine;
 
+import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.VerifiedProgram;
@@ -23,6 +24,10 @@ public final class Publication {
   /** That deployment's program. */
   public VerifiedProgram program() {
     return name.owner().code().program();
+  }
+
+  public List<Hash> signers() {
+    return name.owner().signers();
   }
 
   public ChannelType type() {

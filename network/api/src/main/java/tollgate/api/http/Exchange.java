@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -476,6 +477,8 @@ public final class Exchange {
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, mediaType);
     // The API holds no secret and takes no cookie, so any page may call it.
     response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+    // Any answer may change, and a browser would otherwise keep a 410 for ever.
+    response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     extraHeaders.forEach(response.headers()::set);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
     return response;

@@ -40,7 +40,11 @@ final class DepositQuote {
   }
 
   static Need needOf(Call call) {
-    return Need.of(call.instance(), new Code(call.program()).profile(), Edition.NEWEST);
+    return Need.of(
+        call.instance(),
+        new Code(call.program()).profile(),
+        Edition.NEWEST,
+        call.intent()::toBytes);
   }
 
   /** Whether the network is known to take deposits, and so long windows. Rules 3 do not. */

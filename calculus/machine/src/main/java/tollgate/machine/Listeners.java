@@ -1,0 +1,65 @@
+package tollgate.machine;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.kernel.Expr;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Proc;
+import tollgate.machine.state.Channel;
+import tollgate.machine.state.Continuation;
+import tollgate.machine.state.Message;
+import tollgate.machine.state.Port;
+import tollgate.machine.state.State;
+import tollgate.machine.value.Name;
+import tollgate.machine.value.Value;
+
+/** What a reader can learn from the contracts that wait on a published name. */
+final class Listeners {
+  private final State state;
+
+  Listeners(State state) {
+    this.state = state;
+  }
+
+  /** The owner's oldest one for each arity. */
+  List<Continuation> on(Name name) {
+    return IntStream.rangeClosed(0, Limits.ARITY_MAX)
+        .mapToObj(arity -> oldestOn(name, arity))
+        .filter(Objects::nonNull)
+        .filter(waiting -> waiting.author().serial() == name.owner().serial())
+        .toList();
+  }
+
+  /**
+   * The contract that takes upgrades tests its caller, and then replaces one message: a list that
+   * is empty, or holds the name that calls are passed on to.
+   */
+  Optional<Hash> upgradeOf(Name name) {
+    Continuation taker = name.type().isUpgradable() ? oldestOn(name, Limits.ARITY_MAX) : null;
+    if (taker != null
+        && taker.receive().body().proc() instanceof Proc.If test
+        && test.then() instanceof Proc.Receive replace
+        && replace.binds().getFirst().channel() instanceof Expr.Var(int slot)
+        && slot < taker.values().size()
+        && taker.values().get(slot) instanceof Name current
+        && channel(current, 1).firstMessage(Channel.NO_KEY, 0, _ -> true) instanceof Message choice
+        && choice.values().get(0) instanceof Value.Items list
+        && !list.items().isEmpty()) {
+      Name successor = Port.anchorOf(list);
+      return Optional.of(successor == null ? choice.cause() : successor.owner().id());
+    }
+    return Optional.empty();
+  }
+
+  private @Nullable Continuation oldestOn(Name name, int arity) {
+    return channel(name, arity).firstWaiting(Channel.NO_KEY, 0, _ -> true);
+  }
+
+  private Channel channel(Name name, int arity) {
+    return state.space().channel(Port.ofUnforgeable(name, arity));
+  }
+}
