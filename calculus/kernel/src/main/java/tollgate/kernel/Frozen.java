@@ -9,7 +9,7 @@ import tollgate.codec.Decoder;
  * several classes would keep the walks over them from being inlined. Each factory takes over an
  * array that no one else holds.
  */
-final class Frozen<T> extends AbstractList<T> implements RandomAccess {
+public final class Frozen<T> extends AbstractList<T> implements RandomAccess {
   private final T[] items;
   private final boolean isAscending;
   private final int from;
@@ -22,7 +22,7 @@ final class Frozen<T> extends AbstractList<T> implements RandomAccess {
     this.to = to;
   }
 
-  static <T> Frozen<T> of(T[] items) {
+  public static <T> Frozen<T> of(T[] items) {
     return new Frozen<>(items, false, 0, 0);
   }
 

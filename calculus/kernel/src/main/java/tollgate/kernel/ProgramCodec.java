@@ -3,9 +3,11 @@ package tollgate.kernel;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
+import tollgate.kernel.service.codec.DirectCodec;
 
 /**
- * The one encoding of a program: a version, the header, the fuel, the body and the source.
+ * The one encoding of a program: a version, the header, the fuel, the body and the source. In
+ * version 3, {@link DirectCodec} writes what stands for the fuel and the body.
  *
  * <p>The body is in postfix order, children before their parent, so reading it is a loop over one
  * stack. Nothing is shared or referred to by index, so a program is never larger than its bytes.
@@ -20,7 +22,7 @@ public final class ProgramCodec {
   /** A service or an {@code atomic} block. A network takes these from its rules 6 on. */
   public static final int SERVICE_VERSION = 3;
 
-  public static final int VERSION_MAX = NONLINEAR_VERSION;
+  public static final int VERSION_MAX = SERVICE_VERSION;
 
   private ProgramCodec() {}
 
@@ -28,6 +30,10 @@ public final class ProgramCodec {
   public static byte[] encode(Program program) {
     Encoder out = new Encoder().u8(program.version());
     HeaderCodec.write(program.header(), program.version(), out);
+    if (program.direct() != null) {
+      DirectCodec.write(program.direct(), out);
+      return out.text(program.source()).toArray();
+    }
     TypeCodec.write(program.fuel(), out);
     new TermWriter(out, true).write(program.body());
     return out.u8(Tag.END).text(program.source()).toArray();
@@ -61,6 +67,9 @@ public final class ProgramCodec {
   private static Program read(Decoder in, int version) {
     in.version(version, "the program");
     Header header = HeaderCodec.read(in, version);
+    if (version == SERVICE_VERSION) {
+      return new Program(header, DirectCodec.read(in), in.text(Limits.PROGRAM_BYTES_MAX));
+    }
     TypeCodec types = new TypeCodec(in, version);
     Linear fuel = types.readLinear(header.inputs());
     Proc body = new TermReader(in, types).read();

@@ -196,7 +196,7 @@ final class TermReader {
   }
 
   private int at() {
-    return Position.of(in.natUpTo(Position.LINE_MAX), in.natUpTo(Position.COLUMN_MAX));
+    return Position.read(in);
   }
 
   private List<Expr> exprs(int count) {

@@ -3,6 +3,7 @@ package tollgate.kernel.check;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Header;
@@ -16,6 +17,8 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Sort.Basic;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Refusal.Cause;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.check.DirectChecker;
 
 /** Checks that no activation of a program can need more tokens than it starts with. */
 public final class Checker {
@@ -38,6 +41,10 @@ public final class Checker {
     Checker checker = new Checker();
     try {
       Program program = ProgramCodec.decode(bytes, versionMax);
+      if (program.direct() != null) {
+        DirectChecker.check(program.header(), program.direct());
+        return new VerifiedProgram(program, List.of(Proc.NIL), bytes);
+      }
       checker.check(program);
       return new VerifiedProgram(program, checker.sites, bytes);
     } catch (MalformedException e) {
@@ -47,6 +54,15 @@ public final class Checker {
     } catch (ArithmeticException e) {
       return new Refusal(Cause.OVERFLOW, "a cost is too large to count", checker.processes.at());
     }
+  }
+
+  /**
+   * A service or a block with the least costs that its rules accept, whatever it stated, and with
+   * the sizes of its frames. It throws {@link Refused} if the code breaks a rule.
+   */
+  public static Program price(Program program) {
+    Direct priced = DirectChecker.price(program.header(), Objects.requireNonNull(program.direct()));
+    return new Program(program.header(), priced, program.source());
   }
 
   private void check(Program program) {

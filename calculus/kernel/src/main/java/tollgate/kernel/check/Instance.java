@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Formula;
@@ -15,6 +16,7 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Refusal.Cause;
+import tollgate.kernel.service.Term;
 
 /** A verified program with its arguments and purses, and the tokens that it demands for them. */
 public final class Instance implements Instantiation {
@@ -42,6 +44,9 @@ public final class Instance implements Instantiation {
     inputs = header.formulas().isEmpty() ? arguments : new ArrayList<>(arguments);
     for (Formula formula : header.formulas()) {
       inputs.add(derive(formula, startMs));
+    }
+    if (program.program().direct() != null) {
+      DirectArguments.check(this, program.program().direct());
     }
     fuel = add(unwrapSteps, evaluate(program.program().fuel()));
     claim(purses.getFirst(), fuel);
@@ -75,6 +80,15 @@ public final class Instance implements Instantiation {
 
   public List<Hash> purses() {
     return purses;
+  }
+
+  /** The value of one of a service's terms of ending or upgrading. */
+  public Data valueOf(Term.Given given) {
+    return switch (given) {
+      case Term.Literal it -> it.value();
+      case Term.Input it -> inputs.get(it.index());
+      case Term.Purse it -> new Data.Blob(Bytes.wrap(purses.get(it.index()).toBytes()));
+    };
   }
 
   /** The steps that the root activation takes before its process. */
@@ -220,7 +234,7 @@ public final class Instance implements Instantiation {
     }
   }
 
-  private Refused bad(int parameter, String problem) {
+  Refused bad(int parameter, String problem) {
     String name = program.program().header().parameters().get(parameter).name();
     return new Refused(Cause.ARGUMENTS, "the argument for " + name + " " + problem);
   }

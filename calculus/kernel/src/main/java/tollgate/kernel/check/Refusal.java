@@ -27,7 +27,13 @@ public record Refusal(Cause cause, String message, int at) implements Verdict, I
     /** Too many variables, stacks or measures are live at once. */
     LIMIT,
     /** The arguments or purses do not fit the program's header. */
-    ARGUMENTS
+    ARGUMENTS,
+    /** A value in a service or a block has not the shape that its use needs. */
+    TYPE,
+    /** A view changes something, or code speaks for someone whom it may not. */
+    EFFECT,
+    /** This release does not run a construct. */
+    UNSUPPORTED
   }
 
   /** The stable name of the cause, such as {@code unknown_size}. */

@@ -72,7 +72,7 @@ public final class Prices {
       case CONCAT, SLICE, CONTAINS, TO_UTF8_BYTES -> 1;
       case TO_BYTE_ARRAY, TO_TEXT, SHA_256, VERIFY_ED25519, VERIFY_SECP256K1 -> 4;
       case KECCAK_256, BLAKE2B_256 -> 8;
-      case EMIT, ANNOUNCE -> 16;
+      case EMIT, ANNOUNCE -> 128;
       default -> 0;
     };
   }
@@ -139,7 +139,8 @@ public final class Prices {
   private static int fixedTicks(Primitive op) {
     return switch (op) {
       case MULTIPLY, DIVIDE, REMAINDER -> 3 * PRIMITIVE_TICKS;
-      case TO_TEXT, SHA_256, KECCAK_256, BLAKE2B_256, EMIT, ANNOUNCE -> 128;
+      case TO_TEXT, SHA_256, KECCAK_256, BLAKE2B_256 -> 128;
+      case EMIT, ANNOUNCE -> 1_000;
       case VERIFY_ED25519 -> 6_000;
       case VERIFY_SECP256K1 -> 24_000;
       case MOVE, SPLIT, JOIN, REHOME, DEPOSIT, BURN -> PAYMENT_TICKS;

@@ -29,6 +29,9 @@ public final class ServiceLimits {
   /** All of a service's cells together, and all of a method's parameters. */
   public static final int FIELDS_BYTES_MAX = Limits.VALUE_BYTES_MAX;
 
+  /** A value whose type is inferred. A declared type, or an event, has the limit of any value. */
+  public static final int COMPUTED_BYTES_MAX = 1 << 20;
+
   /** The bits of any number, its sign included. */
   public static final int NUMBER_BITS = 256;
 

@@ -103,7 +103,8 @@ public sealed interface Term {
    * Looks for one key: {@link Prices#ROW} and {@link Prices#rowTicks}. A key that does not fit has
    * no row.
    */
-  record Lookup(int at, Mode mode, int table, Term key, @Nullable Term otherwise) implements Term {
+  record Lookup(int at, Lookup.Mode mode, int table, Term key, @Nullable Term otherwise)
+      implements Term {
     /** Their order is their encoding. */
     public enum Mode {
       /** The value, with a count for each stack. It fails if there is no row. */
@@ -127,7 +128,7 @@ public sealed interface Term {
    */
   record Scan(
       int at,
-      Mode mode,
+      Scan.Mode mode,
       int table,
       int limit,
       List<Term> under,
