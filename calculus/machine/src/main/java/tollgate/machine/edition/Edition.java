@@ -3,9 +3,10 @@ package tollgate.machine.edition;
 /** A version of the rules that this machine can run. One that was released never changes. */
 public enum Edition {
   RULES_4(4),
-  RULES_5(5);
+  RULES_5(5),
+  RULES_6(6);
 
-  public static final Edition NEWEST = RULES_5;
+  public static final Edition NEWEST = RULES_6;
 
   private final int version;
 
