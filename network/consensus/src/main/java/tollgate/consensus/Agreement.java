@@ -79,17 +79,6 @@ final class Agreement {
     return context.terms().leaderOf(certificates.currentView());
   }
 
-  /**
-   * If that changes the leader in mid-term, a skip is quicker than sorting out whose cuts count.
-   */
-  void spreadLeaders() {
-    int before = leader();
-    context.terms().spreadLeaders();
-    if (wasVoting && leader() != before) {
-      pacemaker.abandonTerm();
-    }
-  }
-
   void declineToLead() {
     pacemaker.giveNotice();
   }
@@ -130,10 +119,7 @@ final class Agreement {
       return;
     }
     if (!isSignedBy(context.terms().leaderOf(cut.view()), proposal)) {
-      // One of us may have yet to run the cut at which the order of leaders changes.
-      if (!isSignedBy(context.terms().leaderInOtherOrder(cut.view()), proposal)) {
-        context.peers().blame(sender, "a forged proposal");
-      }
+      context.peers().blame(sender, "a forged proposal");
       return;
     }
     if (isRival) {
@@ -347,7 +333,6 @@ final class Agreement {
     long view = cut.view();
     return view > order.chain().tip().cut().view()
         && cut.height() - context.committee().start().height() <= view
-        && cut.blocks().stream().allMatch(id -> id.payloadBytes() <= context.payloadBytesMax())
         && context.terms().isNear(view, certificates.currentView())
         && (certificates.isNotarized(cut.link())
             || (!certificates.isSkipped(view)

@@ -51,8 +51,7 @@ final class Attendance {
   }
 
   void askToBeExcused() {
-    if (context.peers().areAllUpgraded()
-        && context.microsSince(askedToBeExcusedMicros) > EXCUSE_AGAIN_MICROS) {
+    if (context.microsSince(askedToBeExcusedMicros) > EXCUSE_AGAIN_MICROS) {
       askedToBeExcusedMicros = context.nowMicros();
       excuse(context.self());
       long term = context.terms().termOf(certificates.currentView());

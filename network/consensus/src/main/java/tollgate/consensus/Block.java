@@ -16,7 +16,7 @@ public final class Block {
   /** Room for 2,000 ordinary deployments. */
   public static final int PAYLOAD_BYTES_MAX = 704 << 10;
 
-  /** A lane can always take this much. Release 0.3.0 takes no more. */
+  /** A lane can always take this much. */
   public static final int SURE_PAYLOAD_BYTES = 256 << 10;
 
   /**

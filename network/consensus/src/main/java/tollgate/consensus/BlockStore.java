@@ -94,7 +94,6 @@ final class BlockStore {
   boolean hasRoomFor(Block block) {
     Lane lane = lanes.get(block.lane());
     return !lane.bySequence.containsKey(block.id().sequence())
-        && block.id().payloadBytes() <= context.payloadBytesMax()
         && lane.bySequence.size() < LANE_BLOCKS_MAX
         && lane.bytes + block.sizeBytes() <= laneBytesMax();
   }

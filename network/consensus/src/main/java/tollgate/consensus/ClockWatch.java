@@ -89,7 +89,6 @@ final class ClockWatch {
     return leadMs;
   }
 
-  /** Goes ahead of the answer, so an older release ends up with our own clock. */
   void onAsk(int peer, Message.Ask ask) {
     boolean isPoll = ask.equals(Message.Ask.POLL);
     if (isPoll) {
@@ -102,7 +101,7 @@ final class ClockWatch {
       context.peers().reply(peer, telling(SYNC_NONCE, syncMs));
     }
     boolean mayLackTime = ask.isJoining() || (isPoll && leadMs > 0);
-    if (mayLackTime && order.chain().tip().height() > 0 && context.peers().knowsNewFrames(peer)) {
+    if (mayLackTime && order.chain().tip().height() > 0) {
       context.peers().reply(peer, telling(PASSED_NONCE, clocks.passedMs()));
     }
   }

@@ -118,27 +118,6 @@ public final class Consensus {
     survivors.or(members);
   }
 
-  /**
-   * Says that the ledger has left the rules of release 0.3.0, so that no validator which matters
-   * runs that any more. Every validator must say so as soon as it knows.
-   */
-  public void upgrade() {
-    if (context.peers().areAllUpgraded()) {
-      return;
-    }
-    context.peers().upgradeAll();
-    if (run == null) {
-      context.terms().spreadLeaders();
-    } else {
-      run.spreadLeaders();
-    }
-  }
-
-  /** Says that the ledger has left the rules of release 0.4.0, which knows no objections. */
-  public void allowObjections() {
-    context.peers().allowObjections();
-  }
-
   /** Stops for good, at a fork. Nothing more is sent, decided or delivered. */
   public void stop() {
     context.peers().mute();

@@ -39,10 +39,6 @@ record Context(
     return micros * Math.max(USUAL_SIZE, committee.size()) / USUAL_SIZE;
   }
 
-  int payloadBytesMax() {
-    return peers.areAllUpgraded() ? Block.PAYLOAD_BYTES_MAX : Block.SURE_PAYLOAD_BYTES;
-  }
-
   /** In a small committee, sending to everyone is cheaper than a relay's extra hop. */
   boolean usesRelays() {
     return committee.size() >= tuning.relayedSizeMin();

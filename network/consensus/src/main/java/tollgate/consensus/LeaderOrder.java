@@ -16,13 +16,6 @@ final class LeaderOrder {
 
   private LeaderOrder() {}
 
-  /** Release 0.3.0's: regions take turns while they last, each in the order of the network file. */
-  static int[] asListed(List<List<Integer>> regions) {
-    return IntStream.range(0, regions.stream().mapToInt(List::size).max().orElse(0))
-        .flatMap(i -> regions.stream().filter(r -> i < r.size()).mapToInt(r -> r.get(i)))
-        .toArray();
-  }
-
   /**
    * No region follows itself, unless it holds over half. Neighbours in the file, who share machines
    * and are restarted together, are far apart.

@@ -70,7 +70,7 @@ public sealed interface Message {
   /**
    * Asks for an {@link Answer}. A validator that is joining also asks the leader to hurry.
    *
-   * @param nonce negative from a validator that knows the frames which release 0.3.0 did not
+   * @param nonce negative, or release 0.5.0 withholds frames 12 and up from the asker
    */
   record Ask(long nonce, boolean isJoining) implements Message {
     /** For news, or a sign of life. */

@@ -56,9 +56,7 @@ final class Objections {
    */
   void raise() {
     onGrievance();
-    if (context.peers().knowObjections()
-        && (aggrievedTerm == term || isLate())
-        && context.microsSince(raisedMicros) > REPEAT_MICROS) {
+    if ((aggrievedTerm == term || isLate()) && context.microsSince(raisedMicros) > REPEAT_MICROS) {
       raisedMicros = context.nowMicros();
       var signature = context.signer().sign(Objection.statement(term, domain()));
       Objection own = new Objection(context.self(), term, signature);
@@ -115,10 +113,7 @@ final class Objections {
   }
 
   private boolean isOpenTo(int member) {
-    return context.peers().knowObjections()
-        && standing == null
-        && member < spentTerms.length
-        && (!isSpent(member) || isLate());
+    return standing == null && member < spentTerms.length && (!isSpent(member) || isLate());
   }
 
   private boolean isLate() {

@@ -166,8 +166,7 @@ final class OwnLane {
   }
 
   private boolean mayGoWithCut(Block block) {
-    return context.peers().areAllUpgraded()
-        && !bundler.isDirect()
+    return !bundler.isDirect()
         && context.pace().isLight()
         && Bundler.isSmall(List.of(block))
         && Arrays.stream(leaders).anyMatch(context.peers()::isLinked);
@@ -185,7 +184,7 @@ final class OwnLane {
     }
     if (hasRoom()) {
       application
-          .nextPayload((int) Math.min(context.payloadBytesMax(), roomBytes()))
+          .nextPayload((int) Math.min(Block.PAYLOAD_BYTES_MAX, roomBytes()))
           .ifPresent(payload -> propose(payload, context.nowMicros()));
     }
   }

@@ -167,7 +167,7 @@ final class Pacemaker {
     }
   }
 
-  void abandonTerm() {
+  private void abandonTerm() {
     abandon(term);
   }
 

@@ -2,7 +2,6 @@ package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tollgate.host.Host;
@@ -36,10 +35,7 @@ final class Peers {
   private final long[] blamedMicros;
   private final long[] paidUntilMicros;
   private final int replyBytesPerSecond;
-  private final BitSet knowNewFrames = new BitSet();
   private final long[] forgivenUntilMicros;
-  private boolean areAllUpgraded;
-  private boolean knowObjections;
   private boolean isMuted;
 
   Peers(Host host, int self, int size, Groups groups, Counters counters) {
@@ -119,32 +115,6 @@ final class Peers {
   /** Whether a peer has some of its share left. A small request can call for a large reply. */
   boolean mayAsk(int peer) {
     return paidUntilMicros[peer] - host.loop().nowMicros() < REPLY_BURST_MICROS;
-  }
-
-  void onAsk(int peer, Message.Ask ask) {
-    knowNewFrames.set(peer, ask.nonce() < 0);
-  }
-
-  /** Release 0.3.0 knows frames 1 to 11, and ignores for a while whoever sends it another. */
-  boolean knowsNewFrames(int peer) {
-    return knowNewFrames.get(peer);
-  }
-
-  void upgradeAll() {
-    areAllUpgraded = true;
-  }
-
-  boolean areAllUpgraded() {
-    return areAllUpgraded;
-  }
-
-  void allowObjections() {
-    knowObjections = true;
-  }
-
-  /** Release 0.4.0 ignores for a while whoever sends it one. */
-  boolean knowObjections() {
-    return knowObjections;
   }
 
   /** Nothing more leaves, not even a vote that waits for its sync. */

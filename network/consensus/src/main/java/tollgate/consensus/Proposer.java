@@ -131,7 +131,7 @@ final class Proposer {
       Proposal own = new Proposal(proposal.cut(), proposal.signature(), List.of(), held, false);
       context.peers().sendToGroup(own, place);
       boolean isFirstHand = sender == context.terms().leaderOf(view) && sender != context.self();
-      if (isFirstHand && context.peers().areAllUpgraded()) {
+      if (isFirstHand) {
         boolean isSmall = held.stream().mapToLong(Block::sizeBytes).sum() <= CROSSING_BYTES_MAX;
         context
             .peers()

@@ -119,13 +119,9 @@ final class Relay {
         .flatMap(count -> count.shortSums.certificate(relays));
   }
 
-  /** Release 0.3.0 would ignore us for a sum over several groups. */
   private void offerShortSum(Count count) {
     Ballot ballot = count.tally.ballot();
-    if (!count.isHandedOn
-        && count.shortSums.isWithinReach()
-        && context.peers().areAllUpgraded()
-        && certificates.isOpen(ballot)) {
+    if (!count.isHandedOn && count.shortSums.isWithinReach() && certificates.isOpen(ballot)) {
       int place = placeFor(ballot);
       if (place >= 0) {
         count.shortSums.handOn(place, isCareful());
@@ -217,9 +213,8 @@ final class Relay {
         .get(ballot.digest());
   }
 
-  /** Release 0.3.0 would ignore us for a single false sum. */
   private boolean isCareful() {
-    return !context.peers().areAllUpgraded() || context.microsSince(liedMicros) < CAREFUL_MICROS;
+    return context.microsSince(liedMicros) < CAREFUL_MICROS;
   }
 
   private void settle(Count count) {

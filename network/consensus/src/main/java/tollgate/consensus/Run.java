@@ -146,10 +146,6 @@ final class Run implements Recovery.Progress {
     }
   }
 
-  void spreadLeaders() {
-    agreement.spreadLeaders();
-  }
-
   void hurry() {
     agreement.hurry();
   }
@@ -277,7 +273,6 @@ final class Run implements Recovery.Progress {
   }
 
   private void onAsk(int peer, Message.Ask ask) {
-    context.peers().onAsk(peer, ask);
     if (ask.equals(Message.Ask.POLL)) {
       placement.reachMicros().ifPresent(it -> context.peers().reply(peer, new Message.Reach(it)));
     }
@@ -287,7 +282,6 @@ final class Run implements Recovery.Progress {
       safetyWatch
           .sightings()
           .of(peer)
-          .filter(_ -> context.peers().knowsNewFrames(peer))
           .ifPresent(votes -> context.peers().reply(peer, new Message.Sighting(votes)));
     }
     context

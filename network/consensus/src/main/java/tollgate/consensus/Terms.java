@@ -15,9 +15,7 @@ public final class Terms {
 
   private final int termViews;
   private final int aheadViews;
-  private int[] leaders;
-  private int[] otherLeaders;
-  private boolean isSpread;
+  private final int[] leaders;
 
   public Terms(Committee committee, Tuning tuning) {
     termViews = tuning.termViews();
@@ -30,23 +28,7 @@ public final class Terms {
                         .remoteRegions()
                         .contains(committee.members().get(region.getFirst()).region()))
             .toList();
-    leaders = LeaderOrder.asListed(regions);
-    otherLeaders = LeaderOrder.spread(regions);
-  }
-
-  /** Leaves release 0.3.0's order of leaders, for all terms. */
-  public void spreadLeaders() {
-    if (!isSpread) {
-      isSpread = true;
-      int[] spread = otherLeaders;
-      otherLeaders = leaders;
-      leaders = spread;
-    }
-  }
-
-  /** Who leads a view in the eyes of a peer on the other side of {@link #spreadLeaders}. */
-  int leaderInOtherOrder(long view) {
-    return otherLeaders[(int) (termOf(view) % otherLeaders.length)];
+    leaders = LeaderOrder.spread(regions);
   }
 
   public long termOf(long view) {

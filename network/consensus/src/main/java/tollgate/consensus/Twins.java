@@ -35,9 +35,7 @@ final class Twins {
   /** Two processes take turns to link to us under a peer's key. The one that now has is told. */
   void onSeen(int peer) {
     notice(peer, "validator " + peer + "'s", "two processes link to this validator with it");
-    if (context.peers().knowsNewFrames(peer)) {
-      context.peers().send(peer, new Message.Twin());
-    }
+    context.peers().send(peer, new Message.Twin());
   }
 
   /** Believed from more peers than can lie. */

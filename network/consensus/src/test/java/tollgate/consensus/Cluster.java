@@ -65,7 +65,6 @@ final class Cluster {
   long uplinkBytes = Long.MAX_VALUE;
 
   boolean seemAllLinked;
-  boolean mayObject = true;
 
   final Committee committee;
   private final Tuning tuning;
@@ -109,7 +108,6 @@ final class Cluster {
 
   Terms terms() {
     Terms terms = new Terms(committee, tuning);
-    terms.spreadLeaders();
     return terms;
   }
 
@@ -224,7 +222,6 @@ final class Cluster {
     Consensus consensus;
     long executedHeight;
     long skewMicros;
-    boolean isUpgraded = true;
 
     /** Execution seems to go no further than this, as if it were slow. */
     long executableHeight = Long.MAX_VALUE;
@@ -270,12 +267,6 @@ final class Cluster {
                     costs.charge(Costs.RECEIVE_MICROS + Costs.BYTE_MICROS * frame.length);
                     consensus.onFrame(peer, frame);
                   }));
-      if (isUpgraded) {
-        consensus.upgrade();
-      }
-      if (isUpgraded && mayObject) {
-        consensus.allowObjections();
-      }
       if (isCopy) {
         consensus.doubtDisk();
       }

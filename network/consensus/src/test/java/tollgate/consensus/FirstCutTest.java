@@ -35,7 +35,6 @@ final class FirstCutTest {
     member.consensus =
         new Consensus(
             host, cluster.committee, FakeSignatures.signer(member.index), Tuning.STANDARD, member);
-    member.consensus.upgrade();
     member.consensus.carryOn();
     member.consensus.start(member.snapshot);
   }

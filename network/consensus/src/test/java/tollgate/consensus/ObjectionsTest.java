@@ -57,22 +57,6 @@ final class ObjectionsTest {
     assertThat(term()).isEqualTo(first);
   }
 
-  @Test
-  void noneIsSentWhileAnOlderReleaseMayBeAmongThePeers() {
-    cluster.mayObject = false;
-    cluster.members.forEach(member -> member.loop.kill());
-    cluster.members.forEach(Cluster.Member::start);
-    cluster.awaitReady();
-    List<Message> sent = new ArrayList<>();
-    cluster.isDropped =
-        (from, message) -> sent.add(message) && from == LIAR && message instanceof Message.Blocks;
-    cluster.get(LIAR).submit();
-    tell(0, objection(LIAR, LIAR));
-    cluster.load(20, 5);
-
-    assertThat(sent).noneMatch(Message.Objection.class::isInstance);
-  }
-
   private long term() {
     return cluster.terms().termOf(cluster.get(0).consensus.status().view());
   }

@@ -2,7 +2,6 @@ package tollgate.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -136,32 +135,9 @@ final class PacemakerTest {
 
   /** The witness works it out for itself, and pins the same. */
   @Test
-  void theOrdersArePinned() {
+  void theOrderIsPinned() {
     List<List<Integer>> regions = List.of(List.of(0, 1, 4, 6, 7, 8), List.of(3, 5, 9));
-    assertThat(LeaderOrder.asListed(regions)).containsExactly(0, 3, 1, 5, 4, 9, 6, 7, 8);
     assertThat(LeaderOrder.spread(regions)).containsExactly(0, 5, 8, 9, 7, 3, 6, 4, 1);
-  }
-
-  @Test
-  void theOrderChangesUnderLoadForOneShortWaitAndNoOldPeerGetsANewFrame() {
-    Cluster cluster = new Cluster(1, 16, Tuning.STANDARD);
-    for (Cluster.Member member : cluster.members) {
-      member.loop.kill();
-      member.isUpgraded = false;
-      member.start();
-    }
-    List<Message.Hop> hops = new ArrayList<>();
-    cluster.isDropped = (_, message) -> message instanceof Message.Blocks it && !hops.add(it.hop());
-    cluster.awaitReady();
-    cluster.load(100, 2);
-    assertThat(hops)
-        .containsOnly(Message.Hop.LAST, Message.Hop.TO_BUNDLER, Message.Hop.TO_FORWARDER);
-    int leader = cluster.leader().index;
-    cluster.members.forEach(it -> cluster.world.after(it.index * 10_000L, it.consensus::upgrade));
-    cluster.load(100, 3);
-    cluster.assertAllServed();
-    assertThat(cluster.leader().index).isNotEqualTo(leader);
-    assertThat(cluster.waitMs(1)).isLessThan(1_000);
   }
 
   private static Cluster busy(int size, int rate) {

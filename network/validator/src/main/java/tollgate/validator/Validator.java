@@ -193,9 +193,6 @@ public final class Validator implements Network.Receiver {
       keeper.history.open();
       return;
     }
-    if (!committee.isFounding()) {
-      onRules(Succession.RULES_MIN);
-    }
     forkWatch.start();
     recovery.start();
     keeper.history.open();
@@ -375,7 +372,6 @@ public final class Validator implements Network.Receiver {
 
   private void onExecuted(Executed cut) {
     long height = cut.height();
-    onRules(cut.checkpoint().rules());
     succession.onExecuted(cut);
     if (cut.applied().hasCarriedWork()) {
       consensus.hurry();
@@ -396,15 +392,6 @@ public final class Validator implements Network.Receiver {
   private void serveShort() {
     if (receipts.hasShortWaiters() && isReady()) {
       shortReceipts.serve();
-    }
-  }
-
-  private void onRules(int rules) {
-    if (Switcher.excludesRelease030(rules)) {
-      consensus.upgrade();
-    }
-    if (Switcher.excludesRelease040(rules)) {
-      consensus.allowObjections();
     }
   }
 
@@ -556,7 +543,6 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void install(Ledger ledger) {
-      onRules(ledger.checkpoint().rules());
       executor.install(
           ledger, keeper.snapshots.pinner(settings.snapshotIntervalMs(), ledger.checkpoint()));
     }

@@ -20,8 +20,6 @@ import tollgate.host.Loop;
 public final class Switcher {
   private static final System.Logger LOG = System.getLogger(Switcher.class.getName());
 
-  private static final int RULES_OF_0_3_0 = 3;
-  private static final int RULES_OF_0_4_0 = 4;
   private static final long ANNOUNCE_MICROS = 2_000_000;
   private static final long ANNOUNCEMENT_LIFE_MS = 30_000;
 
@@ -66,16 +64,6 @@ public final class Switcher {
     this.self = committee.indexOf(signer.identity()).orElseThrow();
     this.policy = policy;
     this.tally = new Tally(committee);
-  }
-
-  /** Whether release 0.3.0 stops under these rules, so that no peer which matters runs it. */
-  public static boolean excludesRelease030(int rules) {
-    return rules > RULES_OF_0_3_0;
-  }
-
-  /** The same for release 0.4.0. */
-  public static boolean excludesRelease040(int rules) {
-    return rules > RULES_OF_0_4_0;
   }
 
   /** Waits for no absent validator before these rules, which the operators' recovery needs. */

@@ -36,11 +36,6 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
     return out.bytes(manifest.array()).toArray();
   }
 
-  /** Release 0.3.0, which may run beside us until the rules change, serves only whole chunks. */
-  boolean isServedAsChanges() {
-    return certified.checkpoint().rules() > 3;
-  }
-
   long height() {
     return certified.checkpoint().height();
   }

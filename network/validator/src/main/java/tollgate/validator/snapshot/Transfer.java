@@ -138,8 +138,7 @@ final class Transfer {
       return;
     }
     long tookMicros = fetcher.onAnswer(piece.piece(), bytes.length);
-    // Release 0.3.0 keeps few requests of a peer's, and drops the rest.
-    if (target != null && target.head().isServedAsChanges()) {
+    if (target != null) {
       window.onPiece(tookMicros, piecesInHand);
     }
     Request request = new Request(peer, sinceHeightOf(piece.piece()) > 0);
@@ -154,7 +153,7 @@ final class Transfer {
   }
 
   private void takeHead(Request request, byte[] bytes) {
-    Optional<Snapshot> earlier = snapshots.saved().newestBelow(height);
+    Optional<Snapshot> base = snapshots.saved().newestBelow(height);
     Restorer unfinished = snapshots.saved().unfinished();
     check(
         request,
@@ -167,13 +166,12 @@ final class Transfer {
           if (head.mayEndEpoch(peers.committee())) {
             return () -> onUnusableHead(request.server());
           }
-          Optional<Snapshot> base = earlier.filter(_ -> head.isServedAsChanges());
           Restorer restorer =
               head.beginRestoring(
                   peers.committee(),
                   snapshots.saved().storage(),
                   base.map(Snapshot::root).orElse(null),
-                  head.isServedAsChanges() ? unfinished : null);
+                  unfinished);
           long baseHeight = base.map(Snapshot::height).orElse(0L);
           List<Long> sinceHeights =
               IntStream.range(0, restorer.chunkCount())

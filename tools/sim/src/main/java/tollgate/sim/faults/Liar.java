@@ -52,7 +52,6 @@ public final class Liar implements Member.Mouth {
     this.accomplices = accomplices;
     this.random = insider.random();
     this.terms = new Terms(insider.committee(), insider.tuning());
-    terms.spreadLeaders();
     this.forgery = new Forgery(insider);
     this.edgeMessages = new EdgeMessages(insider, terms);
     this.edgeRequests = new EdgeRequests(insider);

@@ -266,7 +266,6 @@ class BoundsUnderFaultsTest {
 
   private static List<Integer> comingLeaders(Rig rig, int count) {
     Terms terms = new Terms(rig.committee, Tuning.STANDARD);
-    terms.spreadLeaders();
     long view = Objects.requireNonNull(rig.at(0).status().consensus()).view();
     return IntStream.range(0, count)
         .mapToObj(i -> terms.leaderOf(view + (long) i * Tuning.STANDARD.termViews()))
