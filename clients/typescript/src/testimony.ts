@@ -71,8 +71,8 @@ export class Testimony {
 }
 
 /**
- * Release 0.4.0 calls a window that its rules do not take yet malformed, and a program of a later
- * version bad. Neither outlasts a switch of rules.
+ * A validator calls what only a later release can read malformed, or a bad program. Neither
+ * outlasts its upgrade.
  */
 function wordOf({ code, reason, message }: ApiError) {
   const isForNow =

@@ -14,9 +14,8 @@ final class Validity {
   private Validity() {}
 
   /**
-   * Whether a reason to call a deployment invalid outlasts a switch of rules and a new release.
-   * Release 0.4.0 calls a window that its rules do not take yet malformed, and a program of a later
-   * version bad.
+   * Whether a reason to call a deployment invalid outlasts a switch of rules and a new release. A
+   * validator calls what only a later release can read malformed, or a bad program.
    */
   static boolean isForGood(Problem problem) {
     return switch (problem.reason()) {

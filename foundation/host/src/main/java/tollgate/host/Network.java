@@ -23,6 +23,14 @@ public interface Network {
   /** Whether a link seems to be up. A paused or cut-off peer can seem linked for a while. */
   boolean isLinked(int peer);
 
+  /**
+   * Whether a peer reads frames of a kind, which is their first byte. One of another release may
+   * not. A validator passes over kinds that it does not know.
+   */
+  default boolean understands(int peer, int kind) {
+    return true;
+  }
+
   /** Whether a linked peer has left a question unanswered for seconds, as a paused one does. */
   default boolean isSilent(int peer) {
     return false;

@@ -138,6 +138,10 @@ public final class Consensus {
     if (run == null || context.peers().isMuted() || context.peers().isBlamed(peer)) {
       return;
     }
+    if (frame.length > 0 && frame[0] > Message.LAST_TAG) {
+      context.counters().count("frames_passed_over");
+      return;
+    }
     Message message;
     try {
       message = Message.fromFrame(frame);

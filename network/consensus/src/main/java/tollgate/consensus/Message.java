@@ -19,6 +19,9 @@ public sealed interface Message {
   /** Frames that start with this byte or a higher one are not consensus's. */
   int TAG_END = 0x40;
 
+  /** The last tag that this release reads. Frames with later ones are passed over. */
+  int LAST_TAG = 16;
+
   int ITEMS_MAX = 8192;
 
   /** What the receiver of blocks should do with them, beside keeping them. */

@@ -128,7 +128,10 @@ final class Peers {
 
   private void send(int[] peers, byte[] frame) {
     for (int peer : peers) {
-      if (peer != self && !isMuted && host.network().isLinked(peer)) {
+      if (peer != self
+          && !isMuted
+          && host.network().isLinked(peer)
+          && host.network().understands(peer, frame[0])) {
         host.network().send(peer, frame);
         backlogs.onSent(peer, frame.length);
       }

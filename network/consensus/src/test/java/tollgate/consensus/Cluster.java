@@ -57,6 +57,10 @@ final class Cluster {
   @Nullable BiPredicate<Integer, Message> isDropped;
   Predicate<Member> isDoor = _ -> true;
   BiPredicate<Integer, Integer> seemsUnlinked = (_, _) -> false;
+
+  /** By peer and kind of frame. */
+  BiPredicate<Integer, Integer> understands = (_, _) -> true;
+
   long extraDelayMicros;
   IntToLongFunction distanceMicros = _ -> 0;
   long bytesSent;
@@ -292,6 +296,11 @@ final class Cluster {
     public boolean isLinked(int peer) {
       return seemAllLinked
           || (links.networkOf(index).isLinked(peer) && !seemsUnlinked.test(index, peer));
+    }
+
+    @Override
+    public boolean understands(int peer, int kind) {
+      return understands.test(peer, kind);
     }
 
     private long queueMicros(byte[] frame) {

@@ -145,17 +145,6 @@ final class HostileTest {
     assertThat(victim.consensus.status().standing()).isEqualTo(Standing.LOST);
   }
 
-  /** Release 0.3.0 asks with a nonce that is not negative. */
-  @Test
-  void anOldReleaseIsSentNoNewFrame() {
-    cluster.awaitReady();
-    List<Message> sent = new ArrayList<>();
-    cluster.isDropped = (_, message) -> !sent.add(message);
-    tell(new Message.Ask(7, true));
-    victim.consensus.onTwin(0);
-    assertThat(sent).singleElement().isInstanceOf(Message.Answer.class);
-  }
-
   private Message.Proposal proposal(long view, List<Block.Id> named, List<Block> attached) {
     BitSet present = new BitSet();
     present.set(victim.index);

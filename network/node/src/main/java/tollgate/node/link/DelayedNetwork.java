@@ -35,6 +35,11 @@ public final class DelayedNetwork implements Network {
   }
 
   @Override
+  public boolean understands(int peer, int kind) {
+    return wire.understands(peer, kind);
+  }
+
+  @Override
   public boolean isSilent(int peer) {
     return wire.isSilent(peer);
   }

@@ -35,7 +35,6 @@ final class Link extends ChannelInboundHandlerAdapter {
   /** Says that the sender has left the epoch, and that its next frame is a hello in a later one. */
   private static final byte[] FAREWELL = "~tollgate/farewell".getBytes(StandardCharsets.US_ASCII);
 
-  // Releases before 0.5.0 ignore a ping, and send neither.
   private static final byte[] PING = "~tollgate/ping".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] PONG = "~tollgate/pong".getBytes(StandardCharsets.US_ASCII);
 
@@ -86,7 +85,7 @@ final class Link extends ChannelInboundHandlerAdapter {
   /** Why the hello was refused, while the connection stays open for tidings. */
   private @Nullable String refusal;
 
-  private boolean answersPings;
+  private Features features = Features.UNSTATED;
   private long pingedMicros = NEVER;
 
   /** Takes over a connection, dialed to reach {@code dialedPeer} or accepted from NOBODY. */
@@ -162,6 +161,10 @@ final class Link extends ChannelInboundHandlerAdapter {
     return openedMicros;
   }
 
+  Features features() {
+    return features;
+  }
+
   Outbox outbox() {
     return outbox;
   }
@@ -176,7 +179,7 @@ final class Link extends ChannelInboundHandlerAdapter {
 
   /** Whether nothing has come since a ping that was sent before a moment. */
   boolean isSilentSince(long micros) {
-    return answersPings && pingedMicros < micros;
+    return pingedMicros < micros;
   }
 
   /** Writes queued frames while the socket takes them. */
@@ -251,12 +254,11 @@ final class Link extends ChannelInboundHandlerAdapter {
 
   private void onFrame(byte[] frame) {
     if (Arrays.equals(frame, PING)) {
-      answersPings = true;
       outbox.offer(PONG);
       flush();
-    } else if (Arrays.equals(frame, PONG)) {
-      answersPings = true;
-    } else {
+    } else if (Features.isFrame(frame)) {
+      features = Features.fromFrame(frame);
+    } else if (!Arrays.equals(frame, PONG)) {
       owner.onFrame(peer, frame);
     }
   }

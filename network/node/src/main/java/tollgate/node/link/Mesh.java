@@ -70,6 +70,7 @@ public final class Mesh implements Network {
   private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
   private final Map<Integer, Link> toResume = new HashMap<>();
   private Receiver receiver = (_, _) -> {};
+  private Features features = Features.OURS;
   private Tidings tidings = Tidings.NONE;
   private @Nullable Channel listener;
 
@@ -118,6 +119,11 @@ public final class Mesh implements Network {
   /** Call it on the loop, before the start. */
   public void exchange(Tidings those) {
     tidings = those;
+  }
+
+  /** Before the start: has this end pass for one of another release. */
+  void state(Features others) {
+    features = others;
   }
 
   /** Starts to dial and to accept. Call it on the loop. */
@@ -191,6 +197,12 @@ public final class Mesh implements Network {
   @Override
   public boolean isLinked(int peer) {
     return links[peer] != null;
+  }
+
+  @Override
+  public boolean understands(int peer, int kind) {
+    Link link = links[peer];
+    return (link == null ? Features.UNSTATED : link.features()).has(kind);
   }
 
   @Override
@@ -308,6 +320,7 @@ public final class Mesh implements Network {
         report.onLinked();
       }
       endHandshake(link);
+      link.outbox().offer(features.toFrame());
       link.ping(loop.nowMicros());
       if (spare != null && isAnother) {
         // If that process lives, it will dial again, and so show itself.

@@ -9,6 +9,9 @@
  * <p><b>Frames</b> are a four-byte big-endian length and that many bytes. All frames queued for a
  * peer during one turn of the loop leave in one TLS record and one system call.
  *
+ * <p><b>Releases.</b> Having accepted a hello, each side first states its {@link
+ * tollgate.node.link.Features}. Frames that start with a tilde are the link's own.
+ *
  * <p><b>Staying linked.</b> A validator that starts dials everyone, and whoever misses a link dials
  * again. A new link replaces the old one, which may be half dead; of two that crossed, both sides
  * keep the one that the pair's <em>caller</em> dialed, and read the other a while longer, so that

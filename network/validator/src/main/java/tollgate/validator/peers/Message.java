@@ -13,6 +13,9 @@ public sealed interface Message {
   /** Frames that start with a lower byte belong to consensus. */
   int FIRST_KIND = 0x40;
 
+  /** The last kind that this release reads. Frames of later ones are passed over. */
+  int LAST_KIND = FIRST_KIND + 7;
+
   int VERSION = 1;
   int OFFERS_MAX = 4;
 
