@@ -31,8 +31,8 @@ import tollgate.machine.state.State;
 /**
  * Racy programs give the committed pairings and records, wherever they run. The programs are
  * committed as bytes, so only a change to the kernel's encoding or to the machine moves the
- * vectors. Those of rules 4 are the release's. {@code -Dtollgate.update} rewrites the newest
- * rules'.
+ * vectors. Those of earlier rules are their releases'. {@code -Dtollgate.update} rewrites the
+ * newest rules'.
  */
 class DriftTest {
   private static final Path FOLDER = ScenarioTest.RESOURCES.resolve("drift");
@@ -43,7 +43,9 @@ class DriftTest {
   @BeforeAll
   static void update() throws IOException {
     if (System.getProperty("tollgate.update") != null) {
-      Files.writeString(FOLDER.resolve("vectors5.txt"), race(new World(TIGHT), new TreeSet<>()));
+      Files.writeString(
+          FOLDER.resolve("vectors" + Edition.NEWEST.version() + ".txt"),
+          race(new World(TIGHT), new TreeSet<>()));
     }
   }
 
