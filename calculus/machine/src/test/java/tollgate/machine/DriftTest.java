@@ -43,9 +43,7 @@ class DriftTest {
   @BeforeAll
   static void update() throws IOException {
     if (System.getProperty("tollgate.update") != null) {
-      Files.writeString(
-          FOLDER.resolve("vectors" + Edition.NEWEST.version() + ".txt"),
-          race(new World(TIGHT), new TreeSet<>()));
+      Files.writeString(vectorsOf(Edition.NEWEST), race(new World(TIGHT), new TreeSet<>()));
     }
   }
 
@@ -164,7 +162,14 @@ class DriftTest {
   }
 
   private static String vectors() throws IOException {
-    return Files.readString(FOLDER.resolve("vectors.txt"))
-        + Files.readString(FOLDER.resolve("vectors5.txt"));
+    StringBuilder all = new StringBuilder();
+    for (Edition edition : Edition.values()) {
+      all.append(Files.readString(vectorsOf(edition)));
+    }
+    return all.toString();
+  }
+
+  private static Path vectorsOf(Edition edition) {
+    return FOLDER.resolve("vectors" + edition.version() + ".txt");
   }
 }
