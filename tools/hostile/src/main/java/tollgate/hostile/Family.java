@@ -11,8 +11,10 @@ import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Sort;
 
-/** The hostile families. Each {@link #program} takes one purse and no arguments. */
-public enum Family {
+/**
+ * The hostile families of plain Rholang. Each {@link #program} takes one purse and no arguments.
+ */
+public enum Family implements Hostile {
   WIDE_PAR(true, Bloat::widePar),
   DEEP_PAR(true, Bloat::deepPar),
   DEEP_BRANCHES(true, Bloat::deepBranches),
@@ -84,15 +86,12 @@ public enum Family {
     this.generator = generator;
   }
 
-  /** Whether the checker accepts this family's programs. */
+  @Override
   public boolean isValid() {
     return isValid;
   }
 
-  /**
-   * The family's largest program within a size. The seed orders a jumbled one. Building it takes
-   * milliseconds, so a flood builds one and calls {@link #reseed}.
-   */
+  @Override
   public byte[] program(int sizeBytes, long seed) {
     return program(Header.PLAIN, sizeBytes, seed);
   }
@@ -106,19 +105,31 @@ public enum Family {
   }
 
   private byte[] program(Header header, int sizeBytes, long seed) {
+    Linear fuel = Linear.of((long) FUEL_PER_BYTE * sizeBytes);
+    int freeSlot = header.parameters().size() + header.purses().size();
+    int version =
+        this == PRODUCT_TOLLS ? ProgramCodec.NONLINEAR_VERSION : ProgramCodec.LINEAR_VERSION;
+    return largest(
+        sizeBytes,
+        seed,
+        units -> new Program(header, fuel, generator.body(units, seed, freeSlot), "", version));
+  }
+
+  /** The program with the most units that fits a size. */
+  static byte[] largest(int sizeBytes, long seed, IntFunction<Program> withUnits) {
     if (sizeBytes < BYTES_MIN) {
       throw new IllegalArgumentException("a hostile program needs " + BYTES_MIN + " bytes or more");
     }
     int fits = 0;
     for (int tooMany = sizeBytes; tooMany - fits > 1; ) {
       int units = (fits + tooMany) / 2;
-      if (encode(header, units, sizeBytes, seed).length <= sizeBytes) {
+      if (encode(withUnits.apply(units)).length <= sizeBytes) {
         fits = units;
       } else {
         tooMany = units;
       }
     }
-    return reseed(encode(header, fits, sizeBytes, seed), seed);
+    return reseed(encode(withUnits.apply(fits)), seed);
   }
 
   /** A copy of a family's program that has a hash of its own for each seed. */
@@ -129,16 +140,7 @@ public enum Family {
     return copy;
   }
 
-  private byte[] encode(Header header, int units, int sizeBytes, long seed) {
-    Linear fuel = Linear.of((long) FUEL_PER_BYTE * sizeBytes);
-    String source = "0".repeat(SEED_CHARACTERS);
-    int freeSlot = header.parameters().size() + header.purses().size();
-    return ProgramCodec.encode(
-        new Program(
-            header,
-            fuel,
-            generator.body(units, seed, freeSlot),
-            source,
-            this == PRODUCT_TOLLS ? ProgramCodec.NONLINEAR_VERSION : ProgramCodec.LINEAR_VERSION));
+  private static byte[] encode(Program program) {
+    return ProgramCodec.encode(program.withSource("0".repeat(SEED_CHARACTERS)));
   }
 }

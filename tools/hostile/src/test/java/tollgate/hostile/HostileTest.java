@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
 import tollgate.kernel.ProgramCodec;
@@ -34,14 +34,14 @@ class HostileTest {
   private static final int ALLOCATED_PER_BYTE_MAX = 160;
 
   @ParameterizedTest
-  @EnumSource(Family.class)
-  void aFamilyFillsItsSizeAndGetsItsVerdict(Family family) {
+  @MethodSource("tollgate.hostile.Hostile#all")
+  void aFamilyFillsItsSizeAndGetsItsVerdict(Hostile family) {
     for (int size : new int[] {Family.BYTES_MIN, 8192, Limits.PROGRAM_BYTES_MAX}) {
       byte[] program = family.program(size, 1);
       assertThat(program.length).isBetween(size * 9 / 10, size);
       assertThat(Checker.check(program) instanceof VerifiedProgram).isEqualTo(family.isValid());
-      if (family.isValid()) {
-        assertThat(Checker.check(family.depositingProgram(size, 1)).orThrow().bytes())
+      if (family instanceof Family plain && plain.isValid()) {
+        assertThat(Checker.check(plain.depositingProgram(size, 1)).orThrow().bytes())
             .hasSizeLessThanOrEqualTo(size);
       }
       assertThat(Hash.of(Family.reseed(program, 2))).isNotEqualTo(Hash.of(program));
@@ -49,8 +49,8 @@ class HostileTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Family.class)
-  void checkingNeedsLittleStackAndMemoryInProportion(Family family) throws Exception {
+  @MethodSource("tollgate.hostile.Hostile#all")
+  void checkingNeedsLittleStackAndMemoryInProportion(Hostile family) throws Exception {
     byte[] program = family.program(Limits.PROGRAM_BYTES_MAX, 1);
     Checker.check(program);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -67,12 +67,31 @@ class HostileTest {
   /** Mutants that are accepted breed, so the search gets past the decoder and into the rules. */
   @Test
   void anyBytesGetAVerdictAndAnAcceptedProgramHasOneEncoding() throws IOException {
-    Random random = new Random(1);
     List<byte[]> pool = new ArrayList<>();
     for (Family family : Family.values()) {
       pool.add(family.program(Family.BYTES_MIN, 0));
-      pool.add(sample(pool.size() % 4 == 1 ? "program" : "nonlinear"));
+      pool.add(
+          sample(
+              "calculus/kernel/src/test/resources/vectors.properties",
+              pool.size() % 4 == 1 ? "program" : "nonlinear"));
     }
+    assertThat(causesAmongMutants(pool))
+        .contains(Cause.MALFORMED, Cause.SCOPE, Cause.LINEARITY, Cause.SHAPE, Cause.UNDERFUNDED);
+  }
+
+  @Test
+  void soDoTheMutantsOfServices() throws IOException {
+    List<byte[]> pool = new ArrayList<>();
+    for (ServiceFamily family : ServiceFamily.values()) {
+      pool.add(family.program(Family.BYTES_MIN, 0));
+      pool.add(sample("vectors/services.txt", pool.size() % 8 == 1 ? "block" : "service"));
+    }
+    assertThat(causesAmongMutants(pool))
+        .contains(Cause.SCOPE, Cause.LINEARITY, Cause.TYPE, Cause.EFFECT, Cause.UNDERFUNDED);
+  }
+
+  private static Set<Cause> causesAmongMutants(List<byte[]> pool) {
+    Random random = new Random(1);
     Set<Cause> causes = EnumSet.noneOf(Cause.class);
     for (int round = 0; round < FUZZ_ROUNDS; round++) {
       int parent = random.nextInt(pool.size());
@@ -87,18 +106,13 @@ class HostileTest {
         }
       }
     }
-    assertThat(causes)
-        .contains(Cause.MALFORMED, Cause.SCOPE, Cause.LINEARITY, Cause.SHAPE, Cause.UNDERFUNDED);
+    return causes;
   }
 
   /** One of the kernel's pinned programs, which between them use every tag of the encoding. */
-  private static byte[] sample(String name) throws IOException {
+  private static byte[] sample(String file, String name) throws IOException {
     Properties vectors = new Properties();
-    try (Reader in =
-        Files.newBufferedReader(
-            Path.of(
-                System.getProperty("tollgate.root"),
-                "calculus/kernel/src/test/resources/vectors.properties"))) {
+    try (Reader in = Files.newBufferedReader(Path.of(System.getProperty("tollgate.root"), file))) {
       vectors.load(in);
     }
     return HexFormat.of().parseHex(vectors.getProperty(name));

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.Frozen;
 import tollgate.kernel.Sort;
 
 /**
@@ -58,6 +59,8 @@ public final class Type {
   /** As a stack's asset: the first parameter. The others follow, and then the service's own. */
   public static final int FIRST_NAMED_ASSET = 2;
 
+  private static final List<Type> NO_PARTS = Frozen.of(new Type[0]);
+
   public static final Type INT = scalar(Kind.INT, 0);
   public static final Type NAT = scalar(Kind.NAT, 0);
   public static final Type WIDE = scalar(Kind.WIDE, 0);
@@ -76,10 +79,10 @@ public final class Type {
   /** A byte for each node in prefix order, without ranges, lengths and assets. */
   private final byte[] shape;
 
-  private Type(Kind kind, int bound, List<Type> parts) {
+  private Type(Kind kind, int bound, Type... parts) {
     this.kind = kind;
     this.bound = bound;
-    this.parts = parts;
+    this.parts = parts.length == 0 ? NO_PARTS : Frozen.of(parts);
     long inside = 0;
     int nodes = 1;
     int held = kind == Kind.STACK ? 1 : 0;
@@ -91,7 +94,7 @@ public final class Type {
     stacks = held;
     bytesMax = Math.min(Integer.MAX_VALUE, NODE_BYTES + payloadBytes(kind, bound, inside));
     shape = new byte[nodes];
-    shape[0] = (byte) (kind == Kind.TUPLE ? -1 - parts.size() : family().ordinal());
+    shape[0] = (byte) (kind == Kind.TUPLE ? -1 - parts.length : family().ordinal());
     nodes = 1;
     for (Type part : parts) {
       System.arraycopy(part.shape, 0, shape, nodes, part.shape.length);
@@ -108,15 +111,15 @@ public final class Type {
   }
 
   public static Type list(Type item, int itemsMax) {
-    return new Type(Kind.LIST, itemsMax, List.of(item));
+    return new Type(Kind.LIST, itemsMax, item);
   }
 
   public static Type tuple(List<Type> fields) {
-    return new Type(Kind.TUPLE, 0, List.copyOf(fields));
+    return new Type(Kind.TUPLE, 0, fields.toArray(Type[]::new));
   }
 
   public static Type tuple(Type... fields) {
-    return tuple(List.of(fields));
+    return new Type(Kind.TUPLE, 0, fields.clone());
   }
 
   /** A stack of {@link #TOKEN}, {@link #ANY_ASSET}, or from {@link #FIRST_NAMED_ASSET} on. */
@@ -174,9 +177,11 @@ public final class Type {
     if (!hasStack()) {
       return this;
     }
-    return kind == Kind.STACK
-        ? NAT
-        : new Type(kind, bound, parts.stream().map(Type::counted).toList());
+    Type[] counted = new Type[parts.size()];
+    for (int i = 0; i < counted.length; i++) {
+      counted[i] = parts.get(i).counted();
+    }
+    return kind == Kind.STACK ? NAT : new Type(kind, bound, counted);
   }
 
   /** Whether the two differ only in ranges, lengths and assets. An address is bytes. */
@@ -270,7 +275,7 @@ public final class Type {
   }
 
   private static Type scalar(Kind kind, int bound) {
-    return new Type(kind, bound, List.of());
+    return new Type(kind, bound);
   }
 
   private static long payloadBytes(Kind kind, int bound, long inside) {

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.stream.LongStream;
 import tollgate.codec.Invariant;
 import tollgate.hostile.Family;
+import tollgate.hostile.Hostile;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
@@ -37,7 +38,7 @@ public final class CheckBench {
               + Limits.PROGRAM_BYTES_MAX
               + " bytes");
     }
-    Family[] families = Family.values();
+    Hostile[] families = Hostile.all().toArray(Hostile[]::new);
     List<List<byte[]>> programs = Arrays.stream(families).map(each -> round(each, bytes)).toList();
     double[][] nsPerByte = new double[families.length][ROUNDS];
     for (int round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
@@ -55,14 +56,14 @@ public final class CheckBench {
     return new Report(bytes, rows.stream().mapToDouble(Row::nsPerByte).max().orElseThrow(), rows);
   }
 
-  private static List<byte[]> round(Family family, int bytes) {
+  private static List<byte[]> round(Hostile family, int bytes) {
     return LongStream.range(0, ROUND_BYTES / bytes)
         .parallel()
         .mapToObj(seed -> family.program(bytes, seed))
         .toList();
   }
 
-  private static double time(Family family, List<byte[]> programs) {
+  private static double time(Hostile family, List<byte[]> programs) {
     long bytes = 0;
     long startNs = System.nanoTime();
     for (byte[] program : programs) {
