@@ -25,14 +25,9 @@ public final class SignatureCodec {
     write(signature.cost(), out);
   }
 
+  /** Every node has a kind, a bound and parts. Three bytes pay for making it, and fewer did not. */
   public static void write(Type type, Encoder out) {
-    out.tag(type.kind());
-    switch (type.kind()) {
-      case TEXT, BYTES, STACK -> out.nat(type.bound());
-      case LIST -> write(type.item(), out.nat(type.bound()));
-      case TUPLE -> out.list(type.parts(), SignatureCodec::write);
-      default -> {}
-    }
+    out.tag(type.kind()).nat(type.bound()).list(type.parts(), SignatureCodec::write);
   }
 
   static void write(Field field, Encoder out) {
@@ -69,29 +64,30 @@ public final class SignatureCodec {
     if (nodesMax == 0) {
       throw new MalformedException("a type has over " + TYPE_NODES_MAX + " parts");
     }
-    return switch (in.tag(KINDS)) {
-      case INT -> Type.INT;
-      case NAT -> Type.NAT;
-      case WIDE -> Type.WIDE;
-      case BOOL -> Type.BOOL;
-      case ADDRESS -> Type.ADDRESS;
-      case ASSET -> Type.ASSET;
-      case TEXT -> Type.text(in.natUpTo(VALUE_BYTES_MAX));
-      case BYTES -> Type.bytes(in.natUpTo(VALUE_BYTES_MAX));
-      case STACK -> Type.stack(in.natUpTo(VALUE_BYTES_MAX));
-      case LIST -> {
-        int itemsMax = in.natUpTo(Limits.ITEMS_MAX);
-        yield Type.list(readType(in, nodesMax - 1), itemsMax);
-      }
-      case TUPLE -> readTuple(in, nodesMax - 1);
-    };
+    Type.Kind kind = in.tag(KINDS);
+    int bound = in.natUpTo(VALUE_BYTES_MAX);
+    int parts = in.count(TYPE_NODES_MAX);
+    Type type =
+        switch (kind) {
+          case INT -> Type.INT;
+          case NAT -> Type.NAT;
+          case WIDE -> Type.WIDE;
+          case BOOL -> Type.BOOL;
+          case ADDRESS -> Type.ADDRESS;
+          case ASSET -> Type.ASSET;
+          case TEXT -> Type.text(bound);
+          case BYTES -> Type.bytes(bound);
+          case STACK -> Type.stack(bound);
+          case LIST -> Type.list(readType(in, nodesMax - 1), bound);
+          case TUPLE -> parts == 0 ? Type.UNIT : readTuple(in, parts, nodesMax - 1);
+        };
+    if (type.bound() != bound || type.parts().size() != parts) {
+      throw new MalformedException("a type has the wrong bound or parts for its kind");
+    }
+    return type;
   }
 
-  private static Type readTuple(Decoder in, int nodesMax) {
-    int count = in.count(TYPE_NODES_MAX);
-    if (count == 0) {
-      return Type.UNIT;
-    }
+  private static Type readTuple(Decoder in, int count, int nodesMax) {
     Type[] fields = new Type[count];
     for (int i = 0, nodesLeft = nodesMax; i < count; i++) {
       fields[i] = readType(in, nodesLeft);
