@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import tollgate.syntax.Token.Kind;
 
 /** The parsers' shared place in the tokens, and their depth in the tree. */
-final class Cursor {
+public final class Cursor {
   private final List<Token> tokens;
   private int index;
   private int depth;
@@ -14,38 +14,48 @@ final class Cursor {
   /** The deepest level that the subtree being parsed has reached. */
   private int deepest;
 
-  Cursor(List<Token> tokens) {
+  public Cursor(List<Token> tokens) {
     this.tokens = tokens;
   }
 
-  Token peek() {
+  public Token peek() {
     return peek(0);
   }
 
-  Token peek(int ahead) {
+  public Token peek(int ahead) {
     return tokens.get(Math.min(index + ahead, tokens.size() - 1));
   }
 
-  Position here() {
+  public Position here() {
     return peek().at();
   }
 
-  Token next() {
+  public Token next() {
     Token token = peek();
     index++;
     return token;
   }
 
-  boolean at(String symbol) {
+  /** Whether the next token is the first of its line. */
+  public boolean startsLine() {
+    return index == 0 || peek(-1).at().line() < here().line();
+  }
+
+  /** Goes back to a token, to read on from there after an error. */
+  public void rewind(Position to) {
+    index = to.token();
+  }
+
+  public boolean at(String symbol) {
     return peek().is(symbol);
   }
 
-  boolean accept(String symbol) {
+  public boolean accept(String symbol) {
     return skipIf(at(symbol));
   }
 
   /** Takes one of Tollgate's own words, unless it is a variable that starts a match's next case. */
-  boolean acceptWord(String word) {
+  public boolean acceptWord(String word) {
     Token after = peek(1);
     boolean isPattern = after.is("=>") || after.is("/\\") || after.is("\\/");
     return skipIf(peek().isWord(word) && !isPattern);
@@ -58,20 +68,20 @@ final class Cursor {
     return found;
   }
 
-  Token expect(String symbol) {
+  public Token expect(String symbol) {
     if (!at(symbol)) {
       throw expected("`" + symbol + "`");
     }
     return next();
   }
 
-  void expectWord(String word) {
+  public void expectWord(String word) {
     if (!acceptWord(word)) {
       throw expected("`" + word + "`");
     }
   }
 
-  String expect(Kind kind, String what) {
+  public String expect(Kind kind, String what) {
     if (peek().kind() != kind) {
       throw expected(what);
     }
@@ -88,7 +98,7 @@ final class Cursor {
     }
   }
 
-  <T> List<T> separated(String separator, Supplier<T> element) {
+  public <T> List<T> separated(String separator, Supplier<T> element) {
     List<T> elements = new ArrayList<>();
     do {
       elements.add(element.get());
@@ -97,18 +107,20 @@ final class Cursor {
   }
 
   /** Parses a child of the current node. */
-  <T> T nested(Supplier<T> child) {
+  public <T> T nested(Supplier<T> child) {
     int outside = deepest;
     deepest = depth++;
-    deepen();
-    T result = child.get();
-    depth--;
-    deepest = Math.max(deepest, outside);
-    return result;
+    try {
+      deepen();
+      return child.get();
+    } finally {
+      depth--;
+      deepest = Math.max(deepest, outside);
+    }
   }
 
   /** Notes that all parsed so far of the current node becomes a child, as in {@code a + b + c}. */
-  void deepen() {
+  public void deepen() {
     if (++deepest > Parser.DEPTH_MAX) {
       throw new SyntaxException(
           here(),
@@ -116,7 +128,7 @@ final class Cursor {
     }
   }
 
-  SyntaxException expected(String what) {
+  public SyntaxException expected(String what) {
     return new SyntaxException(here(), "expected " + what + ", but found " + peek().describe());
   }
 }

@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
 import tollgate.syntax.Token.Kind;
 
 /** Splits source into tokens, always taking the longest one. */
-final class Lexer {
+public final class Lexer {
   private static final int BYTE_ORDER_MARK = 0xFEFF;
 
   private static final Set<String> RESERVED =
@@ -24,22 +25,42 @@ final class Lexer {
               .split(" "));
 
   private final String source;
+  private final Set<String> reserved;
+  private final List<String> symbols;
   private final List<Token> tokens = new ArrayList<>();
   private int offset;
   private int line = 1;
   private int column = 1;
 
-  private Lexer(String source) {
+  private Lexer(String source, Set<String> reserved, List<String> symbols) {
     this.source = source;
+    this.reserved = reserved;
+    this.symbols = symbols;
     this.offset = peek() == BYTE_ORDER_MARK ? 1 : 0;
   }
 
   static List<Token> tokens(String source) {
-    Lexer lexer = new Lexer(source);
+    return tokens(
+        source,
+        RESERVED,
+        SYMBOLS,
+        error -> {
+          throw error;
+        });
+  }
+
+  /** With a grammar's own words and symbols. If {@code errors} returns, the bad text is skipped. */
+  public static List<Token> tokens(
+      String source, Set<String> reserved, List<String> symbols, Consumer<SyntaxException> errors) {
+    Lexer lexer = new Lexer(source, reserved, symbols);
     List<Token> tokens = lexer.tokens;
-    do {
-      tokens.add(lexer.token());
-    } while (tokens.getLast().kind() != Kind.END);
+    while (tokens.isEmpty() || tokens.getLast().kind() != Kind.END) {
+      try {
+        tokens.add(lexer.token());
+      } catch (SyntaxException error) {
+        errors.accept(error);
+      }
+    }
     return tokens;
   }
 
@@ -63,13 +84,13 @@ final class Lexer {
       if (word.equals("bundle") && (peek() == '+' || peek() == '-')) {
         return new Token(Kind.SYMBOL, word + (char) advance(), at, spaced);
       }
-      return new Token(RESERVED.contains(word) ? Kind.SYMBOL : Kind.IDENTIFIER, word, at, spaced);
+      return new Token(reserved.contains(word) ? Kind.SYMBOL : Kind.IDENTIFIER, word, at, spaced);
     }
     return new Token(Kind.SYMBOL, symbol(), at, spaced);
   }
 
   private String symbol() {
-    for (String symbol : SYMBOLS) {
+    for (String symbol : symbols) {
       if (source.startsWith(symbol, offset)) {
         offset += symbol.length();
         column += symbol.length();
@@ -78,7 +99,7 @@ final class Lexer {
     }
     String hint = "“”„‘’«»".indexOf(peek()) >= 0 ? "; strings take straight quotes (\")" : "";
     throw new SyntaxException(
-        here(), String.format(Locale.ROOT, "unexpected character U+%04X%s", peek(), hint));
+        here(), String.format(Locale.ROOT, "unexpected character U+%04X%s", advance(), hint));
   }
 
   private String digits() {
@@ -128,6 +149,7 @@ final class Lexer {
       } else if (source.startsWith("/*", offset)) {
         int end = source.indexOf("*/", offset + 2);
         if (end < 0) {
+          offset = source.length();
           throw new SyntaxException(here(), "this comment is never closed");
         }
         while (offset < end + 2) {

@@ -6,7 +6,7 @@ public final class SyntaxException extends RuntimeException {
 
   private final transient Position position;
 
-  SyntaxException(Position position, String message) {
+  public SyntaxException(Position position, String message) {
     super(message, null, false, false);
     this.position = position;
   }

@@ -6,8 +6,8 @@ package tollgate.syntax;
  * @param text the spelling, or for a string or URI its content without escapes
  * @param spaced whether white space or a comment comes just before it
  */
-record Token(Kind kind, String text, Position at, boolean spaced) {
-  enum Kind {
+public record Token(Kind kind, String text, Position at, boolean spaced) {
+  public enum Kind {
     IDENTIFIER,
     /** A reserved word or punctuation. */
     SYMBOL,
@@ -17,15 +17,15 @@ record Token(Kind kind, String text, Position at, boolean spaced) {
     END
   }
 
-  boolean is(String symbol) {
+  public boolean is(String symbol) {
     return kind == Kind.SYMBOL && text.equals(symbol);
   }
 
-  boolean isWord(String word) {
+  public boolean isWord(String word) {
     return kind == Kind.IDENTIFIER && text.equals(word);
   }
 
-  String describe() {
+  public String describe() {
     return switch (kind) {
       case IDENTIFIER, SYMBOL -> "`" + text + "`";
       case INTEGER -> "a number";

@@ -1,0 +1,13 @@
+package tollgate.syntax.service;
+
+import java.util.List;
+import java.util.Set;
+import tollgate.syntax.SyntaxException;
+
+/**
+ * What could be parsed of a file.
+ *
+ * @param skippedNames the names in text that did not parse, which may have declared them
+ */
+public record ServiceSource(
+    List<Declaration> declarations, List<SyntaxException> errors, Set<String> skippedNames) {}
