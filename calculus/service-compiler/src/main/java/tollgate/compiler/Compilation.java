@@ -1,0 +1,17 @@
+package tollgate.compiler;
+
+import java.util.List;
+import tollgate.kernel.Program;
+
+/** What came of compiling a source. */
+public sealed interface Compilation {
+  /**
+   * A priced program without its source, for the checker.
+   *
+   * @param offers none of its methods, if it is a block
+   */
+  record Compiled(Program program, List<ServiceImport> imports, ServiceInterface offers) implements Compilation {}
+
+  /** One or more errors, in the order of the text. */
+  record Failed(List<Diagnostic> errors) implements Compilation {}
+}

@@ -1,0 +1,64 @@
+package tollgate.compiler;
+
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.syntax.Position;
+import tollgate.syntax.service.Node;
+
+/** What a routine does that not every routine may, each with the first place that does it. */
+final class Effects {
+  /** An effect, as a phrase such as "`require`". */
+  record Site(Position at, String what) {}
+
+  final List<Site> changes = new ArrayList<>();
+  final List<Site> callers = new ArrayList<>();
+  final List<Site> aborts = new ArrayList<>();
+
+  void change(Node node, String what) {
+    changes.add(new Site(node.at(), what));
+  }
+
+  void askCaller(Node node, String what) {
+    callers.add(new Site(node.at(), what));
+  }
+
+  void mayAbort(Node node, String what) {
+    aborts.add(new Site(node.at(), what));
+  }
+
+  /** Whether a call gives its result and does nothing else. */
+boolean isPure() { return changes.isEmpty() && aborts.isEmpty(); }
+
+/** A call has its method's effects. */
+  void include(Node.Call call, Effects callee) {
+    String name = "`" + call.name() + "` (see line ";
+    if (!callee.callers.isEmpty()) {
+      askCaller(call, name + callee.callers.getFirst().at().line() + ")");
+    }
+    if (!callee.aborts.isEmpty()) {
+      mayAbort(call, name + callee.aborts.getFirst().at().line() + ")");
+    }
+  }
+
+  void refuseChanges(Diagnostics errors) {
+    for (Site site : changes) {
+      errors.report(
+          Rejected.of("view-changes", site.at(), "a view changes nothing, but " + site.what() + " may",
+              "Declare this a `method`. A helper that only reads can be a `private view`."));
+    }
+  }
+
+  void refuseCallers(Diagnostics errors, String where, String advice) {
+    for (Site site : callers) {
+      errors.report(Rejected.of("no-caller", site.at(), site.what() + " needs a caller, and " + where + " has none", advice));
+    }
+  }
+
+  void refuseAborts(Diagnostics errors, String where, String more) {
+    for (Site site : aborts) {
+      errors.report(
+          Rejected.of("may-abort", site.at(), site.what() + " can abort, which would undo " + where + " for good",
+              "Test with `if (...) { return }`, and give whatever can fail an `else return` or a value." + more));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package tollgate.compiler;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tollgate.syntax.Position;
+import tollgate.syntax.service.Node.Name;
+
+/** The names that a file and its service declare. */
+final class Globals {
+  static final String PAYER = "payer";
+
+  record Table(int index, String name, SourceType key, SourceType row) {}
+
+  final Diagnostics errors;
+  final TypeNames types = new TypeNames(this);
+  final Map<String, SourceType> parameters = new LinkedHashMap<>();
+  final List<String> purses = new ArrayList<>(List.of(PAYER));
+
+  /** Parameters, purses and constants. */
+  final Map<String, Value> values = new HashMap<>();
+
+  final Map<String, Variable.Single> cells = new LinkedHashMap<>();
+  final Map<String, Table> tables = new LinkedHashMap<>();
+  final Map<String, ImportedService> imports = new LinkedHashMap<>();
+  final Methods methods = new Methods(this);
+  final Draws draws = new Draws(this);
+
+  boolean isService;
+  boolean hasEnd;
+
+  private final Map<String, Position> declared = new HashMap<>();
+
+  Globals(Diagnostics errors) {
+    this.errors = errors;
+  }
+
+  boolean has(String name) {
+    return declared.containsKey(name);
+  }
+
+  /** Claims a name, and runs its declaration. */
+  void declare(Name name, Runnable declaration) {
+    Position first = declared.putIfAbsent(name.text(), name.at());
+    if (first != null) {
+      errors.report(twice(name));
+    } else if (!errors.passes(declaration)) {
+      errors.excuse(name.text());
+    }
+  }
+
+  static Rejected twice(Name name) {
+    return Rejected.invalid(name.at(), "`" + name.text() + "` is declared twice", "Rename one.");
+  }
+
+  static void requireRoom(int count, int countMax, String what, Position at) {
+    if (count >= countMax) {
+      throw Rejected.tooLarge(at, "a program has at most " + countMax + " " + what, "Use fewer, or split it in two.");
+    }
+  }
+
+  int purse(Name name) {
+    int index = purses.indexOf(name.text());
+    if (index > 0) {
+      return index;
+    }
+    throw index == 0
+        ? payer(name)
+        : errors.unknown(name.at(), "purse", name.text(), "Declare it as one, at the top: `purse " + name.text() + "`.");
+  }
+
+  static Rejected payer(Name name) {
+    return Rejected.invalid(
+        name.at(),
+        "`payer` pays only the fuel, since it may be a sponsor",
+        "Declare `purse wallet`, which is the first signer's by default, and use that.");
+  }
+}

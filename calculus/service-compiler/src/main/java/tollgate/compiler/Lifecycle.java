@@ -1,0 +1,125 @@
+package tollgate.compiler;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
+import tollgate.syntax.Position;
+import tollgate.syntax.service.Declaration;
+import tollgate.syntax.service.Node;
+import tollgate.syntax.service.Node.Name;
+
+/** The routines that no one calls: what runs at deployment, and at a service's end. */
+final class Lifecycle {
+  private final Globals globals;
+  private final Diagnostics errors;
+
+  Lifecycle(Globals globals) {
+    this.globals = globals;
+    this.errors = globals.errors;
+  }
+
+  Routine block(Declaration.Atomic block) {
+    return entry(
+        block.at(),
+        null,
+        body -> {
+          Name speaker = block.speaker();
+          if (speaker != null) {
+            body.speaker = errors.attempt(() -> globals.purse(speaker)).orElse(0);
+          }
+          return body.statements.routine(Map.of(), block.body());
+        });
+  }
+
+  Routine start(Declaration.Service service) {
+    return entry(
+        service.at(),
+        SourceType.UNIT,
+        body -> {
+          List<Term> terms = firstValues(service, body);
+          Term last = handler(service, Declaration.Kind.START, body);
+          body.effects.refuseCallers(errors, "a service's start", "Declare `purse owner` at the top, which is the first signer's address by default.");
+          return Terms.sequence(terms, last);
+        });
+  }
+
+  /** The draws are the frame's first slots, so a first pass counts them. */
+  private Routine entry(Position at, @Nullable SourceType result, Function<Body, Term> code) {
+    Body body;
+    Term term;
+    int draws;
+    do {
+      draws = globals.draws.all.size();
+      globals.draws.forget();
+      body = new Body(globals, result, draws);
+      body.mayDraw = true;
+      term = code.apply(body);
+    } while (draws < globals.draws.all.size());
+    SourceType output = body.returned.stream().reduce(SourceType::union).orElse(SourceType.UNIT);
+    return new Routine(Terms.at(at), Signature.unnamed(output.erased()), 0, term);
+  }
+
+  private List<Term> firstValues(Declaration.Service service, Body body) {
+    List<Node.Assign> assignments = new ArrayList<>();
+    for (Declaration member : service.members()) {
+      if (member instanceof Declaration.Cell cell && cell.first() != null) {
+        assignments.add(new Node.Assign(cell.name().at(), cell.name(), cell.first()));
+        body.frame.blankCells.add(cell.name().text());
+      }
+    }
+    List<Term> terms = new ArrayList<>();
+    assignments.forEach(it -> errors.passes(() -> terms.add(body.variables.assign(it).term())));
+    return terms;
+  }
+
+  private Term handler(Declaration.Service service, Declaration.Kind kind, Body body) {
+    List<Term> terms = new ArrayList<>();
+    for (Declaration member : service.members()) {
+      if (member instanceof Declaration.Method handler && handler.kind() == kind) {
+        if (!terms.isEmpty()) {
+          errors.report(Rejected.invalid(handler.name().at(), "a service has one `on " + handler.name().text() + "`", "Join the two."));
+        }
+        if (kind == Declaration.Kind.END && !globals.hasEnd) {
+          errors.report(Rejected.invalid(handler.name().at(), "this service never ends", "Declare it with `ends by TIME to HEIR`."));
+        }
+        terms.add(body.statements.routine(Map.of(), handler.body()));
+      }
+    }
+    return terms.isEmpty() ? Term.UNIT : terms.getFirst();
+  }
+
+  Optional<Service.Ending> ending(Declaration.Service service) {
+    Body body = new Body(globals, SourceType.UNIT, 0);
+    Routine onEnd = new Routine(Terms.at(service.at()), Signature.unnamed(Type.UNIT), 0, handler(service, Declaration.Kind.END, body));
+    body.effects.refuseCallers(errors, "`on end`", "Keep the address in a cell.");
+    body.effects.refuseAborts(errors, "`on end`", "");
+    Declaration.End end = service.end();
+    if (end == null) {
+      return Optional.empty();
+    }
+    Optional<Term.Given> time = errors.attempt(() -> given(end.time(), SourceType.INT));
+    Optional<Term.Given> heir = errors.attempt(() -> given(end.heir(), SourceType.ADDRESS));
+    return time.flatMap(latest -> heir.map(it -> new Service.Ending(latest, it, onEnd)));
+  }
+
+  private Term.Given given(Node node, SourceType type) {
+    Value value = new Body(globals, null, 0).expressions.value(node, type);
+    Expressions.requireMatch(value.type(), type, node.at());
+    if (value.term() instanceof Term.Given given) {
+      return given;
+    }
+    if (value.formula() == null) {
+      throw Rejected.invalid(node.at(), "signers are shown the latest end and the heir, so both must follow from the arguments",
+          "Use a parameter, such as `closeAt: Int`. To end sooner, write `on start { endAt(now() + ...) }`.");
+    }
+    return new Term.Input(globals.draws.input(value.formula(), node.at()));
+  }
+}

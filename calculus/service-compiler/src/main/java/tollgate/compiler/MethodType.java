@@ -1,0 +1,37 @@
+package tollgate.compiler;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Signature;
+
+/** What a caller's source may rely on: a method's signature, with its columns' names. */
+record MethodType(Signature signature, List<SourceType> parameters, SourceType result) {
+  static MethodType of(Signature signature) {
+    return new MethodType(
+        signature,
+        signature.parameters().stream().map(it -> SourceType.of(it.type())).toList(),
+        SourceType.of(signature.result()));
+  }
+
+  String name() {
+    return signature.name();
+  }
+
+  /** As another program assumes it. */
+  MethodType exported() {
+    List<SourceType> types = parameters.stream().map(SourceType::exported).toList();
+    List<Field> fields =
+        IntStream.range(0, types.size())
+            .mapToObj(i -> new Field(signature.parameters().get(i).name(), types.get(i).erased()))
+            .toList();
+    SourceType given = result.exported();
+    return new MethodType(
+        new Signature(name(), true, signature.isView(), fields, given.erased(), signature.cost()), types, given);
+  }
+
+  @Override
+  public String toString() {
+    return name() + SourceType.tuple(signature.parameters().stream().map(Field::name).toList(), parameters);
+  }
+}

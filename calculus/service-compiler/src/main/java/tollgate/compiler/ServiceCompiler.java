@@ -1,0 +1,133 @@
+package tollgate.compiler;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Header;
+import tollgate.kernel.Program;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Refusal;
+import tollgate.kernel.check.Refused;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
+import tollgate.syntax.Position;
+import tollgate.syntax.service.Declaration;
+import tollgate.syntax.service.ServiceParser;
+import tollgate.syntax.service.ServiceSource;
+
+/** Compiles a file that is one service or one {@code atomic} block. */
+public final class ServiceCompiler {
+  private final ServiceSource source;
+  private final Diagnostics errors;
+  private final Globals globals;
+  private final Declarations declarations;
+  private final List<Header.Publication> publications = new ArrayList<>();
+
+  private ServiceCompiler(ServiceSource source, ServiceImport.Resolver resolver) {
+    this.source = source;
+    this.errors = new Diagnostics(source);
+    this.globals = new Globals(errors);
+    this.declarations = new Declarations(globals, resolver);
+  }
+
+  /** It recurses through nesting and calls, so a hostile source needs a deep stack. */
+  public static Compilation compile(String text, ServiceImport.Resolver resolver) {
+    return new ServiceCompiler(ServiceParser.parse(text), resolver).compile();
+  }
+
+  private Compilation compile() {
+    Optional<Direct> code = errors.attempt(this::code);
+    if (errors.rejections() > 0) {
+      return new Compilation.Failed(errors.inOrder());
+    }
+    try {
+      return new Compilation.Compiled(
+          Checker.price(new Program(header(), code.orElseThrow(), "")),
+          globals.imports.values().stream().map(ImportedService::source).toList(),
+          new ServiceInterface(globals.methods.compiled.values().stream().map(Methods.Compiled::type).toList()));
+    } catch (Refused refused) {
+      return new Compilation.Failed(List.of(explained(refused.refusal())));
+    }
+  }
+
+  /** The checker's refusal of a compiled program, as an error in its source. */
+  public static Diagnostic explained(Refusal refusal) {
+    int line = Math.max(1, tollgate.kernel.Position.line(refusal.at()));
+    int column = Math.max(1, tollgate.kernel.Position.column(refusal.at()));
+    String message = refusal.message();
+    return switch (refusal.cause()) {
+      case UNSUPPORTED -> new Diagnostic("unsupported", "not available: " + message, line, column, "");
+      case LIMIT, OVERFLOW, MALFORMED ->
+          new Diagnostic("too-large", message, line, column, "Lower the limits of its lists and `rows(n)`, or split it among several methods, calls or services.");
+      default -> new Diagnostic("checker-refused", message, line, column, "");
+    };
+  }
+
+  private Direct code() {
+    List<Declaration> all = new ArrayList<>(source.declarations());
+    Declaration main = main();
+    Lifecycle lifecycle = new Lifecycle(globals);
+    if (!(main instanceof Declaration.Service service)) {
+      declarations.enter(all);
+      return direct(null, lifecycle.block((Declaration.Atomic) main));
+    }
+    globals.isService = true;
+    globals.hasEnd = service.end() != null;
+    all.addAll(service.members());
+    declarations.enter(all);
+    errors.passes(() -> publications.add(new Header.Publication(service.label().text(), declarations.suffixOf(service.label()), ChannelType.PLAIN)));
+    globals.methods.compileAll();
+    Service.Ending ending = lifecycle.ending(service).orElse(null);
+    return direct(
+        new Service(
+            List.of(),
+            globals.cells.values().stream().map(it -> new Field(it.name(), it.type().erased())).toList(),
+            globals.tables.values().stream().map(it -> new Service.Table(it.name(), it.key().erased(), it.row().erased())).toList(),
+            globals.methods.compiled.values().stream().map(Methods.Compiled::routine).toList(),
+            ending,
+            null),
+        lifecycle.start(service));
+  }
+
+  private Declaration main() {
+    List<Declaration> found = new ArrayList<>();
+    for (Declaration each : source.declarations()) {
+      Position at = each instanceof Declaration.Service it ? it.at() : each instanceof Declaration.Atomic it ? it.at() : null;
+      if (at != null && found.add(each) && found.size() > 1) {
+        errors.report(notOne(at));
+      }
+    }
+    if (found.isEmpty()) {
+      throw source.errors().isEmpty() ? notOne(Position.START) : Rejected.silently();
+    }
+    return found.getFirst();
+  }
+
+  private static Rejected notOne(Position at) {
+    return Rejected.invalid(at, "a file has one `service` or one `atomic` block",
+        "Give each a file of its own. For what a service does when it is deployed, write `on start { ... }`.");
+  }
+
+  private Direct direct(@Nullable Service service, Routine entry) {
+    return new Direct(
+        globals.parameters.values().stream().map(SourceType::erased).toList(),
+        List.copyOf(globals.draws.types),
+        globals.imports.values().stream().map(it -> List.copyOf(it.assumed())).toList(),
+        service, entry, List.of());
+  }
+
+  private Header header() {
+    return new Header(
+        globals.parameters.entrySet().stream().map(it -> new Header.Parameter(it.getKey(), it.getValue().erased().sort())).toList(),
+        List.copyOf(globals.draws.formulas),
+        List.copyOf(globals.purses),
+        globals.imports.keySet().stream().map(it -> new Header.Import(it, ChannelType.PLAIN)).toList(),
+        List.copyOf(publications),
+        List.of(),
+        List.copyOf(globals.draws.all));
+  }
+}

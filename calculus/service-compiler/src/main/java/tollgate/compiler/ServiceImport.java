@@ -1,0 +1,35 @@
+package tollgate.compiler;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Header;
+
+/**
+ * An {@code import service} as the source has it.
+ *
+ * @param suffixParameter the parameter that ends the label, or {@link Header.Publication#NO_SUFFIX}
+ */
+public record ServiceImport(String name, String label, int suffixParameter, @Nullable String file) {
+  /** Finds what an import means. */
+  public interface Resolver {
+    ServiceInterface resolve(ServiceImport wanted) throws NotFoundException;
+  }
+
+  /** There is no such service. */
+  public static final class NotFoundException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final String advice;
+
+    public NotFoundException(String message, String advice) {
+      super(message, null, false, false);
+      this.advice = advice;
+    }
+  }
+
+  /** Whether some arguments give the two one label. */
+  public boolean canMean(Header.Publication service) {
+    return label.equals(service.label())
+        || (service.suffixParameter() != Header.Publication.NO_SUFFIX && label.startsWith(service.label()))
+        || (suffixParameter != Header.Publication.NO_SUFFIX && service.label().startsWith(label));
+  }
+}

@@ -1,0 +1,144 @@
+package tollgate.compiler;
+
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.kernel.Formula;
+import tollgate.kernel.service.Binder;
+import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
+import tollgate.kernel.service.Type.Kind;
+import tollgate.syntax.Position;
+import tollgate.syntax.service.Node;
+import tollgate.syntax.service.Node.Name;
+
+/** One call of a function on stacks. The machine takes them from places, so others get a local. */
+final class Stacks {
+  private final Body body;
+  private final Node.Call call;
+  private final List<Node> arguments;
+  private final Fallback fallback;
+  private final List<Term> temporaries = new ArrayList<>();
+
+  Stacks(Body body, Node.Call call, List<Node> arguments, Fallback fallback) {
+    this.body = body;
+    this.call = call;
+    this.arguments = arguments;
+    this.fallback = fallback;
+  }
+
+  Value compile() {
+    if (!List.of("count", "home").contains(call.name())) {
+      body.effects.change(call, "`" + call.name() + "`");
+    }
+    Value value = body.frame.scoped(this::operation);
+    return new Value(Terms.sequence(temporaries, value.term()), value.type());
+  }
+
+  private Value operation() {
+    return switch (call.name()) {
+      case "count" -> new Value(apply(Primitive.COUNT, lookedAt()).with(null), SourceType.NAT);
+      case "home" -> fallback.optional(call, "`home` of an empty stack", SourceType.ADDRESS, apply(Primitive.HOME, lookedAt()));
+      case "split" -> split();
+      case "refund" -> Value.statement(Terms.dropped(Terms.apply(call, Primitive.MOVE, moved(place(0), 0))));
+      case "join" -> join();
+      case "rehome", "deposit" -> handOver();
+      case "draw" -> draw();
+      default -> collect();
+    };
+  }
+
+  private Fallback.Operation apply(Primitive op, Term... operands) {
+    return otherwise -> new Term.Apply(Terms.at(call), op, List.of(operands), otherwise);
+  }
+
+  private Variable.Single place(int index) {
+    Node node = arguments.get(index);
+    if (body.variables.find(node) instanceof Variable.Single stack && stack.type().is(Kind.STACK)) { body.variables.requireFilled(stack, node.at());
+      return stack;
+    }
+    Value value = body.expressions.value(node, SourceType.TOKENS);
+    if (!value.type().is(Kind.STACK)) {
+      Expressions.requireMatch(value.type(), SourceType.TOKENS, node.at());
+    }
+    Term.Local held = body.frame.newSlot(node.at());
+    temporaries.add(new Term.Let(new Binder.Bind(held.slot()), value.term()));
+    return new Variable.Single("", value.type(), node.at(), held, Variable.Access.CONSTANT);
+  }
+
+  /** The first argument, which keeps its tokens or the rest of them. */
+  private Variable.Single named() {
+    Variable.Single stack = place(0);
+    if (stack.name().isEmpty()) {
+      throw Rejected.stack(stack.at(), "this stack has no name, so it would be dropped after `" + call.name() + "`", "Name it first: `let pay = ...`.");
+    }
+    return stack;
+  }
+
+  private Term lookedAt() {
+    Variable.Single stack = named();
+    body.frame.moves.read(stack, arguments.getFirst().at());
+    return stack.place();
+  }
+
+  private Term moved(Variable.Single stack, int index) {
+    if (!stack.name().isEmpty()) {
+      body.frame.moves.move(stack, arguments.get(index).at());
+    }
+    return stack.place();
+  }
+
+  private Value split() {
+    Variable.Single stack = named();
+    Term amount = body.expect(arguments.getLast(), SourceType.NAT);
+    body.frame.moves.takeFrom(stack, arguments.getFirst().at());
+    return fallback.required(call, "the stack has too few", stack.type(), apply(Primitive.SPLIT, stack.place(), amount));
+  }
+
+  private Value join() {
+    Variable.Single first = place(0);
+    Variable.Single second = place(1);
+    SourceType type = Expressions.union(first.type(), second.type(), arguments.get(1).at());
+    Term home = body.expect(arguments.getLast(), SourceType.ADDRESS);
+    return unlessFrozen(first, type, apply(Primitive.JOIN, moved(first, 0), moved(second, 1), home));
+  }
+
+  private Value handOver() {
+    Variable.Single stack = place(0);
+    Term address = body.expect(arguments.getLast(), SourceType.ADDRESS);
+    return call.name().equals("deposit")
+        ? unlessFrozen(stack, SourceType.UNIT, apply(Primitive.DEPOSIT, moved(stack, 0), address))
+        : unlessFrozen(stack, stack.type(), apply(Primitive.REHOME, moved(stack, 0), address));
+  }
+
+  /** No one can freeze the token, so paying it never fails. */
+  private Value unlessFrozen(Variable.Single stack, SourceType result, Fallback.Operation operation) {
+    return stack.type().bound() == Type.TOKEN
+        ? new Value(operation.with(null), result)
+        : fallback.optional(call, "paying an asset with no `else`", result, operation);
+  }
+
+  private Value draw() {
+    if (!body.mayDraw) {
+      throw Rejected.of("draw-repeats", call.at(), "a purse is drawn on only once, when the deployment is accepted",
+          "A method takes its tokens as a `Stack` parameter. For a loop, draw the total before it and `split` that.");
+    }
+    if (!(arguments.getFirst() instanceof Name name)) {
+      throw Rejected.invalid(call.at(), "`draw` takes the name of a purse", "Declare `purse wallet`, and write `draw(wallet, amount)`.");
+    }
+    int purse = body.globals.purse(name);
+    Position at = arguments.getLast().at();
+    Formula amount = body.expressions.of(arguments.getLast(), SourceType::isNumber, "an amount").formula();
+    if (amount == null || (amount instanceof Formula.Literal(long tokens) && tokens < 0)) {
+      throw Rejected.of("draw-amount", at, "a draw's amount must be a natural number that is known before the code runs",
+          "Build it from parameters and numbers with + - * / %, max, length and sum. Or draw the most that is needed: what is left goes home.");
+    }
+    SourceType type = body.globals.types.stack(call.asset());
+    return new Value(Terms.apply(call, Primitive.MOVE, new Term.Local(body.globals.draws.add(purse, amount, type, at))), type);
+  }
+
+  private Value collect() {
+    Value asset = call.asset() == null ? Value.TOKEN : body.globals.types.asset(call.asset());
+    return new Value(Terms.apply(call, Primitive.COLLECT, asset.term()), body.globals.types.stack(call.asset()));
+  }
+}
