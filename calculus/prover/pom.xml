@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>tollgate</groupId>
+      <artifactId>tollgate-service-compiler</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tollgate</groupId>
       <artifactId>tollgate-kernel</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,9 @@
 package tollgate.prover;
 
+import tollgate.kernel.Limits;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+
 /**
  * How to prove.
  *
@@ -11,6 +15,9 @@ package tollgate.prover;
 public record Options(
     Imports imports, boolean allowsFaults, boolean attachesSource, boolean acceptsTolls) {
   public static final Options DEFAULT = new Options(Imports.NONE, false, true, false);
+
+  /** A deployment has room for its arguments and signatures beside a program of this size. */
+  private static final int BYTES_WITH_SOURCE_MAX = Limits.PROGRAM_BYTES_MAX / 2;
 
   public Options withImports(Imports others) {
     return new Options(others, allowsFaults, attachesSource, acceptsTolls);
@@ -26,5 +33,16 @@ public record Options(
 
   public Options acceptingTolls() {
     return new Options(imports, allowsFaults, attachesSource, true);
+  }
+
+  byte[] encode(Program bare, String source) {
+    if (attachesSource) {
+      String plain = source.replace("\uFEFF", "").replace("\r\n", "\n");
+      byte[] bytes = ProgramCodec.encode(bare.withSource(plain));
+      if (bytes.length <= BYTES_WITH_SOURCE_MAX) {
+        return bytes;
+      }
+    }
+    return ProgramCodec.encode(bare);
   }
 }

@@ -5,6 +5,7 @@ import tollgate.prover.draft.Places;
 import tollgate.syntax.Parser;
 import tollgate.syntax.Source;
 import tollgate.syntax.SyntaxException;
+import tollgate.syntax.service.ServiceParser;
 
 /** Source text to a checked program, or to the reason why not. */
 public final class Prover {
@@ -17,6 +18,9 @@ public final class Prover {
   public static Attempt prove(String source, Options options) {
     return DeepStack.call(
         () -> {
+          if (ServiceParser.recognizes(source)) {
+            return new ServiceProver(options).prove(source);
+          }
           Attempt attempt = attempt(source, new Linker(options, new Linker.Library()));
           return attempt instanceof Proof proof && options.imports().hasLedger()
               ? marked(proof, source, options)

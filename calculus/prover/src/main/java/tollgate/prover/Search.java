@@ -15,7 +15,6 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Program;
@@ -58,9 +57,6 @@ import tollgate.syntax.Source;
  * then the {@link Tactic}s.
  */
 final class Search {
-
-  /** A deployment has room for its arguments and signatures beside a program of this size. */
-  private static final int BYTES_WITH_SOURCE_MAX = Limits.PROGRAM_BYTES_MAX / 2;
 
   /** Each loop that turns out too long to unroll costs a lowering of the whole source. */
   private static final int LOOSE_ROUTES_MAX = 4;
@@ -364,14 +360,7 @@ final class Search {
   }
 
   private byte[] encode(Program bare) {
-    if (options.attachesSource()) {
-      String plain = text.replace("\uFEFF", "").replace("\r\n", "\n");
-      byte[] bytes = ProgramCodec.encode(bare.withSource(plain));
-      if (bytes.length <= BYTES_WITH_SOURCE_MAX) {
-        return bytes;
-      }
-    }
-    return ProgramCodec.encode(bare);
+    return options.encode(bare, text);
   }
 
   private static Objection objection(Refusal refusal) {

@@ -1,13 +1,21 @@
 package tollgate.prover;
 
+import java.util.List;
+
 /**
  * Why a source has no proof.
  *
  * @param code stable, such as {@code syntax}, {@code unbounded} or {@code caller-can-fault}
  * @param advice what to change, or empty
+ * @param others the further errors of a service or a block, in the order of the text
  */
-public record Unproved(String code, String message, int line, int column, String advice)
+public record Unproved(
+    String code, String message, int line, int column, String advice, List<Unproved> others)
     implements Attempt {
+  public Unproved(String code, String message, int line, int column, String advice) {
+    this(code, message, line, column, advice, List.of());
+  }
+
   @Override
   public String toString() {
     return line + ":" + column + ": " + message + (advice.isEmpty() ? "" : ". " + advice);

@@ -26,7 +26,10 @@ final class Branches {
     var afterThen = moves.snapshot();
     moves.restore(before);
     SourceType hint = use.hint() != null ? use.hint() : first.map(Value::type).orElse(null);
-    Value otherwise = other == null ? Value.UNIT : body.statements.block(other, new Statements.Use(use.isWanted(), hint));
+    Value otherwise =
+        other == null
+            ? Value.UNIT
+            : body.statements.block(other, new Statements.Use(use.isWanted(), hint));
     Value then = first.orElseThrow(Rejected::silently);
     SourceType type = otherwise.type();
     if (otherwise.exits()) {
@@ -41,7 +44,8 @@ final class Branches {
   }
 
   Value loop(Node.Each node, Statements.Use use) {
-    Optional<Value> list = body.errors.attempt(() -> body.expressions.of(node.list(), Kind.LIST, "a list"));
+    Optional<Value> list =
+        body.errors.attempt(() -> body.expressions.of(node.list(), Kind.LIST, "a list"));
     SourceType hint = use.hint() != null && use.hint().is(Kind.LIST) ? use.hint().item() : null;
     var before = body.frame.moves.snapshot();
     boolean mayDraw = body.mayDraw;
@@ -53,7 +57,12 @@ final class Branches {
           body.frame.scoped(
               () -> {
                 if (!body.errors.passes(
-                    () -> binder.add(body.variables.bind(node.pattern(), list.orElseThrow(Rejected::silently).type().item(), Variable.Access.CONSTANT)))) {
+                    () ->
+                        binder.add(
+                            body.variables.bind(
+                                node.pattern(),
+                                list.orElseThrow(Rejected::silently).type().item(),
+                                Variable.Access.CONSTANT)))) {
                   body.variables.excuse(node.pattern());
                 }
                 return body.statements.block(node.body(), new Statements.Use(use.isWanted(), hint));
@@ -65,21 +74,25 @@ final class Branches {
       body.frame.moves.requireNoneSince(before);
     }
     body.frame.moves.restore(before);
- body.frame.unread.clear(); // The next turn may read them.
- Value items = list.filter(_ -> !binder.isEmpty()).orElseThrow(Rejected::silently);
+    body.frame.unread.clear(); // The next turn may read them.
+    Value items = list.filter(_ -> !binder.isEmpty()).orElseThrow(Rejected::silently);
     int limit = items.type().bound();
     boolean collects = !turn.type().isUnit();
     return new Value(
-        new Term.Each(Terms.at(node), items.term(), limit, binder.getFirst(), turn.term(), collects),
+        new Term.Each(
+            Terms.at(node), items.term(), limit, binder.getFirst(), turn.term(), collects),
         collects ? TypeNames.list(turn.type(), limit, node.at()) : SourceType.UNIT);
   }
 
   Value attempt(Node.Else node) {
     Fallback fallback = new Fallback(body, node.fallback());
-    Optional<Value> value = body.errors.attempt(() -> body.expressions.fallible(node.attempt(), fallback));
-    if (value.isPresent() && !fallback.isTaken()) {
+    int rejections = body.errors.rejections();
+    Optional<Value> value =
+        body.errors.attempt(() -> body.expressions.fallible(node.attempt(), fallback));
+    if (body.errors.rejections() == rejections && !fallback.isTaken()) {
       throw Rejected.invalid(
-          node.at(), "what stands before this `else` cannot fail, so the `else` would never run",
+          node.at(),
+          "what stands before this `else` cannot fail, so the `else` would never run",
           "Put brackets round the part that can: `(table.get(key) else 0) + 1`. To stop at 0, write `max(a - b, 0)`. To test, write `require ... else \"why\"`. Nothing catches a method's abort.");
     }
     return value.orElseThrow(Rejected::silently);

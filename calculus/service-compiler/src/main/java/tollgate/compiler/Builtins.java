@@ -53,7 +53,8 @@ final class Builtins {
     this.body = body;
     this.call = call;
     this.fallback = fallback;
-    this.arguments = Stream.concat(Stream.ofNullable(call.receiver()), call.arguments().stream()).toList();
+    this.arguments =
+        Stream.concat(Stream.ofNullable(call.receiver()), call.arguments().stream()).toList();
   }
 
   static boolean has(String name) {
@@ -75,7 +76,9 @@ final class Builtins {
   Value compile() {
     String name = call.name();
     if (!takes(name, arguments.size())) {
-      throw has(name) ? Calls.wrongCount(call, usages(name).collect(Collectors.joining("` or `"))) : unknown();
+      throw has(name)
+          ? Calls.wrongCount(call, usages(name).collect(Collectors.joining("` or `")))
+          : unknown();
     }
     return switch (name) {
       case "now" -> apply(Primitive.NOW, SourceType.INT);
@@ -105,14 +108,21 @@ final class Builtins {
       var _ = body.value(call.receiver());
     }
     if (List.of("mint", "burn", "freeze", "address").contains(name)) {
-      return Rejected.of("unsupported", call.at(), "`" + name + "` is not available",
+      return Rejected.of(
+          "unsupported",
+          call.at(),
+          "`" + name + "` is not available",
           "Keep other assets' balances in a table. For a service's address, give it a view that returns `self()`.");
     }
     return body.errors.unknown(
-        call.at(), "method or function", name,
+        call.at(),
+        "method or function",
+        name,
         name.equals("deployer")
             ? "Declare `purse owner` at the top, which is the first signer's address by default."
-            : "The functions are " + USAGES.keySet().stream().sorted().collect(Collectors.joining(", ")) + ".");
+            : "The functions are "
+                + USAGES.keySet().stream().sorted().collect(Collectors.joining(", "))
+                + ".");
   }
 
   private Value apply(Primitive op, SourceType result, Term... operands) {
@@ -124,13 +134,19 @@ final class Builtins {
   }
 
   private Value ofBytes(Primitive op, SourceType result) {
-    return apply(op, result, arguments.stream().map(it -> body.expect(it, SourceType.ANY_BYTES)).toArray(Term[]::new));
+    return apply(
+        op,
+        result,
+        arguments.stream().map(it -> body.expect(it, SourceType.ANY_BYTES)).toArray(Term[]::new));
   }
 
   private Value ofService() {
     String name = call.name();
     if (!body.globals.isService) {
-      throw Rejected.invalid(call.at(), "only a service has `" + name + "`", "In a block, a purse's name is its address.");
+      throw Rejected.invalid(
+          call.at(),
+          "only a service has `" + name + "`",
+          "In a block, a purse's name is its address.");
     }
     if (name.equals("self")) {
       return apply(Primitive.SELF, SourceType.ADDRESS);
@@ -138,21 +154,34 @@ final class Builtins {
       body.effects.askCaller(call, "`caller()`");
       return apply(Primitive.CALLER, SourceType.ADDRESS);
     } else if (!body.globals.hasEnd) {
-      throw Rejected.invalid(call.at(), "this service never ends", "Declare it with `ends by TIME to HEIR`.");
+      throw Rejected.invalid(
+          call.at(), "this service never ends", "Declare it with `ends by TIME to HEIR`.");
     } else if (name.equals("endsAt")) {
       return apply(Primitive.ENDS_AT, SourceType.INT);
     }
     body.effects.change(call, "`endAt`");
-    return apply(Primitive.END_AT, SourceType.UNIT, body.expect(arguments.getFirst(), SourceType.INT));
+    return apply(
+        Primitive.END_AT, SourceType.UNIT, body.expect(arguments.getFirst(), SourceType.INT));
   }
 
   private Value emit() {
     body.effects.change(call, "`emit`");
     if (arguments.size() == 1) {
-      return apply(Primitive.ANNOUNCE, SourceType.UNIT, body.expressions.data(arguments.getFirst(), null).term());
+      return apply(
+          Primitive.ANNOUNCE,
+          SourceType.UNIT,
+          body.expressions.data(arguments.getFirst(), null).term());
     }
-    Term address = first(it -> it.is(Kind.ADDRESS), "the address to tell (several values go in one tuple: `emit((a, b))`)").term();
-    return apply(Primitive.EMIT, SourceType.UNIT, address, body.expressions.data(arguments.getLast(), null).term());
+    Term address =
+        first(
+                it -> it.is(Kind.ADDRESS),
+                "the address to tell (several values go in one tuple: `emit((a, b))`)")
+            .term();
+    return apply(
+        Primitive.EMIT,
+        SourceType.UNIT,
+        address,
+        body.expressions.data(arguments.getLast(), null).term());
   }
 
   private Value extreme() {
@@ -160,25 +189,34 @@ final class Builtins {
     Value b = body.expressions.expect(arguments.getLast(), SourceType.WIDE);
     return call.name().equals("min")
         ? apply(Primitive.MIN, SourceType.WIDE, a.term(), b.term())
-        : apply(Primitive.MAX, SourceType.WIDE, a.term(), b.term()).withFormula(Operators.formula(Formula.Operator.MAX, a, b));
+        : apply(Primitive.MAX, SourceType.WIDE, a.term(), b.term())
+            .withFormula(Operators.formula(Formula.Operator.MAX, a, b));
   }
 
   /** A loop, which is also a formula if the list is a parameter. */
   private Value sum() {
     Value list = first(it -> it.is(Kind.LIST), "a list");
-    int column = arguments.size() == 1 ? Header.Amount.Sum.WHOLE_ROW : summedColumn(list.type().item());
+    int column =
+        arguments.size() == 1 ? Header.Amount.Sum.WHOLE_ROW : summedColumn(list.type().item());
     SourceType item = column < 0 ? list.type().item() : list.type().item().parts().get(column);
     if (!item.isNumber()) {
-      throw Rejected.type(call.at(), "`sum` adds numbers, not " + item, "For one column of rows, write `sum(rows, 1)`, counting from 0.");
+      throw Rejected.type(
+          call.at(),
+          "`sum` adds numbers, not " + item,
+          "For one column of rows, write `sum(rows, 1)`, counting from 0.");
     }
     Term loop = body.frame.scoped(() -> summed(list, column));
     return new Value(loop, SourceType.WIDE)
-        .withFormula(list.term() instanceof Term.Input(int parameter) && item.is(Kind.NAT) ? new Header.Amount.Sum(parameter, column) : null);
+        .withFormula(
+            list.term() instanceof Term.Input(int parameter) && item.is(Kind.NAT)
+                ? new Header.Amount.Sum(parameter, column)
+                : null);
   }
 
   private int summedColumn(SourceType row) {
     Node column = arguments.getLast();
-    String name = column instanceof Name it ? it.text() : String.valueOf(body.value(column).number());
+    String name =
+        column instanceof Name it ? it.text() : String.valueOf(body.value(column).number());
     return Variables.indexOf(new Node.Column(column.at(), column, name), row);
   }
 
@@ -194,20 +232,32 @@ final class Builtins {
     Term.Local total = body.frame.newSlot(call.at());
     Term.Local item = body.frame.newSlot(call.at());
     Term addend = column < 0 ? item : new Term.Select(item, column);
-    Term turn = new Term.Assign(Terms.at(call), total, Terms.apply(call, Primitive.ADD, total, addend));
+    Term turn =
+        new Term.Assign(Terms.at(call), total, Terms.apply(call, Primitive.ADD, total, addend));
     terms.add(new Term.Let(new Binder.Bind(total.slot()), Value.of(0).term()));
-    terms.add(new Term.Each(Terms.at(call), items, list.type().bound(), new Binder.Bind(item.slot()), turn, false));
+    terms.add(
+        new Term.Each(
+            Terms.at(call), items, list.type().bound(), new Binder.Bind(item.slot()), turn, false));
     return Terms.sequence(terms, total);
   }
 
   private Value length() {
- Value of = first(SourceType::hasLength, "a list, a text or bytes");
- return apply(Primitive.LENGTH, SourceType.NAT, of.term()).withFormula(of.term() instanceof Term.Input(int index) && of.type().is(Kind.LIST) ? new Formula.Input(index) : null);
-}
+    Value of = first(SourceType::hasLength, "a list, a text or bytes");
+    return apply(Primitive.LENGTH, SourceType.NAT, of.term())
+        .withFormula(
+            of.term() instanceof Term.Input(int index) && of.type().is(Kind.LIST)
+                ? new Formula.Input(index)
+                : null);
+  }
 
-private Value slice() {
+  private Value slice() {
     Value whole = first(it -> it.is(Kind.LIST) || it.is(Kind.BYTES), "a list or bytes");
-    return apply(Primitive.SLICE, whole.type(), whole.term(), body.expect(arguments.get(1), SourceType.WIDE), body.expect(arguments.get(2), SourceType.WIDE));
+    return apply(
+        Primitive.SLICE,
+        whole.type(),
+        whole.term(),
+        body.expect(arguments.get(1), SourceType.WIDE),
+        body.expect(arguments.get(2), SourceType.WIDE));
   }
 
   private Value contains() {
@@ -218,7 +268,10 @@ private Value slice() {
   }
 
   private Value text() {
-    Value value = first(it -> it.isNumber() || it.is(Kind.BOOL) || it.is(Kind.BYTES) || it.is(Kind.TEXT), "a number, a Bool or bytes (an address goes in an event as it is)");
+    Value value =
+        first(
+            it -> it.isNumber() || it.is(Kind.BOOL) || it.is(Kind.BYTES) || it.is(Kind.TEXT),
+            "a number, a Bool or bytes (an address goes in an event as it is)");
     int length =
         switch (value.type().erased().kind()) {
           case TEXT -> value.type().bound();
@@ -232,7 +285,8 @@ private Value slice() {
   private Value encoded() {
     if (call.name().equals("toUtf8Bytes")) {
       Value text = first(it -> it.is(Kind.TEXT), "a text");
-      return apply(Primitive.TO_UTF8_BYTES, SourceType.of(Type.bytes(text.type().bound())), text.term());
+      return apply(
+          Primitive.TO_UTF8_BYTES, SourceType.of(Type.bytes(text.type().bound())), text.term());
     }
     Value value = body.expressions.data(arguments.getFirst(), null);
     // A node of 8 bytes takes up to 11 in the encoding.
@@ -242,11 +296,15 @@ private Value slice() {
 
   static Value decoded(String form, Node node) {
     if (!(node instanceof Node.Text(Position at, String text))) {
-      throw Rejected.invalid(node.at(), "`" + form + "` reads only a text in quotes", "Take an `Address` or `Bytes<n>` as a parameter.");
+      throw Rejected.invalid(
+          node.at(),
+          "`" + form + "` reads only a text in quotes",
+          "Take an `Address` or `Bytes<n>` as a parameter.");
     }
     if (form.equals("hexToBytes")) {
       if (!text.matches("(?:\\p{XDigit}{2})*+")) {
-        throw Rejected.invalid(at, "this is not hexadecimal", "Write pairs of the digits 0 to 9 and a to f.");
+        throw Rejected.invalid(
+            at, "this is not hexadecimal", "Write pairs of the digits 0 to 9 and a to f.");
       }
       return Value.bytes(Bytes.fromHex(text).array(), SourceType.of(Type.bytes(text.length() / 2)));
     }

@@ -21,10 +21,14 @@ final class Calls {
     ImportedService service = body.globals.imports.get(receiver);
     Globals.Table table = body.globals.tables.get(receiver);
     if (call.speaker() != null && (service == null || body.globals.isService)) {
-      throw Rejected.invalid(call.speaker().at(), "only an `atomic` block's call of a service speaks for a purse", "Leave out the `as`.");
+      throw Rejected.invalid(
+          call.speaker().at(),
+          "only an `atomic` block's call of a service speaks for a purse",
+          "Leave out the `as`.");
     }
     if (call.asset() != null && !List.of("draw", "collect").contains(call.name())) {
-      throw Rejected.invalid(call.asset().at(), "`" + call.name() + "` takes no asset", "Leave out the `<...>`.");
+      throw Rejected.invalid(
+          call.asset().at(), "`" + call.name() + "` takes no asset", "Leave out the `<...>`.");
     }
     if (service != null) {
       return invoke(service, call);
@@ -32,8 +36,11 @@ final class Calls {
     if (table != null) {
       return new Rows(body, table, call, fallback).compile();
     }
-    Declaration.Method own = call.receiver() == null ? body.globals.methods.declared.get(call.name()) : null;
-    return own != null && !meansBuiltin(call, own) ? own(own, call) : new Builtins(body, call, fallback).compile();
+    Declaration.Method own =
+        call.receiver() == null ? body.globals.methods.declared.get(call.name()) : null;
+    return own != null && !meansBuiltin(call, own)
+        ? own(own, call)
+        : new Builtins(body, call, fallback).compile();
   }
 
   /** A method may be called {@code deposit} or {@code refund}, if its arguments tell it apart. */
@@ -45,11 +52,15 @@ final class Calls {
     if (own.parameters().size() != count || body.globals.methods.isBeingCompiled(call.name())) {
       return true;
     }
-    if (Builtins.startsWithStack(call.name()) && !body.globals.types.resolve(own.parameters().getFirst().type()).is(Kind.STACK)) {
+    if (Builtins.startsWithStack(call.name())
+        && !body.globals.types.resolve(own.parameters().getFirst().type()).is(Kind.STACK)) {
       Variable first = body.variables.find(call.arguments().getFirst());
       return first != null && first.type().is(Kind.STACK);
     }
-    throw Rejected.invalid(call.at(), "`" + call.name() + "` may mean the method or the built-in function", "Rename the method.");
+    throw Rejected.invalid(
+        call.at(),
+        "`" + call.name() + "` may mean the method or the built-in function",
+        "Rename the method.");
   }
 
   private Value own(Declaration.Method declared, Node.Call call) {
@@ -60,46 +71,70 @@ final class Calls {
       body.effects.change(call, "the method `" + call.name() + "`");
       body.frame.moves.fillCells();
     }
-    return new Value(new Term.Call(Terms.at(call), method.index(), arguments), method.type().result());
+    return new Value(
+        new Term.Call(Terms.at(call), method.index(), arguments), method.type().result());
   }
 
   private Value invoke(ImportedService service, Node.Call call) {
     MethodType method = service.offers().methods.get(call.name());
     if (method == null) {
-      throw Rejected.of("unbound-variable", call.at(),
+      throw Rejected.of(
+          "unbound-variable",
+          call.at(),
           "`%s` has no public method or view `%s`".formatted(service.source().name(), call.name()),
           "It has " + service.offers().methods.keySet() + ".");
     }
     int purse = call.speaker() == null ? body.speaker : body.globals.purse(call.speaker());
     if (!method.signature().isView()) {
       if (purse == Term.Invoke.NO_PURSE && !body.globals.isService) {
-        throw Rejected.of("no-caller", call.at(), "a block that speaks for no one may call only views", "Declare `purse wallet`, and write `atomic as wallet { ... }`.");
+        throw Rejected.of(
+            "no-caller",
+            call.at(),
+            "a block that speaks for no one may call only views",
+            "Declare `purse wallet`, and write `atomic as wallet { ... }`.");
       }
       body.effects.change(call, "the method `" + call.name() + "`");
     }
     body.effects.mayAbort(call, "a call of another service");
     List<Term> arguments = arguments(call, method);
-    return new Value(new Term.Invoke(Terms.at(call), service.index(), service.assume(method.signature()), purse, arguments), method.result());
+    return new Value(
+        new Term.Invoke(
+            Terms.at(call), service.index(), service.assume(method.signature()), purse, arguments),
+        method.result());
   }
 
   Value timer(Node.Timer timer) {
     Node.Call call = timer.call();
     Declaration.Method declared = body.globals.methods.declared.get(call.name());
     if (declared == null || call.receiver() != null || call.speaker() != null) {
-      throw body.errors.unknown(call.at(), "method of this service called", call.name(), "A timer runs one of those: put this in a `private method`.");
+      throw body.errors.unknown(
+          call.at(),
+          "method of this service called",
+          call.name(),
+          "A timer runs one of those: put this in a `private method`.");
     }
     Methods.Compiled method = body.globals.methods.get(declared, call.at());
     String where = "the timer of line " + timer.at().line();
     method.effects().refuseCallers(body.errors, where, "Pass the address as an argument.");
     if (!timer.mayAbort()) {
-      method.effects().refuseAborts(body.errors, where, " To let it abort, write `try " + call.name() + "(...) at ...`.");
+      method
+          .effects()
+          .refuseAborts(
+              body.errors, where, " To let it abort, write `try " + call.name() + "(...) at ...`.");
     }
     body.effects.change(timer, "setting a timer");
     if (body.globals.hasEnd) {
       body.effects.mayAbort(timer, "a timer that is past the latest end");
     }
     List<Term> arguments = arguments(call, method.type());
-    return Value.statement(new Term.Schedule(Terms.at(timer), method.index(), arguments, body.expect(timer.time(), SourceType.INT), null, null));
+    return Value.statement(
+        new Term.Schedule(
+            Terms.at(timer),
+            method.index(),
+            arguments,
+            body.expect(timer.time(), SourceType.INT),
+            null,
+            null));
   }
 
   private List<Term> arguments(Node.Call call, MethodType method) {
@@ -107,10 +142,15 @@ final class Calls {
     if (call.arguments().size() != count) {
       throw wrongCount(call, method.toString());
     }
-    return IntStream.range(0, count).mapToObj(i -> body.expect(call.arguments().get(i), method.parameters().get(i))).toList();
+    return IntStream.range(0, count)
+        .mapToObj(i -> body.expect(call.arguments().get(i), method.parameters().get(i)))
+        .toList();
   }
 
   static Rejected wrongCount(Node.Call call, String usage) {
-    return Rejected.type(call.at(), "`" + call.name() + "` has the wrong number of arguments", "Write `" + usage + "`.");
+    return Rejected.type(
+        call.at(),
+        "`" + call.name() + "` has the wrong number of arguments",
+        "Write `" + usage + "`.");
   }
 }

@@ -10,7 +10,8 @@ public sealed interface Compilation {
    *
    * @param offers none of its methods, if it is a block
    */
-  record Compiled(Program program, List<ServiceImport> imports, ServiceInterface offers) implements Compilation {}
+  record Compiled(Program program, List<ServiceImport> imports, ServiceInterface offers)
+      implements Compilation {}
 
   /** One or more errors, in the order of the text. */
   record Failed(List<Diagnostic> errors) implements Compilation {}

@@ -38,7 +38,8 @@ final class Declarations {
         case Declaration.Import it -> globals.declare(it.name(), () -> imported(it));
         case Declaration.Cell it -> globals.declare(it.name(), () -> cell(it));
         case Declaration.Table it -> globals.declare(it.name(), () -> table(it));
-        case Declaration.Method it when it.kind() != Declaration.Kind.START && it.kind() != Declaration.Kind.END ->
+        case Declaration.Method it
+            when it.kind() != Declaration.Kind.START && it.kind() != Declaration.Kind.END ->
             globals.errors.passes(() -> globals.methods.declare(it));
         default -> {}
       }
@@ -50,11 +51,17 @@ final class Declarations {
     Globals.requireRoom(index, Limits.HEADER_ENTRIES_MAX, "parameters", parameter.name().at());
     SourceType type = globals.types.resolve(parameter.type());
     if (type.has(Kind.STACK)) {
-      throw Rejected.stack(parameter.type().at(), "an argument cannot hold tokens", "Declare `param amount: Nat` and `purse wallet`, and write `draw(wallet, amount)`.");
+      throw Rejected.stack(
+          parameter.type().at(),
+          "an argument cannot hold tokens",
+          "Declare `param amount: Nat` and `purse wallet`, and write `draw(wallet, amount)`.");
     }
     boolean isInt = type.is(Kind.NAT) || type.is(Kind.INT);
     globals.parameters.put(parameter.name().text(), type);
-    globals.values.put(parameter.name().text(), new Value(new Term.Input(index), type).withFormula(isInt ? new Formula.Input(index) : null));
+    globals.values.put(
+        parameter.name().text(),
+        new Value(new Term.Input(index), type)
+            .withFormula(isInt ? new Formula.Input(index) : null));
   }
 
   private void purse(Name name) {
@@ -62,29 +69,40 @@ final class Declarations {
       throw Globals.payer(name);
     }
     Globals.requireRoom(globals.purses.size(), Limits.HEADER_ENTRIES_MAX, "purses", name.at());
-    globals.values.put(name.text(), new Value(new Term.Purse(globals.purses.size()), SourceType.ADDRESS));
+    globals.values.put(
+        name.text(), new Value(new Term.Purse(globals.purses.size()), SourceType.ADDRESS));
     globals.purses.add(name.text());
   }
 
   private void constant(Declaration.Constant constant) {
     Body body = new Body(globals, null, 0);
     int rejections = globals.errors.rejections();
-    Value value = constant.type() == null ? body.value(constant.value()) : body.expressions.expect(constant.value(), globals.types.resolve(constant.type()));
+    Value value =
+        constant.type() == null
+            ? body.value(constant.value())
+            : body.expressions.expect(constant.value(), globals.types.resolve(constant.type()));
     if (globals.errors.rejections() > rejections) {
       throw Rejected.silently();
     }
     if (!isFixed(value)) {
-      throw Rejected.invalid(constant.value().at(), "a constant is a literal, or short arithmetic on numbers and parameters", "Keep anything else in a `cell` or a `let`.");
+      throw Rejected.invalid(
+          constant.value().at(),
+          "a constant is a literal, or short arithmetic on numbers and parameters",
+          "Keep anything else in a `cell` or a `let`.");
     }
     globals.values.put(constant.name().text(), value);
   }
 
   private static boolean isFixed(Value value) {
-    return value.term() instanceof Term.Given || value.number() != null || (value.formula() != null && hasNoLocals(value.term()));
+    return value.term() instanceof Term.Given
+        || value.number() != null
+        || (value.formula() != null && hasNoLocals(value.term()));
   }
 
   private static boolean hasNoLocals(Term term) {
-    return term instanceof Term.Given || (term instanceof Term.Apply it && it.operands().stream().allMatch(Declarations::hasNoLocals));
+    return term instanceof Term.Given
+        || (term instanceof Term.Apply it
+            && it.operands().stream().allMatch(Declarations::hasNoLocals));
   }
 
   int suffixOf(Declaration.Label label) {
@@ -96,15 +114,24 @@ final class Declarations {
     if (value.term() instanceof Term.Input(int index) && value.type().is(Kind.TEXT)) {
       return index;
     }
-    throw globals.errors.unknown(suffix.at(), "String parameter", suffix.text(), "Only one can end a label: `param " + suffix.text() + ": String<64>`.");
+    throw globals.errors.unknown(
+        suffix.at(),
+        "String parameter",
+        suffix.text(),
+        "Only one can end a label: `param " + suffix.text() + ": String<64>`.");
   }
 
   private void imported(Declaration.Import declared) {
     Name name = declared.name();
     Globals.requireRoom(globals.imports.size(), ServiceLimits.FOOTPRINT_MAX, "imports", name.at());
-    ServiceImport source = new ServiceImport(name.text(), declared.label().text(), suffixOf(declared.label()), declared.file());
+    ServiceImport source =
+        new ServiceImport(
+            name.text(), declared.label().text(), suffixOf(declared.label()), declared.file());
     try {
-      globals.imports.put(name.text(), new ImportedService(globals.imports.size(), source, resolver.resolve(source), new ArrayList<>()));
+      globals.imports.put(
+          name.text(),
+          new ImportedService(
+              globals.imports.size(), source, resolver.resolve(source), new ArrayList<>()));
     } catch (ServiceImport.NotFoundException e) {
       throw Rejected.of("unknown-import", name.at(), String.valueOf(e.getMessage()), e.advice);
     }
@@ -114,20 +141,46 @@ final class Declarations {
     Name name = cell.name();
     Globals.requireRoom(globals.cells.size(), ServiceLimits.MEMBERS_MAX, "cells", name.at());
     SourceType type = globals.types.field(cell.type());
-    globals.cells.put(name.text(), new Variable.Single(name.text(), type, name.at(), new Term.Cell(globals.cells.size()), Variable.Access.DECLARED));
+    globals.cells.put(
+        name.text(),
+        new Variable.Single(
+            name.text(),
+            type,
+            name.at(),
+            new Term.Cell(globals.cells.size()),
+            Variable.Access.DECLARED));
     if (cell.first() == null && type.hasBlankAddress()) {
-      throw Rejected.invalid(name.at(), "`" + name.text() + "` would start as an address that no one owns", "Give it a first value, such as `= owner`.");
+      throw Rejected.invalid(
+          name.at(),
+          "`" + name.text() + "` would start as an address that no one owns",
+          "Give it a first value, such as `= owner`.");
     }
   }
 
   private void table(Declaration.Table table) {
     Name name = table.name();
     Globals.requireRoom(globals.tables.size(), ServiceLimits.MEMBERS_MAX, "tables", name.at());
-    Optional<SourceType> row = globals.errors.attempt(() -> globals.types.resolve(table.row()).within(ServiceLimits.ROW_BYTES_MAX, "row", table.row().at()));
-    SourceType key = globals.types.resolve(table.key()).within(ServiceLimits.KEY_BYTES_MAX, "key", table.key().at());
+    Optional<SourceType> row =
+        globals.errors.attempt(
+            () ->
+                globals
+                    .types
+                    .resolve(table.row())
+                    .within(ServiceLimits.ROW_BYTES_MAX, "row", table.row().at()));
+    SourceType key =
+        globals
+            .types
+            .resolve(table.key())
+            .within(ServiceLimits.KEY_BYTES_MAX, "key", table.key().at());
     if (key.has(Kind.STACK) || key.has(Kind.LIST)) {
-      throw Rejected.type(table.key().at(), "a key cannot hold a list or a stack", "Put that in the row, after the `->`.");
+      throw Rejected.type(
+          table.key().at(),
+          "a key cannot hold a list or a stack",
+          "Put that in the row, after the `->`.");
     }
-    globals.tables.put(name.text(), new Globals.Table(globals.tables.size(), name.text(), key, row.orElseThrow(Rejected::silently)));
+    globals.tables.put(
+        name.text(),
+        new Globals.Table(
+            globals.tables.size(), name.text(), key, row.orElseThrow(Rejected::silently)));
   }
 }

@@ -1,6 +1,5 @@
 package tollgate.compiler;
 
-
 /**
  * One error in a source.
  *

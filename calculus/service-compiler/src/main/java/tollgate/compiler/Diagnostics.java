@@ -47,7 +47,12 @@ final class Diagnostics {
   }
 
   boolean passes(Runnable work) {
-    return attempt(() -> { work.run(); return true; }).isPresent();
+    return attempt(
+            () -> {
+              work.run();
+              return true;
+            })
+        .isPresent();
   }
 
   void excuse(String name) {

@@ -28,7 +28,9 @@ final class Draws {
     Linear form =
         amount instanceof Formula.Literal(long tokens)
             ? Linear.of(tokens)
-            : new Linear(0, List.of(new Linear.Term(1, new Measure(input(amount, at), Measure.NONE, 0, true))));
+            : new Linear(
+                0,
+                List.of(new Linear.Term(1, new Measure(input(amount, at), Measure.NONE, 0, true))));
     all.add(new Header.Draw(purse, new Header.Amount.Money(form)));
     types.add(type.erased());
     return all.size() - 1;
@@ -60,7 +62,9 @@ final class Draws {
   private Formula withoutSums(Formula formula, Position at) {
     return switch (formula) {
       case Header.Amount.Sum _ -> new Formula.Input(input(formula, at));
-      case Formula.Binary it -> new Formula.Binary(it.operator(), withoutSums(it.left(), at), withoutSums(it.right(), at));
+      case Formula.Binary it ->
+          new Formula.Binary(
+              it.operator(), withoutSums(it.left(), at), withoutSums(it.right(), at));
       default -> formula;
     };
   }

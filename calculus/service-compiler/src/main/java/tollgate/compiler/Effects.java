@@ -27,9 +27,11 @@ final class Effects {
   }
 
   /** Whether a call gives its result and does nothing else. */
-boolean isPure() { return changes.isEmpty() && aborts.isEmpty(); }
+  boolean isPure() {
+    return changes.isEmpty() && aborts.isEmpty();
+  }
 
-/** A call has its method's effects. */
+  /** A call has its method's effects. */
   void include(Node.Call call, Effects callee) {
     String name = "`" + call.name() + "` (see line ";
     if (!callee.callers.isEmpty()) {
@@ -43,22 +45,34 @@ boolean isPure() { return changes.isEmpty() && aborts.isEmpty(); }
   void refuseChanges(Diagnostics errors) {
     for (Site site : changes) {
       errors.report(
-          Rejected.of("view-changes", site.at(), "a view changes nothing, but " + site.what() + " may",
+          Rejected.of(
+              "view-changes",
+              site.at(),
+              "a view changes nothing, but " + site.what() + " may",
               "Declare this a `method`. A helper that only reads can be a `private view`."));
     }
   }
 
   void refuseCallers(Diagnostics errors, String where, String advice) {
     for (Site site : callers) {
-      errors.report(Rejected.of("no-caller", site.at(), site.what() + " needs a caller, and " + where + " has none", advice));
+      errors.report(
+          Rejected.of(
+              "no-caller",
+              site.at(),
+              site.what() + " needs a caller, and " + where + " has none",
+              advice));
     }
   }
 
   void refuseAborts(Diagnostics errors, String where, String more) {
     for (Site site : aborts) {
       errors.report(
-          Rejected.of("may-abort", site.at(), site.what() + " can abort, which would undo " + where + " for good",
-              "Test with `if (...) { return }`, and give whatever can fail an `else return` or a value." + more));
+          Rejected.of(
+              "may-abort",
+              site.at(),
+              site.what() + " can abort, which would undo " + where + " for good",
+              "Test with `if (...) { return }`, and give whatever can fail an `else return` or a value."
+                  + more));
     }
   }
 }

@@ -48,7 +48,10 @@ final class Expressions {
       case Node.Return it -> body.statements.exit(it);
       case Node.Timer it -> body.calls.timer(it);
       case Node.Bound it ->
-          throw Rejected.invalid(it.at(), "`" + it.word() + "` has no meaning here", "Use it in a table's `first`, `takeFirst` or `rows`.");
+          throw Rejected.invalid(
+              it.at(),
+              "`" + it.word() + "` has no meaning here",
+              "Use it in a table's `first`, `takeFirst` or `rows`.");
       case Node.Broken _ -> throw Rejected.silently();
     };
   }
@@ -65,7 +68,10 @@ final class Expressions {
   Value value(Node node, @Nullable SourceType hint) {
     Value value = compile(node, new Statements.Use(true, hint));
     if (value.exits()) {
-      throw Rejected.invalid(node.at(), "this always returns or aborts, so it has no value", "Make it a statement of its own.");
+      throw Rejected.invalid(
+          node.at(),
+          "this always returns or aborts, so it has no value",
+          "Make it a statement of its own.");
     }
     return value;
   }
@@ -75,7 +81,8 @@ final class Expressions {
     Value value = value(node, hint);
     if (value.type().has(Kind.STACK)) {
       throw Rejected.stack(
-          node.at(), "a stack cannot be used as data",
+          node.at(),
+          "a stack cannot be used as data",
           "For its amount, write `count(stack)`. To add two, write `join(a, b, home)`.");
     }
     return value;
@@ -88,7 +95,8 @@ final class Expressions {
   Value of(Node node, Predicate<SourceType> isRight, String what) {
     Value value = data(node, null);
     if (!isRight.test(value.type())) {
-      throw Rejected.type(node.at(), "expected " + what + ", but found " + value.type().described(), "");
+      throw Rejected.type(
+          node.at(), "expected " + what + ", but found " + value.type().described(), "");
     }
     return value;
   }
@@ -119,14 +127,20 @@ final class Expressions {
     } else if ((term instanceof Term.Literal(Data data) && !type.erased().admits(data))
         || (term instanceof Term.WideLiteral && !type.is(Kind.WIDE))) {
       throw Rejected.type(
-          at, "this value does not fit " + type,
-          type.isNumber() ? "An Int may be negative, and a Wide has 256 bits." : "Raise the type's limit, which counts bytes of UTF-8.");
+          at,
+          "this value does not fit " + type,
+          type.isNumber()
+              ? "An Int may be negative, and a Wide has 256 bits."
+              : "Raise the type's limit, which counts bytes of UTF-8.");
     }
   }
 
   static void requireMatch(SourceType found, SourceType wanted, Position at) {
     if (!found.matches(wanted)) {
-      throw Rejected.type(at, "expected " + wanted.described() + ", but found " + found.described(), advice(found, wanted));
+      throw Rejected.type(
+          at,
+          "expected " + wanted.described() + ", but found " + found.described(),
+          advice(found, wanted));
     }
   }
 
@@ -141,7 +155,10 @@ final class Expressions {
       case TEXT -> "Make a text of a number with `toString(n)`.";
       case BYTES -> "Encode a value with `toByteArray(value)`, or a text with `toUtf8Bytes(text)`.";
       case ADDRESS -> "Use `caller()`, a purse, an `Address` parameter or \"tg1…\".";
-      case TUPLE -> wanted.isUnit() ? "Give a value on every path, or on none." : "Give every column, in the declared order.";
+      case TUPLE ->
+          wanted.isUnit()
+              ? "Give a value on every path, or on none."
+              : "Give every column, in the declared order.";
       default -> "Give a value of that type, or change the declaration.";
     };
   }
@@ -154,10 +171,13 @@ final class Expressions {
   private Value tuple(Node.Tuple node, @Nullable SourceType hint) {
     int size = node.items().size();
     if (size == 0) {
-      return hint != null && hint.is(Kind.STACK) ? new Value(new Term.Blank(hint.erased()), hint) : Value.UNIT;
+      return hint != null && hint.is(Kind.STACK)
+          ? new Value(new Term.Blank(hint.erased()), hint)
+          : Value.UNIT;
     }
     TypeNames.requireDistinct(node.names(), node.at());
-    SourceType wanted = hint != null && hint.is(Kind.TUPLE) && hint.parts().size() == size ? hint : null;
+    SourceType wanted =
+        hint != null && hint.is(Kind.TUPLE) && hint.parts().size() == size ? hint : null;
     List<Optional<Value>> tried = new ArrayList<>();
     for (int i = 0; i < size; i++) {
       Node item = node.items().get(i);
@@ -167,7 +187,8 @@ final class Expressions {
     List<Value> items = tried.stream().map(it -> it.orElseThrow(Rejected::silently)).toList();
     return new Value(
         Terms.apply(node, Primitive.TUPLE, items.stream().map(Value::term).toArray(Term[]::new)),
-        SourceType.tuple(node.names(), items.stream().map(Value::type).toList()).computed(node.at()));
+        SourceType.tuple(node.names(), items.stream().map(Value::type).toList())
+            .computed(node.at()));
   }
 
   /** Two addresses in the wrong order would pay the wrong party. */
@@ -176,9 +197,11 @@ final class Expressions {
     String label = tuple.names().get(index);
     String name = label.isEmpty() && item instanceof Name it ? it.text() : label;
     String column = wanted.names().get(index);
-    if (wanted.hasElsewhere(name, index) || !(label.isEmpty() || column.isEmpty() || label.equals(column))) {
+    if (wanted.hasElsewhere(name, index)
+        || !(label.isEmpty() || column.isEmpty() || label.equals(column))) {
       throw Rejected.type(
-          item.at(), "`%s` stands in the place of `%s` in %s".formatted(name, column, wanted),
+          item.at(),
+          "`%s` stands in the place of `%s` in %s".formatted(name, column, wanted),
           "Give the columns in the declared order. If you mean this, write `" + column + ": ...`.");
     }
     return wanted.parts().get(index);
@@ -187,7 +210,10 @@ final class Expressions {
   private Value list(Node.ListOf node, @Nullable SourceType hint) {
     if (node.items().isEmpty()) {
       if (hint == null) {
-        throw Rejected.type(node.at(), "this empty list has no type", "Write it like `var all: List<Nat, 16> = []`.");
+        throw Rejected.type(
+            node.at(),
+            "this empty list has no type",
+            "Write it like `var all: List<Nat, 16> = []`.");
       }
       SourceType type = SourceType.list(hint, 0);
       return new Value(new Term.Blank(type.erased()), type);

@@ -4,7 +4,9 @@ import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Term;
 import tollgate.syntax.service.Node;
 
-/** The {@code else} that follows an operation, if one does. The operation takes it if it can fail. */
+/**
+ * The {@code else} that follows an operation, if one does. The operation takes it if it can fail.
+ */
 final class Fallback {
   /** Makes the operation's term. */
   interface Operation {
@@ -33,7 +35,9 @@ final class Fallback {
     if (node == null) {
       body.errors.report(
           Rejected.of(
-              "missing-else", call.at(), "`" + call.name() + "` needs an `else`, for when " + when,
+              "missing-else",
+              call.at(),
+              "`" + call.name() + "` needs an `else`, for when " + when,
               "Follow it with `else abort \"why\"`, `else return` or `else` and a value. Inside a larger expression, use brackets: `(... else 0)`."));
     }
     return complete(type, operation);
@@ -54,7 +58,10 @@ final class Fallback {
     }
     Moves moves = body.frame.moves;
     var before = moves.snapshot();
-    Value other = type.isUnit() ? body.statements.statement(node) : body.expressions.compile(node, new Statements.Use(true, type));
+    Value other =
+        type.isUnit()
+            ? body.statements.statement(node)
+            : body.expressions.compile(node, new Statements.Use(true, type));
     if (other.exits()) {
       moves.restore(before);
       return new Value(operation.with(other.term()), type);
@@ -62,9 +69,11 @@ final class Fallback {
     moves.meet(before);
     if (!other.type().matches(type)) {
       throw Rejected.type(
-          node.at(), "this `else` gives " + other.type().described() + " in place of " + type.described(),
+          node.at(),
+          "this `else` gives " + other.type().described() + " in place of " + type.described(),
           "Give such a value, or leave with `return` or `abort \"why\"`.");
     }
-    return new Value(operation.with(other.term()), Expressions.union(type, other.type(), node.at()));
+    return new Value(
+        operation.with(other.term()), Expressions.union(type, other.type(), node.at()));
   }
 }

@@ -1,12 +1,12 @@
 package tollgate.compiler;
 
-import java.util.LinkedHashMap;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Formula;
@@ -26,12 +26,12 @@ final class Frame {
   final Map<Variable, Formula> formulas = new HashMap<>();
 
   /** Columns that have been assigned, and not read since. */
-final Map<Variable.Single, Position> unread = new LinkedHashMap<>();
+  final Map<Variable.Single, Position> unread = new LinkedHashMap<>();
 
-/** While a service starts: the cells whose first values are yet to come. */
-final Set<String> blankCells = new HashSet<>();
+  /** While a service starts: the cells whose first values are yet to come. */
+  final Set<String> blankCells = new HashSet<>();
 
-private final Globals globals;
+  private final Globals globals;
   private final Map<String, Local> locals = new HashMap<>();
   private final List<Variable.Single> stacks = new ArrayList<>();
   private int depth;
@@ -50,7 +50,9 @@ private final Globals globals;
   Term.Local newSlot(Position at) {
     if (slots >= Limits.SLOTS_MAX) {
       throw Rejected.tooLarge(
-          at, "over " + Limits.SLOTS_MAX + " locals are in scope", "Move a part to a private method.");
+          at,
+          "over " + Limits.SLOTS_MAX + " locals are in scope",
+          "Move a part to a private method.");
     }
     return new Term.Local(slots++);
   }
@@ -85,13 +87,15 @@ private final Globals globals;
     try {
       T result = code.get();
       if (globals.errors.rejections() == rejections) {
-        stacks.subList(firstStack, stacks.size()).forEach(this::requireUsed); requireRead(firstSlot);
+        stacks.subList(firstStack, stacks.size()).forEach(this::requireUsed);
+        requireRead(firstSlot);
       }
       return result;
     } finally {
       depth--;
       if (slots > firstSlot) {
-        locals.values().removeIf(it -> it.depth() > depth); unread.keySet().removeIf(it -> it.slot() >= firstSlot);
+        locals.values().removeIf(it -> it.depth() > depth);
+        unread.keySet().removeIf(it -> it.slot() >= firstSlot);
       }
       slots = firstSlot;
       while (stacks.size() > firstStack) {
@@ -101,17 +105,26 @@ private final Globals globals;
   }
 
   private void requireRead(int firstSlot) {
- unread.forEach((column, at) -> { if (column.slot() >= firstSlot) {
-   globals.errors.report(Rejected.invalid(at, "this changes only a copy: `" + column.name() + "` is never used again", "Write the row back with `table.put(key, row)`."));
- }});
-}
+    unread.forEach(
+        (column, at) -> {
+          if (column.slot() >= firstSlot) {
+            globals.errors.report(
+                Rejected.invalid(
+                    at,
+                    "this changes only a copy: `" + column.name() + "` is never used again",
+                    "Write the row back with `table.put(key, row)`."));
+          }
+        });
+  }
 
-private void requireUsed(Variable.Single stack) {
+  private void requireUsed(Variable.Single stack) {
     if (!moves.isUsed(stack)) {
       globals.errors.report(
           Rejected.stack(
               stack.at(),
-              "`" + stack.name() + "` is never paid or kept, so all of it would go back to its home",
+              "`"
+                  + stack.name()
+                  + "` is never paid or kept, so all of it would go back to its home",
               "Write `deposit(%s, address)`, keep it in a cell or a row, or say so with `refund(%<s)`."
                   .formatted(stack.name())));
     }

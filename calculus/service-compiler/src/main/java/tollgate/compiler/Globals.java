@@ -57,7 +57,8 @@ final class Globals {
 
   static void requireRoom(int count, int countMax, String what, Position at) {
     if (count >= countMax) {
-      throw Rejected.tooLarge(at, "a program has at most " + countMax + " " + what, "Use fewer, or split it in two.");
+      throw Rejected.tooLarge(
+          at, "a program has at most " + countMax + " " + what, "Use fewer, or split it in two.");
     }
   }
 
@@ -68,7 +69,11 @@ final class Globals {
     }
     throw index == 0
         ? payer(name)
-        : errors.unknown(name.at(), "purse", name.text(), "Declare it as one, at the top: `purse " + name.text() + "`.");
+        : errors.unknown(
+            name.at(),
+            "purse",
+            name.text(),
+            "Declare it as one, at the top: `purse " + name.text() + "`.");
   }
 
   static Rejected payer(Name name) {

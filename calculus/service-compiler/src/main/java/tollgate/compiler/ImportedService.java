@@ -8,7 +8,8 @@ import tollgate.kernel.service.Signature;
  *
  * @param assumed the methods that this program calls
  */
-record ImportedService(int index, ServiceImport source, ServiceInterface offers, List<Signature> assumed) {
+record ImportedService(
+    int index, ServiceImport source, ServiceInterface offers, List<Signature> assumed) {
   int assume(Signature method) {
     if (!assumed.contains(method)) {
       assumed.add(method);

@@ -46,7 +46,10 @@ final class Lifecycle {
         body -> {
           List<Term> terms = firstValues(service, body);
           Term last = handler(service, Declaration.Kind.START, body);
-          body.effects.refuseCallers(errors, "a service's start", "Declare `purse owner` at the top, which is the first signer's address by default.");
+          body.effects.refuseCallers(
+              errors,
+              "a service's start",
+              "Declare `purse owner` at the top, which is the first signer's address by default.");
           return Terms.sequence(terms, last);
         });
   }
@@ -85,10 +88,18 @@ final class Lifecycle {
     for (Declaration member : service.members()) {
       if (member instanceof Declaration.Method handler && handler.kind() == kind) {
         if (!terms.isEmpty()) {
-          errors.report(Rejected.invalid(handler.name().at(), "a service has one `on " + handler.name().text() + "`", "Join the two."));
+          errors.report(
+              Rejected.invalid(
+                  handler.name().at(),
+                  "a service has one `on " + handler.name().text() + "`",
+                  "Join the two."));
         }
         if (kind == Declaration.Kind.END && !globals.hasEnd) {
-          errors.report(Rejected.invalid(handler.name().at(), "this service never ends", "Declare it with `ends by TIME to HEIR`."));
+          errors.report(
+              Rejected.invalid(
+                  handler.name().at(),
+                  "this service never ends",
+                  "Declare it with `ends by TIME to HEIR`."));
         }
         terms.add(body.statements.routine(Map.of(), handler.body()));
       }
@@ -98,7 +109,12 @@ final class Lifecycle {
 
   Optional<Service.Ending> ending(Declaration.Service service) {
     Body body = new Body(globals, SourceType.UNIT, 0);
-    Routine onEnd = new Routine(Terms.at(service.at()), Signature.unnamed(Type.UNIT), 0, handler(service, Declaration.Kind.END, body));
+    Routine onEnd =
+        new Routine(
+            Terms.at(service.at()),
+            Signature.unnamed(Type.UNIT),
+            0,
+            handler(service, Declaration.Kind.END, body));
     body.effects.refuseCallers(errors, "`on end`", "Keep the address in a cell.");
     body.effects.refuseAborts(errors, "`on end`", "");
     Declaration.End end = service.end();
@@ -117,7 +133,9 @@ final class Lifecycle {
       return given;
     }
     if (value.formula() == null) {
-      throw Rejected.invalid(node.at(), "signers are shown the latest end and the heir, so both must follow from the arguments",
+      throw Rejected.invalid(
+          node.at(),
+          "signers are shown the latest end and the heir, so both must follow from the arguments",
           "Use a parameter, such as `closeAt: Int`. To end sooner, write `on start { endAt(now() + ...) }`.");
     }
     return new Term.Input(globals.draws.input(value.formula(), node.at()));

@@ -27,11 +27,14 @@ record MethodType(Signature signature, List<SourceType> parameters, SourceType r
             .toList();
     SourceType given = result.exported();
     return new MethodType(
-        new Signature(name(), true, signature.isView(), fields, given.erased(), signature.cost()), types, given);
+        new Signature(name(), true, signature.isView(), fields, given.erased(), signature.cost()),
+        types,
+        given);
   }
 
   @Override
   public String toString() {
-    return name() + SourceType.tuple(signature.parameters().stream().map(Field::name).toList(), parameters);
+    return name()
+        + SourceType.tuple(signature.parameters().stream().map(Field::name).toList(), parameters);
   }
 }

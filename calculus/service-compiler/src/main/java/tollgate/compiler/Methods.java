@@ -35,7 +35,8 @@ final class Methods {
   }
 
   void declare(Declaration.Method method) {
-    Globals.requireRoom(declared.size(), ServiceLimits.MEMBERS_MAX, "methods and views", method.name().at());
+    Globals.requireRoom(
+        declared.size(), ServiceLimits.MEMBERS_MAX, "methods and views", method.name().at());
     if (declared.putIfAbsent(method.name().text(), method) != null) {
       throw Globals.twice(method.name());
     }
@@ -56,7 +57,9 @@ final class Methods {
           "unbounded",
           usedAt,
           "a method cannot call itself or set its own timer: "
-              + String.join(" -> ", open.subList(open.indexOf(name), open.size())) + " -> " + name,
+              + String.join(" -> ", open.subList(open.indexOf(name), open.size()))
+              + " -> "
+              + name,
           "Loop with `each`, or let each call work out from `now()` what has become due.");
     }
     if (begun.add(name)) {
@@ -69,9 +72,12 @@ final class Methods {
 
   private void compile(Declaration.Method method) {
     Diagnostics errors = globals.errors;
-    boolean isView = method.kind() == Declaration.Kind.VIEW || method.kind() == Declaration.Kind.PRIVATE_VIEW;
-    boolean isPublic = method.kind() == Declaration.Kind.VIEW || method.kind() == Declaration.Kind.PUBLIC;
-    TypeNames.requireDistinct(method.parameters().stream().map(it -> it.name().text()).toList(), method.name().at());
+    boolean isView =
+        method.kind() == Declaration.Kind.VIEW || method.kind() == Declaration.Kind.PRIVATE_VIEW;
+    boolean isPublic =
+        method.kind() == Declaration.Kind.VIEW || method.kind() == Declaration.Kind.PUBLIC;
+    TypeNames.requireDistinct(
+        method.parameters().stream().map(it -> it.name().text()).toList(), method.name().at());
     Map<Name, SourceType> parameters = new LinkedHashMap<>();
     for (Declaration.Parameter each : method.parameters()) {
       if (!errors.passes(() -> parameters.put(each.name(), globals.types.field(each.type())))) {
@@ -79,22 +85,34 @@ final class Methods {
       }
     }
     TypeName written = method.result();
-    SourceType result = written == null ? SourceType.UNIT : errors.attempt(() -> globals.types.resolve(written)).orElse(null);
+    SourceType result =
+        written == null
+            ? SourceType.UNIT
+            : errors.attempt(() -> globals.types.resolve(written)).orElse(null);
     Body body = new Body(globals, result, 0);
     Term term = body.statements.routine(parameters, method.body());
     if (isView) {
       body.effects.refuseChanges(errors);
-      body.effects.refuseCallers(errors, "a view", "Take the address as a parameter, or declare this a `method` or a `private method`.");
+      body.effects.refuseCallers(
+          errors,
+          "a view",
+          "Take the address as a parameter, or declare this a `method` or a `private method`.");
     }
     if (result == null || parameters.size() < method.parameters().size()) {
       throw Rejected.silently();
     }
-    if (isView && (result.has(Kind.STACK) || parameters.values().stream().anyMatch(it -> it.is(Kind.STACK)))) {
-      throw Rejected.stack(method.name().at(), "a view takes and gives no stack", "Use a `Nat`, from `count(stack)`.");
+    if (isView
+        && (result.has(Kind.STACK)
+            || parameters.values().stream().anyMatch(it -> it.is(Kind.STACK)))) {
+      throw Rejected.stack(
+          method.name().at(),
+          "a view takes and gives no stack",
+          "Use a `Nat`, from `count(stack)`.");
     }
     List<Field> fields = new ArrayList<>();
     parameters.forEach((name, type) -> fields.add(new Field(name.text(), type.erased())));
-    Signature signature = new Signature(method.name().text(), isPublic, isView, fields, result.erased(), Cost.ZERO);
+    Signature signature =
+        new Signature(method.name().text(), isPublic, isView, fields, result.erased(), Cost.ZERO);
     compiled.put(
         signature.name(),
         new Compiled(

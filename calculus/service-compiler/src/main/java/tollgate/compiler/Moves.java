@@ -59,7 +59,12 @@ final class Moves {
   /** Where two paths meet, a local is moved if either moved it, and a cell if both did. */
   void meet(Map<Variable.Single, Position> other) {
     moved.keySet().removeIf(it -> it.isCell() && !other.containsKey(it));
-    other.forEach((stack, at) -> { if (!stack.isCell()) { moved.putIfAbsent(stack, at); } });
+    other.forEach(
+        (stack, at) -> {
+          if (!stack.isCell()) {
+            moved.putIfAbsent(stack, at);
+          }
+        });
   }
 
   /** At the end of a loop's body, whose own locals are gone. */

@@ -18,11 +18,17 @@ import tollgate.syntax.service.Node;
 final class Operators {
   private static final Map<String, Primitive> PRIMITIVES =
       Map.ofEntries(
-          Map.entry("+", Primitive.ADD), Map.entry("-", Primitive.SUBTRACT), Map.entry("*", Primitive.MULTIPLY),
-          Map.entry("/", Primitive.DIVIDE), Map.entry("%", Primitive.REMAINDER),
-          Map.entry("==", Primitive.EQUAL), Map.entry("!=", Primitive.NOT_EQUAL),
-          Map.entry("<", Primitive.LESS), Map.entry("<=", Primitive.LESS_OR_EQUAL),
-          Map.entry(">", Primitive.GREATER), Map.entry(">=", Primitive.GREATER_OR_EQUAL),
+          Map.entry("+", Primitive.ADD),
+          Map.entry("-", Primitive.SUBTRACT),
+          Map.entry("*", Primitive.MULTIPLY),
+          Map.entry("/", Primitive.DIVIDE),
+          Map.entry("%", Primitive.REMAINDER),
+          Map.entry("==", Primitive.EQUAL),
+          Map.entry("!=", Primitive.NOT_EQUAL),
+          Map.entry("<", Primitive.LESS),
+          Map.entry("<=", Primitive.LESS_OR_EQUAL),
+          Map.entry(">", Primitive.GREATER),
+          Map.entry(">=", Primitive.GREATER_OR_EQUAL),
           Map.entry("++", Primitive.CONCAT));
 
   private final Body body;
@@ -33,7 +39,9 @@ final class Operators {
 
   Value unary(Node.Unary node) {
     if (node.operator().equals("not")) {
-      return new Value(Terms.apply(node, Primitive.NOT, body.expect(node.operand(), SourceType.BOOL)), SourceType.BOOL);
+      return new Value(
+          Terms.apply(node, Primitive.NOT, body.expect(node.operand(), SourceType.BOOL)),
+          SourceType.BOOL);
     }
     Value operand = body.expressions.expect(node.operand(), SourceType.WIDE);
     BigInteger known = operand.number();
@@ -72,7 +80,11 @@ final class Operators {
   }
 
   private Value concat(Node.Binary node) {
-    Value left = body.expressions.of(node.left(), SourceType::hasLength, "a text, bytes or a list before `++` (see `toString(n)` and `toByteArray(value)`)");
+    Value left =
+        body.expressions.of(
+            node.left(),
+            SourceType::hasLength,
+            "a text, bytes or a list before `++` (see `toString(n)` and `toByteArray(value)`)");
     Value right = body.expressions.data(node.right(), left.type());
     SourceType both = Expressions.union(left.type(), right.type(), node.right().at());
     int length = left.type().bound() + right.type().bound();
@@ -80,7 +92,8 @@ final class Operators {
         both.is(Kind.LIST)
             ? SourceType.list(both.item(), length)
             : SourceType.of(both.is(Kind.TEXT) ? Type.text(length) : Type.bytes(length));
-    return new Value(Terms.apply(node, Primitive.CONCAT, left.term(), right.term()), type.computed(node.at()));
+    return new Value(
+        Terms.apply(node, Primitive.CONCAT, left.term(), right.term()), type.computed(node.at()));
   }
 
   private Optional<Value> number(Node node) {
@@ -88,7 +101,10 @@ final class Operators {
         () -> {
           Value value = body.expressions.data(node, null);
           if (!value.type().isNumber()) {
-            throw Rejected.type(node.at(), "expected a number, but found " + value.type().described(), "Texts and lists are joined with `++`.");
+            throw Rejected.type(
+                node.at(),
+                "expected a number, but found " + value.type().described(),
+                "Texts and lists are joined with `++`.");
           }
           return value;
         });
@@ -102,17 +118,22 @@ final class Operators {
     BigInteger b = right.number();
     boolean divides = op == Primitive.DIVIDE || op == Primitive.REMAINDER;
     if (divides && b != null && b.signum() == 0) {
-      throw Rejected.invalid(node.at(), "this divides by 0", "To stop the call, write `abort \"why\"`.");
+      throw Rejected.invalid(
+          node.at(), "this divides by 0", "To stop the call, write `abort \"why\"`.");
     }
     if (a != null && b != null) {
       return Value.of(folded(op, a, b, node.at()), node.at());
     }
-    Fallback.Operation operation = otherwise -> new Term.Apply(Terms.at(node), op, List.of(left.term(), right.term()), otherwise);
+    Fallback.Operation operation =
+        otherwise ->
+            new Term.Apply(Terms.at(node), op, List.of(left.term(), right.term()), otherwise);
     Value value =
         divides && b == null
             ? fallback.optional(node, "a division with no `else`", SourceType.WIDE, operation)
             : new Value(operation.with(null), SourceType.WIDE);
-    return fallback.isPresent() ? value : value.withFormula(formula(Formula.Operator.valueOf(op.name()), left, right));
+    return fallback.isPresent()
+        ? value
+        : value.withFormula(formula(Formula.Operator.valueOf(op.name()), left, right));
   }
 
   static @Nullable Formula formula(Formula.Operator operator, Value left, Value right) {
@@ -125,7 +146,10 @@ final class Operators {
 
   private static BigInteger folded(Primitive op, BigInteger a, BigInteger b, Position at) {
     if (op == Primitive.DIVIDE && a.signum() != 0 && a.divide(b).signum() == 0) {
-      throw Rejected.invalid(at, a + " / " + b + " is 0, since numbers are whole", "Multiply first: `x * " + a + " / " + b + "`.");
+      throw Rejected.invalid(
+          at,
+          a + " / " + b + " is 0, since numbers are whole",
+          "Multiply first: `x * " + a + " / " + b + "`.");
     }
     return switch (op) {
       case ADD -> a.add(b);
@@ -137,10 +161,16 @@ final class Operators {
   }
 
   Value index(Node.Index node, Fallback fallback) {
-    Value of = body.expressions.of(node.of(), it -> it.is(Kind.LIST) || it.is(Kind.BYTES), "a list or bytes (a tuple's column is `row.name` or `row.0`)");
+    Value of =
+        body.expressions.of(
+            node.of(),
+            it -> it.is(Kind.LIST) || it.is(Kind.BYTES),
+            "a list or bytes (a tuple's column is `row.name` or `row.0`)");
     List<Term> operands = List.of(of.term(), body.expect(node.index(), SourceType.WIDE));
     return fallback.optional(
-        node, "an index with no `else`", of.type().is(Kind.LIST) ? of.type().item() : SourceType.NAT,
+        node,
+        "an index with no `else`",
+        of.type().is(Kind.LIST) ? of.type().item() : SourceType.NAT,
         otherwise -> new Term.Apply(Terms.at(node), Primitive.NTH, operands, otherwise));
   }
 }

@@ -3,7 +3,9 @@ package tollgate.compiler;
 import org.jspecify.annotations.Nullable;
 import tollgate.syntax.Position;
 
-/** Gives up on the nearest operand, statement or declaration, whose neighbours are still checked. */
+/**
+ * Gives up on the nearest operand, statement or declaration, whose neighbours are still checked.
+ */
 final class Rejected extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -36,7 +36,9 @@ final class Rows {
       case "takeFirst" -> found(pair(row), scan(Term.Scan.Mode.TAKE_FIRST, 1, call.arguments()));
       case "rows" -> rows();
       default ->
-          throw Rejected.invalid(call.at(), "a table has no `" + call.name() + "`",
+          throw Rejected.invalid(
+              call.at(),
+              "a table has no `" + call.name() + "`",
               "It has get, has, put, remove, take, first, takeFirst and rows. To know its size, count in a cell.");
     };
   }
@@ -53,7 +55,8 @@ final class Rows {
     List<Node> arguments = call.arguments();
     boolean isKeyAlone = arguments.size() == 1 && table.row().isUnit();
     if (arguments.size() != 2 && !isKeyAlone) {
-      throw Calls.wrongCount(call, "%s.put(%s, %s)".formatted(table.name(), table.key(), table.row()));
+      throw Calls.wrongCount(
+          call, "%s.put(%s, %s)".formatted(table.name(), table.key(), table.row()));
     }
     Term key = body.expect(arguments.getFirst(), table.key());
     Term row = isKeyAlone ? Term.UNIT : body.expect(arguments.getLast(), table.row());
@@ -71,7 +74,11 @@ final class Rows {
   private Value rows() {
     List<Node> arguments = call.arguments();
     if (arguments.isEmpty() || arguments.getFirst() instanceof Node.Bound) {
-      throw Rejected.of("unbounded", call.at(), "`rows` needs the most rows that it may give", "Write `rows(50)`, or `rows(50, under prefix, after key)`.");
+      throw Rejected.of(
+          "unbounded",
+          call.at(),
+          "`rows` needs the most rows that it may give",
+          "Write `rows(50)`, or `rows(50, under prefix, after key)`.");
     }
     Node most = arguments.getFirst();
     int limit = TypeNames.limit(body.value(most).number(), most.at());
@@ -83,23 +90,33 @@ final class Rows {
   private Fallback.Operation scan(Term.Scan.Mode mode, int limit, List<Node> arguments) {
     Map<String, Node> bounds = new HashMap<>();
     for (Node argument : arguments) {
-      if (!(argument instanceof Node.Bound bound) || bounds.put(bound.word(), bound.key()) != null) {
-        throw Rejected.invalid(argument.at(), "`" + call.name() + "` cannot take this", "It may have one `under prefix` and one `after key`.");
+      if (!(argument instanceof Node.Bound bound)
+          || bounds.put(bound.word(), bound.key()) != null) {
+        throw Rejected.invalid(
+            argument.at(),
+            "`" + call.name() + "` cannot take this",
+            "It may have one `under prefix` and one `after key`.");
       }
     }
     Node prefix = bounds.get("under");
     Node key = bounds.get("after");
     List<Term> under = prefix == null ? List.of() : under(prefix);
     Term after = key == null ? null : body.expect(key, table.key());
-    return otherwise -> new Term.Scan(Terms.at(call), mode, table.index(), limit, under, after, otherwise);
+    return otherwise ->
+        new Term.Scan(Terms.at(call), mode, table.index(), limit, under, after, otherwise);
   }
 
   private List<Term> under(Node prefix) {
     List<SourceType> columns = table.key().parts();
     List<Node> items = prefix instanceof Node.Tuple tuple ? tuple.items() : List.of(prefix);
     if (items.size() > columns.size()) {
-      throw Rejected.type(prefix.at(), "`under` takes the first columns of a key, and this table's is " + table.key(), "Give the table a key such as `(Address, Nat)`.");
+      throw Rejected.type(
+          prefix.at(),
+          "`under` takes the first columns of a key, and this table's is " + table.key(),
+          "Give the table a key such as `(Address, Nat)`.");
     }
-    return IntStream.range(0, items.size()).mapToObj(i -> body.expect(items.get(i), columns.get(i))).toList();
+    return IntStream.range(0, items.size())
+        .mapToObj(i -> body.expect(items.get(i), columns.get(i)))
+        .toList();
   }
 }

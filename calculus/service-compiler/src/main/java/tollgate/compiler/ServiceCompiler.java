@@ -48,7 +48,8 @@ public final class ServiceCompiler {
       return new Compilation.Compiled(
           Checker.price(new Program(header(), code.orElseThrow(), "")),
           globals.imports.values().stream().map(ImportedService::source).toList(),
-          new ServiceInterface(globals.methods.compiled.values().stream().map(Methods.Compiled::type).toList()));
+          new ServiceInterface(
+              globals.methods.compiled.values().stream().map(Methods.Compiled::type).toList()));
     } catch (Refused refused) {
       return new Compilation.Failed(List.of(explained(refused.refusal())));
     }
@@ -60,9 +61,15 @@ public final class ServiceCompiler {
     int column = Math.max(1, tollgate.kernel.Position.column(refusal.at()));
     String message = refusal.message();
     return switch (refusal.cause()) {
-      case UNSUPPORTED -> new Diagnostic("unsupported", "not available: " + message, line, column, "");
+      case UNSUPPORTED ->
+          new Diagnostic("unsupported", "not available: " + message, line, column, "");
       case LIMIT, OVERFLOW, MALFORMED ->
-          new Diagnostic("too-large", message, line, column, "Lower the limits of its lists and `rows(n)`, or split it among several methods, calls or services.");
+          new Diagnostic(
+              "too-large",
+              message,
+              line,
+              column,
+              "Lower the limits of its lists and `rows(n)`, or split it among several methods, calls or services.");
       default -> new Diagnostic("checker-refused", message, line, column, "");
     };
   }
@@ -79,14 +86,24 @@ public final class ServiceCompiler {
     globals.hasEnd = service.end() != null;
     all.addAll(service.members());
     declarations.enter(all);
-    errors.passes(() -> publications.add(new Header.Publication(service.label().text(), declarations.suffixOf(service.label()), ChannelType.PLAIN)));
+    errors.passes(
+        () ->
+            publications.add(
+                new Header.Publication(
+                    service.label().text(),
+                    declarations.suffixOf(service.label()),
+                    ChannelType.PLAIN)));
     globals.methods.compileAll();
     Service.Ending ending = lifecycle.ending(service).orElse(null);
     return direct(
         new Service(
             List.of(),
-            globals.cells.values().stream().map(it -> new Field(it.name(), it.type().erased())).toList(),
-            globals.tables.values().stream().map(it -> new Service.Table(it.name(), it.key().erased(), it.row().erased())).toList(),
+            globals.cells.values().stream()
+                .map(it -> new Field(it.name(), it.type().erased()))
+                .toList(),
+            globals.tables.values().stream()
+                .map(it -> new Service.Table(it.name(), it.key().erased(), it.row().erased()))
+                .toList(),
             globals.methods.compiled.values().stream().map(Methods.Compiled::routine).toList(),
             ending,
             null),
@@ -96,7 +113,10 @@ public final class ServiceCompiler {
   private Declaration main() {
     List<Declaration> found = new ArrayList<>();
     for (Declaration each : source.declarations()) {
-      Position at = each instanceof Declaration.Service it ? it.at() : each instanceof Declaration.Atomic it ? it.at() : null;
+      Position at =
+          each instanceof Declaration.Service it
+              ? it.at()
+              : each instanceof Declaration.Atomic it ? it.at() : null;
       if (at != null && found.add(each) && found.size() > 1) {
         errors.report(notOne(at));
       }
@@ -108,7 +128,9 @@ public final class ServiceCompiler {
   }
 
   private static Rejected notOne(Position at) {
-    return Rejected.invalid(at, "a file has one `service` or one `atomic` block",
+    return Rejected.invalid(
+        at,
+        "a file has one `service` or one `atomic` block",
         "Give each a file of its own. For what a service does when it is deployed, write `on start { ... }`.");
   }
 
@@ -117,15 +139,21 @@ public final class ServiceCompiler {
         globals.parameters.values().stream().map(SourceType::erased).toList(),
         List.copyOf(globals.draws.types),
         globals.imports.values().stream().map(it -> List.copyOf(it.assumed())).toList(),
-        service, entry, List.of());
+        service,
+        entry,
+        List.of());
   }
 
   private Header header() {
     return new Header(
-        globals.parameters.entrySet().stream().map(it -> new Header.Parameter(it.getKey(), it.getValue().erased().sort())).toList(),
+        globals.parameters.entrySet().stream()
+            .map(it -> new Header.Parameter(it.getKey(), it.getValue().erased().sort()))
+            .toList(),
         List.copyOf(globals.draws.formulas),
         List.copyOf(globals.purses),
-        globals.imports.keySet().stream().map(it -> new Header.Import(it, ChannelType.PLAIN)).toList(),
+        globals.imports.keySet().stream()
+            .map(it -> new Header.Import(it, ChannelType.PLAIN))
+            .toList(),
         List.copyOf(publications),
         List.of(),
         List.copyOf(globals.draws.all));

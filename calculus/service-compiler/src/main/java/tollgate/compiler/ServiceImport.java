@@ -29,7 +29,8 @@ public record ServiceImport(String name, String label, int suffixParameter, @Nul
   /** Whether some arguments give the two one label. */
   public boolean canMean(Header.Publication service) {
     return label.equals(service.label())
-        || (service.suffixParameter() != Header.Publication.NO_SUFFIX && label.startsWith(service.label()))
+        || (service.suffixParameter() != Header.Publication.NO_SUFFIX
+            && label.startsWith(service.label()))
         || (suffixParameter != Header.Publication.NO_SUFFIX && service.label().startsWith(label));
   }
 }

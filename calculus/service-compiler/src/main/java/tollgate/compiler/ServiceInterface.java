@@ -10,7 +10,9 @@ public final class ServiceInterface {
   final Map<String, MethodType> methods = new LinkedHashMap<>();
 
   ServiceInterface(List<MethodType> all) {
-    all.stream().filter(it -> it.signature().isPublic()).forEach(it -> methods.put(it.name(), it.exported()));
+    all.stream()
+        .filter(it -> it.signature().isPublic())
+        .forEach(it -> methods.put(it.name(), it.exported()));
   }
 
   /** From a program's bytes, where columns have no names. */

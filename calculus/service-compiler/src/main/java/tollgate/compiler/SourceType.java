@@ -97,7 +97,9 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts) {
       return isNumber() && other.isNumber();
     }
     if (is(Kind.STACK)) {
-      return bound() == other.bound() || bound() == Type.ANY_ASSET || other.bound() == Type.ANY_ASSET;
+      return bound() == other.bound()
+          || bound() == Type.ANY_ASSET
+          || other.bound() == Type.ANY_ASSET;
     }
     return parts.size() == other.parts.size()
         && IntStream.range(0, parts.size()).allMatch(i -> parts.get(i).matches(other.parts.get(i)))
@@ -112,7 +114,8 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts) {
   /** Whether no text, bytes or list of a type that matches is too long for this one. */
   boolean hasRoomFor(SourceType other) {
     return (!hasLength() || bound() >= other.bound())
-        && IntStream.range(0, parts.size()).allMatch(i -> parts.get(i).hasRoomFor(other.parts.get(i)));
+        && IntStream.range(0, parts.size())
+            .allMatch(i -> parts.get(i).hasRoomFor(other.parts.get(i)));
   }
 
   /** The least type that holds the values of two that match. */
@@ -125,19 +128,26 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts) {
       case TUPLE ->
           tuple(
               names.stream().allMatch(String::isEmpty) ? other.names : names,
-              IntStream.range(0, parts.size()).mapToObj(i -> parts.get(i).union(other.parts.get(i))).toList());
+              IntStream.range(0, parts.size())
+                  .mapToObj(i -> parts.get(i).union(other.parts.get(i)))
+                  .toList());
       default -> this;
     };
   }
 
   /** Whether its blank has the address of all zeros. */
-boolean hasBlankAddress() { return is(Kind.ADDRESS) || (is(Kind.TUPLE) && parts.stream().anyMatch(SourceType::hasBlankAddress)); }
+  boolean hasBlankAddress() {
+    return is(Kind.ADDRESS)
+        || (is(Kind.TUPLE) && parts.stream().anyMatch(SourceType::hasBlankAddress));
+  }
 
-/** Refuses an inferred type that has grown too large. */
-SourceType computed(Position at) {
+  /** Refuses an inferred type that has grown too large. */
+  SourceType computed(Position at) {
     if (erased.nodes() > ServiceLimits.TYPE_NODES_MAX) {
       throw Rejected.tooLarge(
-          at, "this type has over " + ServiceLimits.TYPE_NODES_MAX + " parts", "Use fewer columns.");
+          at,
+          "this type has over " + ServiceLimits.TYPE_NODES_MAX + " parts",
+          "Use fewer columns.");
     }
     return within(ServiceLimits.COMPUTED_BYTES_MAX, "computed value", at);
   }
@@ -146,7 +156,8 @@ SourceType computed(Position at) {
     if (erased.bytesMax() > bytesMax) {
       throw Rejected.tooLarge(
           at,
-          "%s can take %s bytes, and a %s may take %s".formatted(erased, erased.bytesMax(), what, bytesMax),
+          "%s can take %s bytes, and a %s may take %s"
+              .formatted(erased, erased.bytesMax(), what, bytesMax),
           "Lower its limits, or spread it over a table's rows.");
     }
     return this;

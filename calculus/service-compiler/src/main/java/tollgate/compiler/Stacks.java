@@ -38,9 +38,15 @@ final class Stacks {
   private Value operation() {
     return switch (call.name()) {
       case "count" -> new Value(apply(Primitive.COUNT, lookedAt()).with(null), SourceType.NAT);
-      case "home" -> fallback.optional(call, "`home` of an empty stack", SourceType.ADDRESS, apply(Primitive.HOME, lookedAt()));
+      case "home" ->
+          fallback.optional(
+              call,
+              "`home` of an empty stack",
+              SourceType.ADDRESS,
+              apply(Primitive.HOME, lookedAt()));
       case "split" -> split();
-      case "refund" -> Value.statement(Terms.dropped(Terms.apply(call, Primitive.MOVE, moved(place(0), 0))));
+      case "refund" ->
+          Value.statement(Terms.dropped(Terms.apply(call, Primitive.MOVE, moved(place(0), 0))));
       case "join" -> join();
       case "rehome", "deposit" -> handOver();
       case "draw" -> draw();
@@ -54,7 +60,8 @@ final class Stacks {
 
   private Variable.Single place(int index) {
     Node node = arguments.get(index);
-    if (body.variables.find(node) instanceof Variable.Single stack && stack.type().is(Kind.STACK)) { body.variables.requireFilled(stack, node.at());
+    if (body.variables.find(node) instanceof Variable.Single stack && stack.type().is(Kind.STACK)) {
+      body.variables.requireFilled(stack, node.at());
       return stack;
     }
     Value value = body.expressions.value(node, SourceType.TOKENS);
@@ -70,7 +77,10 @@ final class Stacks {
   private Variable.Single named() {
     Variable.Single stack = place(0);
     if (stack.name().isEmpty()) {
-      throw Rejected.stack(stack.at(), "this stack has no name, so it would be dropped after `" + call.name() + "`", "Name it first: `let pay = ...`.");
+      throw Rejected.stack(
+          stack.at(),
+          "this stack has no name, so it would be dropped after `" + call.name() + "`",
+          "Name it first: `let pay = ...`.");
     }
     return stack;
   }
@@ -92,7 +102,8 @@ final class Stacks {
     Variable.Single stack = named();
     Term amount = body.expect(arguments.getLast(), SourceType.NAT);
     body.frame.moves.takeFrom(stack, arguments.getFirst().at());
-    return fallback.required(call, "the stack has too few", stack.type(), apply(Primitive.SPLIT, stack.place(), amount));
+    return fallback.required(
+        call, "the stack has too few", stack.type(), apply(Primitive.SPLIT, stack.place(), amount));
   }
 
   private Value join() {
@@ -100,7 +111,8 @@ final class Stacks {
     Variable.Single second = place(1);
     SourceType type = Expressions.union(first.type(), second.type(), arguments.get(1).at());
     Term home = body.expect(arguments.getLast(), SourceType.ADDRESS);
-    return unlessFrozen(first, type, apply(Primitive.JOIN, moved(first, 0), moved(second, 1), home));
+    return unlessFrozen(
+        first, type, apply(Primitive.JOIN, moved(first, 0), moved(second, 1), home));
   }
 
   private Value handOver() {
@@ -112,7 +124,8 @@ final class Stacks {
   }
 
   /** No one can freeze the token, so paying it never fails. */
-  private Value unlessFrozen(Variable.Single stack, SourceType result, Fallback.Operation operation) {
+  private Value unlessFrozen(
+      Variable.Single stack, SourceType result, Fallback.Operation operation) {
     return stack.type().bound() == Type.TOKEN
         ? new Value(operation.with(null), result)
         : fallback.optional(call, "paying an asset with no `else`", result, operation);
@@ -120,25 +133,39 @@ final class Stacks {
 
   private Value draw() {
     if (!body.mayDraw) {
-      throw Rejected.of("draw-repeats", call.at(), "a purse is drawn on only once, when the deployment is accepted",
+      throw Rejected.of(
+          "draw-repeats",
+          call.at(),
+          "a purse is drawn on only once, when the deployment is accepted",
           "A method takes its tokens as a `Stack` parameter. For a loop, draw the total before it and `split` that.");
     }
     if (!(arguments.getFirst() instanceof Name name)) {
-      throw Rejected.invalid(call.at(), "`draw` takes the name of a purse", "Declare `purse wallet`, and write `draw(wallet, amount)`.");
+      throw Rejected.invalid(
+          call.at(),
+          "`draw` takes the name of a purse",
+          "Declare `purse wallet`, and write `draw(wallet, amount)`.");
     }
     int purse = body.globals.purse(name);
     Position at = arguments.getLast().at();
-    Formula amount = body.expressions.of(arguments.getLast(), SourceType::isNumber, "an amount").formula();
+    Formula amount =
+        body.expressions.of(arguments.getLast(), SourceType::isNumber, "an amount").formula();
     if (amount == null || (amount instanceof Formula.Literal(long tokens) && tokens < 0)) {
-      throw Rejected.of("draw-amount", at, "a draw's amount must be a natural number that is known before the code runs",
+      throw Rejected.of(
+          "draw-amount",
+          at,
+          "a draw's amount must be a natural number that is known before the code runs",
           "Build it from parameters and numbers with + - * / %, max, length and sum. Or draw the most that is needed: what is left goes home.");
     }
     SourceType type = body.globals.types.stack(call.asset());
-    return new Value(Terms.apply(call, Primitive.MOVE, new Term.Local(body.globals.draws.add(purse, amount, type, at))), type);
+    return new Value(
+        Terms.apply(
+            call, Primitive.MOVE, new Term.Local(body.globals.draws.add(purse, amount, type, at))),
+        type);
   }
 
   private Value collect() {
     Value asset = call.asset() == null ? Value.TOKEN : body.globals.types.asset(call.asset());
-    return new Value(Terms.apply(call, Primitive.COLLECT, asset.term()), body.globals.types.stack(call.asset()));
+    return new Value(
+        Terms.apply(call, Primitive.COLLECT, asset.term()), body.globals.types.stack(call.asset()));
   }
 }

@@ -33,13 +33,19 @@ final class Statements {
             () -> {
               parameters.forEach(
                   (name, type) ->
-                      body.frame.declare(name, body.frame.newLocal(name.text(), type, name.at(), Variable.Access.CONSTANT)));
+                      body.frame.declare(
+                          name,
+                          body.frame.newLocal(
+                              name.text(), type, name.at(), Variable.Access.CONSTANT)));
               return sequence(result == null || hasResult ? returning(block) : block, Use.NONE);
             });
     boolean givesValue = hasResult || body.returned.stream().anyMatch(it -> !it.isUnit());
     if (givesValue && !value.exits() && body.errors.rejections() == rejections) {
       body.errors.report(
-          Rejected.type(block.at(), "this block can end without giving its result", "End every path with `return value`."));
+          Rejected.type(
+              block.at(),
+              "this block can end without giving its result",
+              "End every path with `return value`."));
     }
     return value.term();
   }
@@ -52,8 +58,18 @@ final class Statements {
     Node last = statements.removeLast();
     statements.add(
         switch (last) {
-          case Node.If it -> it.otherwise() == null ? it : new Node.If(it.at(), it.condition(), returning(it.then()), returning(it.otherwise()));
-          case Node.Return _, Node.Abort _, Node.Let _, Node.Assign _, Node.Require _, Node.Timer _ -> last;
+          case Node.If it ->
+              it.otherwise() == null
+                  ? it
+                  : new Node.If(
+                      it.at(), it.condition(), returning(it.then()), returning(it.otherwise()));
+          case Node.Return _,
+              Node.Abort _,
+              Node.Let _,
+              Node.Assign _,
+              Node.Require _,
+              Node.Timer _ ->
+              last;
           default -> new Node.Return(last.at(), last);
         });
     return new Node.Block(block.at(), statements);
@@ -70,7 +86,8 @@ final class Statements {
       if (last.exits() && !(node instanceof Node.Broken)) {
         body.errors.report(
             Rejected.invalid(
-                node.at(), "this is never reached",
+                node.at(),
+                "this is never reached",
                 "Remove it, or put the `return` or `abort` before it in an `if`. A result starts on the line of its `return`."));
       }
       last =
@@ -90,29 +107,37 @@ final class Statements {
     }
     if (value.type().has(Kind.STACK) && !goesToSpeaker(value)) {
       throw Rejected.stack(
-          node.at(), "this gives a stack, which would be dropped and go to its home",
+          node.at(),
+          "this gives a stack, which would be dropped and go to its home",
           "Keep it, as in `pot = join(pot, pay, owner)` or `let part = ...`, or pay it with `deposit`. To refund a row, `remove` it.");
     }
     if (!acts(value.term())) {
       throw Rejected.invalid(
-          node.at(), "this value is not used",
+          node.at(),
+          "this value is not used",
           "To test it, write `require ...`. To keep it, `name = ...`. To give it, declare the result: `method name(...): Type`.");
     }
     return Value.statement(Terms.dropped(value.term()));
   }
 
   /** Whether a term is there for more than its value. */
-private boolean acts(Term term) {
- return switch (term) {
-  case Term.Call it -> !List.copyOf(body.globals.methods.compiled.values()).get(it.method()).effects().isPure();
-  case Term.Invoke it -> !List.copyOf(body.globals.imports.values()).get(it.service()).assumed().get(it.method()).isView();
-  case Term.Lookup it -> it.mode() == Term.Lookup.Mode.TAKE;
-  case Term.Scan it -> it.mode() == Term.Scan.Mode.TAKE_FIRST;
-  default -> false;
- };
-}
+  private boolean acts(Term term) {
+    return switch (term) {
+      case Term.Call it ->
+          !List.copyOf(body.globals.methods.compiled.values()).get(it.method()).effects().isPure();
+      case Term.Invoke it ->
+          !List.copyOf(body.globals.imports.values())
+              .get(it.service())
+              .assumed()
+              .get(it.method())
+              .isView();
+      case Term.Lookup it -> it.mode() == Term.Lookup.Mode.TAKE;
+      case Term.Scan it -> it.mode() == Term.Scan.Mode.TAKE_FIRST;
+      default -> false;
+    };
+  }
 
-private boolean goesToSpeaker(Value value) {
+  private boolean goesToSpeaker(Value value) {
     return value.term() instanceof Term.Invoke && !body.globals.isService;
   }
 
@@ -129,7 +154,8 @@ private boolean goesToSpeaker(Value value) {
 
   Value abort(Node.Abort abort) {
     body.effects.mayAbort(abort, "`abort`");
-    return Value.exit(new Term.Abort(Terms.at(abort), body.expect(abort.reason(), SourceType.ANY_TEXT)));
+    return Value.exit(
+        new Term.Abort(Terms.at(abort), body.expect(abort.reason(), SourceType.ANY_TEXT)));
   }
 
   Value exit(Node.Return exit) {
@@ -144,9 +170,14 @@ private boolean goesToSpeaker(Value value) {
       return output(node == null ? Value.UNIT : body.value(node), exit.at());
     }
     if (node == null && !wanted.isUnit()) {
-      throw Rejected.type(exit.at(), "this method must return " + wanted, "Write the value after `return`, on the same line, or `abort \"why\"`.");
+      throw Rejected.type(
+          exit.at(),
+          "this method must return " + wanted,
+          "Write the value after `return`, on the same line, or `abort \"why\"`.");
     }
-    return node == null ? Term.UNIT : wanted.isUnit() ? statement(node).term() : body.expect(node, wanted);
+    return node == null
+        ? Term.UNIT
+        : wanted.isUnit() ? statement(node).term() : body.expect(node, wanted);
   }
 
   private Term output(Value value, Position at) {
@@ -154,7 +185,8 @@ private boolean goesToSpeaker(Value value) {
       if (goesToSpeaker(value)) {
         return output(Value.statement(Terms.dropped(value.term())), at);
       }
-      throw Rejected.stack(at, "a block's result cannot hold a stack", "Pay it with `deposit(stack, address)`.");
+      throw Rejected.stack(
+          at, "a block's result cannot hold a stack", "Pay it with `deposit(stack, address)`.");
     }
     if (!body.returned.isEmpty()) {
       Expressions.requireMatch(value.type(), body.returned.getFirst(), at);

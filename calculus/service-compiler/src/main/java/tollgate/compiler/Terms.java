@@ -1,10 +1,10 @@
 package tollgate.compiler;
 
-import tollgate.syntax.Position;
 import java.util.List;
 import java.util.stream.Stream;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Term;
+import tollgate.syntax.Position;
 import tollgate.syntax.service.Node;
 
 /** Short ways to build the kernel's terms. */
@@ -12,9 +12,11 @@ final class Terms {
   private Terms() {}
 
   static int at(Node node) {
-    return at(node.at()); }
+    return at(node.at());
+  }
 
- static int at(Position place) { return tollgate.kernel.Position.of(place.line(), place.column());
+  static int at(Position place) {
+    return tollgate.kernel.Position.of(place.line(), place.column());
   }
 
   static Term apply(Node node, Primitive op, Term... operands) {
@@ -22,7 +24,9 @@ final class Terms {
   }
 
   static Term sequence(List<Term> first, Term last) {
-    return first.isEmpty() ? last : new Term.Block(Stream.concat(first.stream(), Stream.of(last)).toList());
+    return first.isEmpty()
+        ? last
+        : new Term.Block(Stream.concat(first.stream(), Stream.of(last)).toList());
   }
 
   static Term dropped(Term term) {

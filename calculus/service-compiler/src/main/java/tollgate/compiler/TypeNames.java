@@ -20,8 +20,20 @@ import tollgate.syntax.service.TypeName;
 final class TypeNames {
   private static final Map<String, SourceType> PLAIN =
       Map.of(
-          "Int", SourceType.INT, "Nat", SourceType.NAT, "Wide", SourceType.WIDE, "Bool", SourceType.BOOL,
-          "Address", SourceType.ADDRESS, "Asset", SourceType.ASSET, "Stack", SourceType.TOKENS);
+          "Int",
+          SourceType.INT,
+          "Nat",
+          SourceType.NAT,
+          "Wide",
+          SourceType.WIDE,
+          "Bool",
+          SourceType.BOOL,
+          "Address",
+          SourceType.ADDRESS,
+          "Asset",
+          SourceType.ASSET,
+          "Stack",
+          SourceType.TOKENS);
 
   private static final Map<String, String> EXAMPLES =
       Map.of("String", "String<64>", "Bytes", "Bytes<32>", "List", "List<Address, 16>");
@@ -36,7 +48,8 @@ final class TypeNames {
   void define(Declaration.Alias alias) {
     String name = alias.name().text();
     if (named.containsKey(name) || EXAMPLES.containsKey(name)) {
-      throw Rejected.invalid(alias.name().at(), "`" + name + "` is a built-in type", "Choose another name.");
+      throw Rejected.invalid(
+          alias.name().at(), "`" + name + "` is a built-in type", "Choose another name.");
     }
     named.put(name, resolve(alias.type()));
   }
@@ -49,7 +62,8 @@ final class TypeNames {
             requireDistinct(it.names(), it.at());
             yield SourceType.tuple(it.names(), all(it.columns()));
           }
-          case TypeName.Limit it -> throw Rejected.type(it.at(), "a number is no type", "Write `Nat` or `Int`.");
+          case TypeName.Limit it ->
+              throw Rejected.type(it.at(), "a number is no type", "Write `Nat` or `Int`.");
         };
     return type.computed(written.at()).within(Limits.VALUE_BYTES_MAX, "value", written.at());
   }
@@ -64,7 +78,9 @@ final class TypeNames {
     SourceType type = resolve(written);
     if (type.has(Kind.STACK) && !type.is(Kind.STACK)) {
       throw Rejected.stack(
-          written.at(), "a stack cannot be part of a tuple here", "Give it a cell or a parameter of its own.");
+          written.at(),
+          "a stack cannot be part of a tuple here",
+          "Give it a cell or a parameter of its own.");
     }
     return type;
   }
@@ -88,7 +104,10 @@ final class TypeNames {
       case "String/1" -> SourceType.of(Type.text(limit(arguments.getFirst())));
       case "Bytes/1" -> SourceType.of(Type.bytes(limit(arguments.getFirst())));
       case "List/2" -> list(resolve(arguments.getFirst()), limit(arguments.getLast()), type.at());
-      case "Stack/1" -> stack(new Name(type.at(), arguments.getFirst() instanceof TypeName.Named it ? it.name() : "?"));
+      case "Stack/1" ->
+          stack(
+              new Name(
+                  type.at(), arguments.getFirst() instanceof TypeName.Named it ? it.name() : "?"));
       default -> throw misspelt(type, known != null);
     };
   }
@@ -96,12 +115,17 @@ final class TypeNames {
   private Rejected misspelt(TypeName.Named type, boolean isKnown) {
     String name = type.name();
     if (EXAMPLES.containsKey(name)) {
-      return Rejected.type(type.at(), "`" + name + "` needs its greatest length", "Write it like `" + EXAMPLES.get(name) + "`.");
+      return Rejected.type(
+          type.at(),
+          "`" + name + "` needs its greatest length",
+          "Write it like `" + EXAMPLES.get(name) + "`.");
     }
     return isKnown
         ? Rejected.type(type.at(), "`" + name + "` has no limit", "Write just `" + name + "`.")
         : globals.errors.unknown(
-            type.at(), "type", name,
+            type.at(),
+            "type",
+            name,
             "The types are Nat, Int, Wide, Bool, Address, String<n>, Bytes<n>, List<T, n>, Stack, tuples, and any earlier `type Name = ...`. For a map or a set, declare a `table`.");
   }
 
@@ -114,15 +138,19 @@ final class TypeNames {
 
   SourceType stack(@Nullable Name asset) {
     if (asset != null && asset(asset).term() instanceof Term.Input(int index)) {
-      return new SourceType(Type.stack(Type.FIRST_NAMED_ASSET + index), List.of(asset.text()), List.of());
+      return new SourceType(
+          Type.stack(Type.FIRST_NAMED_ASSET + index), List.of(asset.text()), List.of());
     }
     return SourceType.TOKENS;
   }
 
   Value asset(Name name) {
-    Value value = globals.values.getOrDefault(name.text(), name.text().equals("token") ? Value.TOKEN : Value.UNIT);
+    Value value =
+        globals.values.getOrDefault(
+            name.text(), name.text().equals("token") ? Value.TOKEN : Value.UNIT);
     if (!value.type().is(Kind.ASSET)) {
-      throw globals.errors.unknown(name.at(), "asset", name.text(), "For the network's tokens, leave out the `<...>`.");
+      throw globals.errors.unknown(
+          name.at(), "asset", name.text(), "For the network's tokens, leave out the `<...>`.");
     }
     return value;
   }
@@ -138,9 +166,13 @@ final class TypeNames {
   }
 
   static int limit(@Nullable BigInteger limit, Position at) {
-    if (limit == null || limit.signum() <= 0 || limit.compareTo(BigInteger.valueOf(Limits.VALUE_BYTES_MAX)) > 0) {
+    if (limit == null
+        || limit.signum() <= 0
+        || limit.compareTo(BigInteger.valueOf(Limits.VALUE_BYTES_MAX)) > 0) {
       throw Rejected.type(
-          at, "a limit must be a fixed number from 1 to " + Limits.VALUE_BYTES_MAX, "Write a number, or a `const`.");
+          at,
+          "a limit must be a fixed number from 1 to " + Limits.VALUE_BYTES_MAX,
+          "Write a number, or a `const`.");
     }
     return limit.intValue();
   }

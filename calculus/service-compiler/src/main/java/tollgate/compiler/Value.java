@@ -44,7 +44,8 @@ record Value(Term term, SourceType type, @Nullable Formula formula, boolean exit
   }
 
   static Value of(long number) {
-    return new Value(new Term.Literal(new Data.Int(number)), number < 0 ? SourceType.INT : SourceType.NAT)
+    return new Value(
+            new Term.Literal(new Data.Int(number)), number < 0 ? SourceType.INT : SourceType.NAT)
         .withFormula(new Formula.Literal(number));
   }
 

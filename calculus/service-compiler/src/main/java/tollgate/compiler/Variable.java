@@ -21,9 +21,11 @@ sealed interface Variable {
   record Single(String name, SourceType type, Position at, Term.Place place, Access access)
       implements Variable {
     /** Of a local. */
-int slot() { return ((Term.Local) place).slot(); }
+    int slot() {
+      return ((Term.Local) place).slot();
+    }
 
-boolean isCell() {
+    boolean isCell() {
       return place instanceof Term.Cell;
     }
   }

@@ -30,7 +30,8 @@ final class Variables {
   }
 
   Value read(Name name) {
-    Variable variable = find(name); Value value = variable != null ? read(variable, name) : body.globals.values.get(name.text());
+    Variable variable = find(name);
+    Value value = variable != null ? read(variable, name) : body.globals.values.get(name.text());
     if (value != null) {
       return value;
     }
@@ -43,29 +44,51 @@ final class Variables {
   private Rejected unknown(Name name) {
     String text = name.text();
     if (body.globals.tables.containsKey(text)) {
-      return Rejected.invalid(name.at(), "the table `" + text + "` is no value",
+      return Rejected.invalid(
+          name.at(),
+          "the table `" + text + "` is no value",
           "Write `%s.get(key) else ...`, `%<s.put(key, row)` or `%<s.rows(10)`.".formatted(text));
     }
     if (body.globals.imports.containsKey(text)) {
-      return Rejected.invalid(name.at(), "a service is no value", "Call one of its methods or views.");
+      return Rejected.invalid(
+          name.at(), "a service is no value", "Call one of its methods or views.");
     }
     boolean isCallable = body.globals.methods.declared.containsKey(text) || Builtins.has(text);
     return text.equals(Globals.PAYER)
         ? Globals.payer(name)
-        : body.errors.unknown(name.at(), "variable", text,
-            isCallable ? "To call it, write `" + text + "(...)`." : "Declare it with `let`, `var`, `cell` or `param`.");
+        : body.errors.unknown(
+            name.at(),
+            "variable",
+            text,
+            isCallable
+                ? "To call it, write `" + text + "(...)`."
+                : "Declare it with `let`, `var`, `cell` or `param`.");
   }
 
   void requireFilled(Variable variable, Position at) {
- if (body.frame.blankCells.contains(variable.name())) { throw Rejected.invalid(at, "`" + variable.name() + "` does not have its first value yet", "Declare it before the cell that uses it."); }
-}
+    if (body.frame.blankCells.contains(variable.name())) {
+      throw Rejected.invalid(
+          at,
+          "`" + variable.name() + "` does not have its first value yet",
+          "Declare it before the cell that uses it.");
+    }
+  }
 
-private Value read(Variable variable, Node at) { requireFilled(variable, at.at());
+  private Value read(Variable variable, Node at) {
+    requireFilled(variable, at.at());
     return switch (variable) {
       case Variable.Columns row ->
-          new Value(Terms.apply(at, Primitive.TUPLE, row.columns().stream().map(it -> read(it, at).term()).toArray(Term[]::new)), row.type());
+          new Value(
+              Terms.apply(
+                  at,
+                  Primitive.TUPLE,
+                  row.columns().stream().map(it -> read(it, at).term()).toArray(Term[]::new)),
+              row.type());
       case Variable.Single stack when stack.type().is(Kind.STACK) -> {
-        body.frame.moves.move(stack, at.at()); if (stack.isCell()) { body.effects.change(at, "moving a stack (see `count`)"); }
+        body.frame.moves.move(stack, at.at());
+        if (stack.isCell()) {
+          body.effects.change(at, "moving a stack (see `count`)");
+        }
         yield new Value(Terms.apply(at, Primitive.MOVE, stack.place()), stack.type());
       }
       case Variable.Single it -> {
@@ -83,7 +106,10 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
     Value row = body.value(node.of());
     int index = indexOf(node, row.type());
     if (row.type().has(Kind.STACK)) {
-      throw Rejected.stack(node.at(), "this would drop the rest of a row that has a stack", "Name it first: `let row = ...`.");
+      throw Rejected.stack(
+          node.at(),
+          "this would drop the rest of a row that has a stack",
+          "Name it first: `let row = ...`.");
     }
     return new Value(new Term.Select(row.term(), index), row.type().parts().get(index));
   }
@@ -95,7 +121,8 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
       }
     }
     throw Rejected.type(
-        column.at(), row.described() + " has no column `" + column.name() + "`",
+        column.at(),
+        row.described() + " has no column `" + column.name() + "`",
         Builtins.has(column.name())
             ? "To call it, write `." + column.name() + "()`."
             : "Columns count from `.0`, and a type may name them: `(owner: Address, price: Nat)`.");
@@ -112,19 +139,28 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
 
   private Term bound(Node.Let let) {
     SourceType stated = let.type() == null ? null : body.globals.types.resolve(let.type());
-    Value value = stated == null ? body.value(let.value()) : body.expressions.expect(let.value(), stated);
+    Value value =
+        stated == null ? body.value(let.value()) : body.expressions.expect(let.value(), stated);
     SourceType type = stated == null ? value.type() : stated;
     if (type.isUnit() && let.pattern() instanceof Name name && !name.text().equals("_")) {
-      throw Rejected.type(let.value().at(), "this gives no value", "Leave out the `let`. For an empty stack, write `let name: Stack = ()`.");
+      throw Rejected.type(
+          let.value().at(),
+          "this gives no value",
+          "Leave out the `let`. For an empty stack, write `let name: Stack = ()`.");
     }
-    Variable.Access access = !let.isVariable() ? Variable.Access.CONSTANT : stated == null ? Variable.Access.INFERRED : Variable.Access.DECLARED;
+    Variable.Access access =
+        !let.isVariable()
+            ? Variable.Access.CONSTANT
+            : stated == null ? Variable.Access.INFERRED : Variable.Access.DECLARED;
     Binder binder = bind(let.pattern(), type, access);
     Variable variable = find(let.pattern());
     if (!let.isVariable() && variable != null && value.formula() != null) {
       body.frame.formulas.put(variable, value.formula());
     }
     boolean isTested = stated != null || (let.isVariable() && !type.isNumber());
-    return new Term.Let(binder, isTested ? new Term.Fit(Terms.at(let), type.erased(), value.term(), null) : value.term());
+    return new Term.Let(
+        binder,
+        isTested ? new Term.Fit(Terms.at(let), type.erased(), value.term(), null) : value.term());
   }
 
   void excuse(Node pattern) {
@@ -144,9 +180,15 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
       int size = tuple.items().size();
       TypeNames.requireDistinct(namesIn(tuple).toList(), tuple.at());
       if (!type.is(Kind.TUPLE) || type.parts().size() != size) {
-        throw Rejected.type(tuple.at(), "this pattern has " + size + " parts, but its value is " + type.described(), "Write a name, or `_`, for each column.");
+        throw Rejected.type(
+            tuple.at(),
+            "this pattern has " + size + " parts, but its value is " + type.described(),
+            "Write a name, or `_`, for each column.");
       }
-      return new Binder.Fields(IntStream.range(0, size).mapToObj(i -> bind(tuple.items().get(i), type.parts().get(i), access)).toList());
+      return new Binder.Fields(
+          IntStream.range(0, size)
+              .mapToObj(i -> bind(tuple.items().get(i), type.parts().get(i), access))
+              .toList());
     }
     if (!(pattern instanceof Name name) || name.text().equals("_")) {
       return Binder.SKIP;
@@ -158,19 +200,29 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
 
   private Variable newVariable(String name, SourceType type, Position at, Variable.Access access) {
     if (!type.is(Kind.TUPLE) || (access == Variable.Access.CONSTANT && !type.has(Kind.STACK))) {
-      return body.frame.newLocal(name, access == Variable.Access.INFERRED && type.isNumber() ? SourceType.WIDE : type, at, access);
+      return body.frame.newLocal(
+          name,
+          access == Variable.Access.INFERRED && type.isNumber() ? SourceType.WIDE : type,
+          at,
+          access);
     }
     List<Variable> columns = new ArrayList<>();
     for (int i = 0; i < type.parts().size(); i++) {
       String column = type.names().get(i);
-      columns.add(newVariable(name + "." + (column.isEmpty() ? i : column), type.parts().get(i), at, access));
+      columns.add(
+          newVariable(
+              name + "." + (column.isEmpty() ? i : column), type.parts().get(i), at, access));
     }
-    return new Variable.Columns(name, SourceType.tuple(type.names(), columns.stream().map(Variable::type).toList()), columns);
+    return new Variable.Columns(
+        name,
+        SourceType.tuple(type.names(), columns.stream().map(Variable::type).toList()),
+        columns);
   }
 
   private static Binder binderOf(Variable variable) {
     return switch (variable) {
-      case Variable.Columns row -> new Binder.Fields(row.columns().stream().map(Variables::binderOf).toList());
+      case Variable.Columns row ->
+          new Binder.Fields(row.columns().stream().map(Variables::binderOf).toList());
       case Variable.Single it -> new Binder.Bind(it.slot());
     };
   }
@@ -191,20 +243,30 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
     }
     if (target instanceof Name name) {
       throw body.globals.values.containsKey(name.text())
-          ? Rejected.invalid(name.at(), "`" + name.text() + "` is fixed when the program is deployed", "To change it later, copy it to a `cell`.")
+          ? Rejected.invalid(
+              name.at(),
+              "`" + name.text() + "` is fixed when the program is deployed",
+              "To change it later, copy it to a `cell`.")
           : unknown(name);
     }
-    throw Rejected.invalid(target.at(), "only a cell, a `var` or a column of one can be assigned", "To change a row, write `table.put(key, row)`.");
+    throw Rejected.invalid(
+        target.at(),
+        "only a cell, a `var` or a column of one can be assigned",
+        "To change a row, write `table.put(key, row)`.");
   }
 
   private Term store(Node target, Value value) {
     Variable variable = find(target);
-    if (variable instanceof Variable.Single column && target instanceof Node.Column && !column.type().is(Kind.STACK)) {
+    if (variable instanceof Variable.Single column
+        && target instanceof Node.Column
+        && !column.type().is(Kind.STACK)) {
       Term term = store(column, value, target);
       body.frame.unread.put(column, target.at());
       return term;
     }
-    return variable != null ? store(variable, value, target) : storeColumn((Node.Column) target, value);
+    return variable != null
+        ? store(variable, value, target)
+        : storeColumn((Node.Column) target, value);
   }
 
   /** Makes the tuple again, once the new column has been worked out. */
@@ -220,7 +282,9 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
                   .toArray(Term[]::new);
           return Terms.sequence(
               List.of(new Term.Let(new Binder.Bind(held.slot()), value.term())),
-              store(target.of(), new Value(Terms.apply(target, Primitive.TUPLE, columns), row.type())));
+              store(
+                  target.of(),
+                  new Value(Terms.apply(target, Primitive.TUPLE, columns), row.type())));
         });
   }
 
@@ -232,7 +296,8 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
   }
 
   private Term storeEach(Variable.Columns row, Value value, Node at) {
-    var held = (Variable.Columns) newVariable(row.name(), value.type(), at.at(), Variable.Access.DECLARED);
+    var held =
+        (Variable.Columns) newVariable(row.name(), value.type(), at.at(), Variable.Access.DECLARED);
     List<Term> terms = new ArrayList<>(List.of(new Term.Let(binderOf(held), value.term())));
     for (int i = 0; i < row.columns().size(); i++) {
       terms.add(store(row.columns().get(i), read(held.columns().get(i), at), at));
@@ -244,17 +309,25 @@ private Value read(Variable variable, Node at) { requireFilled(variable, at.at()
     SourceType type = variable.type();
     body.frame.moves.fill(variable);
     if (variable.isCell()) {
-      body.effects.change(at, "assigning a cell"); body.frame.blankCells.remove(variable.name());
+      body.effects.change(at, "assigning a cell");
+      body.frame.blankCells.remove(variable.name());
       return value.term();
     }
     if (variable.access() == Variable.Access.CONSTANT && !type.is(Kind.STACK)) {
-      throw Rejected.invalid(at.at(), "`" + variable.name() + "` cannot be assigned", "Declare it, or a copy of it, with `var`.");
+      throw Rejected.invalid(
+          at.at(),
+          "`" + variable.name() + "` cannot be assigned",
+          "Declare it, or a copy of it, with `var`.");
     }
     if (variable.access() == Variable.Access.INFERRED && !type.hasRoomFor(value.type())) {
       throw Rejected.type(
-          at.at(), "`%s` has its first value's type, %s, and this is %s".formatted(variable.name(), type, value.type()),
+          at.at(),
+          "`%s` has its first value's type, %s, and this is %s"
+              .formatted(variable.name(), type, value.type()),
           "State a type with room for both, as in `var name: String<64> = ...`.");
     }
-    return type.is(Kind.WIDE) ? value.term() : new Term.Fit(Terms.at(at), type.erased(), value.term(), null);
+    return type.is(Kind.WIDE)
+        ? value.term()
+        : new Term.Fit(Terms.at(at), type.erased(), value.term(), null);
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -62,6 +63,14 @@ public final class Failure extends RuntimeException {
   public Failure explained(String lines) {
     text = text + "\n" + lines;
     return this;
+  }
+
+  /** Several errors as one. In JSON it is the first, whose {@code errors} lists them all. */
+  public static Failure ofAll(List<Failure> all) {
+    Failure first = all.getFirst();
+    first.with("errors", all.stream().map(it -> new LinkedHashMap<>(it.fields)).toList());
+    all.stream().skip(1).forEach(it -> first.explained(it.text));
+    return first;
   }
 
   static Failure from(Throwable thrown) {

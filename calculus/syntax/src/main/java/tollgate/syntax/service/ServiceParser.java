@@ -242,7 +242,8 @@ public final class ServiceParser {
     } else if (cursor.acceptWord("view")) {
       return method(isPrivate ? Kind.PRIVATE_VIEW : Kind.VIEW);
     }
-    return definition("`cell`, `table`, `method`, `private method`, `view`, `on start` or `on end`");
+    return definition(
+        "`cell`, `table`, `method`, `private method`, `view`, `on start` or `on end`");
   }
 
   private Declaration method(Kind kind) {

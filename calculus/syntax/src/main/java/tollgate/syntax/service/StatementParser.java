@@ -36,7 +36,8 @@ final class StatementParser {
       }
       if (!cursor.accept(";")
           && !recovery.attempt(
-              () -> statements.add(wholeStatement()), () -> atStatementEnd() && !cursor.at("else"))) {
+              () -> statements.add(wholeStatement()),
+              () -> atStatementEnd() && !cursor.at("else"))) {
         statements.add(new Node.Broken(start));
       }
     }
@@ -60,7 +61,11 @@ final class StatementParser {
     Node statement = cursor.nested(this::statement);
     if (cursor.at("!") && !cursor.startsLine()) {
       throw new SyntaxException(
-          cursor.here(), "sends on channels are not available here; call a method, or `emit` an event");
+          cursor.here(),
+          "sends on channels are not available here; call a method, or `emit` an event");
+    }
+    if (cursor.at("=")) {
+      throw new SyntaxException(cursor.here(), "`=` assigns; to compare, write `==`");
     }
     if (!atStatementEnd() && !cursor.peek(-1).is("}")) {
       throw cursor.expected("`;` or a new line after the statement");
@@ -86,7 +91,8 @@ final class StatementParser {
           "there is no " + first.describe() + "; write `each x in list { if (...) { ... } }`");
     } else if (first.is("{") && cursor.peek(1).is("%")) {
       throw new SyntaxException(
-          first.at(), "a timer that pays for itself from a stack is not available; set each timer from a method");
+          first.at(),
+          "a timer that pays for itself from a stack is not available; set each timer from a method");
     }
     boolean mayAbort = cursor.accept("try");
     Node value = values.expression();
@@ -95,7 +101,8 @@ final class StatementParser {
     }
     if (mayAbort) {
       throw new SyntaxException(
-          first.at(), "nothing catches an abort; `try` only marks a timer, as in `try settle(id) at due`");
+          first.at(),
+          "nothing catches an abort; `try` only marks a timer, as in `try settle(id) at due`");
     }
     return ASSIGNMENTS.stream().anyMatch(cursor::at) ? assignment(value) : value;
   }
@@ -106,7 +113,9 @@ final class StatementParser {
     return new Node.Assign(
         target.at(),
         target,
-        sign.is("=") ? value : new Node.Binary(sign.at(), sign.text().substring(0, 1), target, value));
+        sign.is("=")
+            ? value
+            : new Node.Binary(sign.at(), sign.text().substring(0, 1), target, value));
   }
 
   private Node let() {
@@ -136,7 +145,8 @@ final class StatementParser {
     if (cursor.accept("else")) {
       if (cursor.at("return") || cursor.at("{")) {
         throw new SyntaxException(
-            cursor.here(), "`require` aborts with a text; to do anything else, write `if (not ...) { ... }`");
+            cursor.here(),
+            "`require` aborts with a text; to do anything else, write `if (not ...) { ... }`");
       }
       cursor.accept("abort");
       return new Node.Require(at, condition, values.operand());
@@ -148,7 +158,8 @@ final class StatementParser {
 
   private Node exit(boolean mayHaveFallback) {
     Token word = cursor.next();
-    Node value = atStatementEnd() ? null : mayHaveFallback ? values.expression() : values.operand();
+    boolean isBare = atStatementEnd() || cursor.at(")") || cursor.at(",") || cursor.at("else");
+    Node value = isBare ? null : mayHaveFallback ? values.expression() : values.operand();
     if (word.is("return")) {
       return new Node.Return(word.at(), value);
     }
@@ -166,7 +177,9 @@ final class StatementParser {
       return new Node.If(at, condition, then, null);
     }
     Block otherwise =
-        cursor.at("if") ? new Block(cursor.here(), List.of(cursor.nested(this::conditional))) : body();
+        cursor.at("if")
+            ? new Block(cursor.here(), List.of(cursor.nested(this::conditional)))
+            : body();
     return new Node.If(at, condition, then, otherwise);
   }
 

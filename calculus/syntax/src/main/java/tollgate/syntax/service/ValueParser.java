@@ -91,7 +91,8 @@ final class ValueParser {
       int level = level();
       Token operator = cursor.next();
       if (operator.is("++") && !operator.spaced() && statements.atStatementEnd()) {
-        throw new SyntaxException(operator.at(), "`++` joins texts or lists; to count, write `+= 1`");
+        throw new SyntaxException(
+            operator.at(), "`++` joins texts or lists; to count, write `+= 1`");
       }
       cursor.deepen();
       Node right = cursor.nested(() -> binary(level + 1));
@@ -136,7 +137,8 @@ final class ValueParser {
   }
 
   private boolean atCall() {
-    return continuesWith("(") || (cursor.at("<") && cursor.peek(2).is(">") && cursor.peek(3).is("("));
+    return continuesWith("(")
+        || (cursor.at("<") && cursor.peek(2).is(">") && cursor.peek(3).is("("));
   }
 
   private Node primary() {
@@ -218,7 +220,8 @@ final class ValueParser {
 
   Name name(String what) {
     Token token = cursor.peek();
-    if (token.kind() == Kind.URI || (token.kind() == Kind.IDENTIFIER && token.text().startsWith("'"))) {
+    if (token.kind() == Kind.URI
+        || (token.kind() == Kind.IDENTIFIER && token.text().startsWith("'"))) {
       throw new SyntaxException(token.at(), "this is no string; write it in double quotes (\")");
     }
     if (token.kind() == Kind.SYMBOL && Character.isLetter(token.text().charAt(0))) {
@@ -236,7 +239,9 @@ final class ValueParser {
             escape -> {
               int known = "\"\\nt".indexOf(escape.group(1));
               if (known < 0) {
-                recovery.report(at, "a string's escapes are \\\", \\\\, \\n and \\t; for a backslash, write two");
+                recovery.report(
+                    at,
+                    "a string's escapes are \\\", \\\\, \\n and \\t; for a backslash, write two");
                 return "";
               }
               return Matcher.quoteReplacement("\"\\\n\t".substring(known, known + 1));
@@ -249,12 +254,14 @@ final class ValueParser {
     Token next = cursor.peek();
     if (next.kind() == Kind.IDENTIFIER && !next.spaced()) {
       if (!DIGIT_GROUPS.matcher(next.text()).matches()) {
-        throw new SyntaxException(at, "a number has only decimal digits; write it as 1000 or 1_000");
+        throw new SyntaxException(
+            at, "a number has only decimal digits; write it as 1000 or 1_000");
       }
       digits += cursor.next().text().replace("_", "");
     }
     if (cursor.at(".") && cursor.peek(1).kind() == Kind.INTEGER) {
-      throw new SyntaxException(at, "numbers are whole; for 2.5% of x, write `x * 25 / 1000`");
+      throw new SyntaxException(
+          at, "numbers are whole; for 2.5 percent of x, write `x * 25 / 1000`");
     }
     if (digits.length() > 1 && digits.startsWith("0")) {
       throw new SyntaxException(at, "a number does not start with 0; group digits as in 1_000");
@@ -277,9 +284,12 @@ final class ValueParser {
     if (cursor.at("(")) {
       List<String> names = new ArrayList<>();
       List<TypeName> columns = columns(names, this::type);
-      return names.equals(List.of("")) ? columns.getFirst() : new TypeName.Tuple(at, names, columns);
+      return names.equals(List.of(""))
+          ? columns.getFirst()
+          : new TypeName.Tuple(at, names, columns);
     }
     String name = name("a type, such as Nat, String<64> or (owner: Address, price: Nat)").text();
-    return new TypeName.Named(at, name, cursor.at("<") ? bracketed("<", ">", this::type) : List.of());
+    return new TypeName.Named(
+        at, name, cursor.at("<") ? bracketed("<", ">", this::type) : List.of());
   }
 }

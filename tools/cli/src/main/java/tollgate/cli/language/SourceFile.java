@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tollgate.cli.Failure;
 import tollgate.cli.OwnFormat;
 import tollgate.prover.Imports;
@@ -40,7 +41,9 @@ public record SourceFile(Path path, String text) {
     Imports imports = options.imports().withSources(this::sibling);
     return switch (Prover.prove(text, options.withImports(imports))) {
       case Proof proof -> proof;
-      case Unproved why -> throw failure(why);
+      case Unproved why ->
+          throw Failure.ofAll(
+              Stream.concat(Stream.of(why), why.others().stream()).map(this::failure).toList());
     };
   }
 

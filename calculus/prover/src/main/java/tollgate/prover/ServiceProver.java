@@ -1,0 +1,160 @@
+package tollgate.prover;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import tollgate.compiler.Compilation;
+import tollgate.compiler.Diagnostic;
+import tollgate.compiler.ServiceCompiler;
+import tollgate.compiler.ServiceImport;
+import tollgate.compiler.ServiceInterface;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Refusal;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.prover.toll.Explanation;
+import tollgate.syntax.service.ServiceParser;
+
+/** Proves a service or an {@code atomic} block: finds its imports, compiles it and checks it. */
+final class ServiceProver {
+  private final Options options;
+  private final Map<String, Compilation> files = new HashMap<>();
+  private final List<String> reading = new ArrayList<>();
+
+  ServiceProver(Options options) {
+    this.options = options;
+  }
+
+  Attempt prove(String text) {
+    return switch (ServiceCompiler.compile(text, this::resolve)) {
+      case Compilation.Failed failed -> unproved(failed.errors());
+      case Compilation.Compiled compiled -> checked(compiled, text);
+    };
+  }
+
+  private Attempt checked(Compilation.Compiled compiled, String text) {
+    Direct code = Objects.requireNonNull(compiled.program().direct());
+    return switch (Checker.check(options.encode(compiled.program(), text))) {
+      case VerifiedProgram program ->
+          new Proof(
+              program,
+              compiled.imports().stream().map(ServiceProver::spec).toList(),
+              () -> explain(code),
+              List.of());
+      case Refusal refusal -> unproved(List.of(ServiceCompiler.explained(refusal)));
+    };
+  }
+
+  private static List<Explanation.Entry> explain(Direct code) {
+    Service service = code.service();
+    List<Explanation.Entry> entries = new ArrayList<>(List.of(entry("deploying it", code.entry())));
+    if (service != null) {
+      service.methods().forEach(it -> entries.add(entry("a call", it)));
+      if (service.ending() != null) {
+        entries.add(entry("its end", service.ending().onEnd()));
+      }
+    }
+    entries.sort(Comparator.comparingInt(Explanation.Entry::line));
+    return entries;
+  }
+
+  private static Explanation.Entry entry(String what, Routine routine) {
+    Cost cost = routine.cost();
+    return new Explanation.Entry(
+        tollgate.kernel.Position.line(routine.at()),
+        what + ": room " + cost.room() + ", work " + cost.work() + ", steps",
+        String.valueOf(cost.steps()));
+  }
+
+  private static ImportSpec spec(ServiceImport it) {
+    return new ImportSpec(it.name(), it.label(), it.suffixParameter(), it.file());
+  }
+
+  private static Unproved unproved(List<Diagnostic> errors) {
+    Diagnostic first = errors.getFirst();
+    List<Unproved> others = errors.stream().skip(1).map(it -> unproved(List.of(it))).toList();
+    return new Unproved(
+        first.code(), first.message(), first.line(), first.column(), first.advice(), others);
+  }
+
+  /** A file has the columns' names. The merge holds the service that is pinned to what it says. */
+  private ServiceInterface resolve(ServiceImport wanted) throws ServiceImport.NotFoundException {
+    String file = wanted.file();
+    if (file == null) {
+      return inLedger(wanted);
+    }
+    return switch (compile(file)) {
+      case Compilation.Failed failed ->
+          throw new ServiceImport.NotFoundException(
+              "the service has an error: " + file + ":" + unproved(failed.errors()), "");
+      case Compilation.Compiled it
+          when it.program().header().publications().stream().anyMatch(wanted::canMean) ->
+          it.offers();
+      case Compilation.Compiled it ->
+          throw new ServiceImport.NotFoundException(
+              file + " has no service \"" + wanted.label() + "\"",
+              "It publishes "
+                  + it.program().header().publications().stream()
+                      .map(each -> '"' + each.label() + '"')
+                      .toList()
+                  + ".");
+    };
+  }
+
+  private ServiceInterface inLedger(ServiceImport wanted) throws ServiceImport.NotFoundException {
+    // Another file's import is resolved by that deployment's arguments, which are not at hand.
+    Optional<VerifiedProgram> found =
+        reading.isEmpty() ? options.imports().publishers().apply(spec(wanted)) : Optional.empty();
+    return found
+        .map(it -> it.program().service())
+        .map(ServiceInterface::of)
+        .orElseThrow(
+            () ->
+                new ServiceImport.NotFoundException(
+                    "no service is known to be published as \"" + wanted.label() + "\"",
+                    "Deploy it first, or name its source: `from \"file.rho\"`."));
+  }
+
+  private Compilation compile(String file) throws ServiceImport.NotFoundException {
+    if (reading.contains(file) || reading.size() == ServiceLimits.FOOTPRINT_MAX) {
+      throw new ServiceImport.NotFoundException(
+          "the imports go round in a circle, or too deep: " + reading,
+          "A service can call only older ones.");
+    }
+    Compilation known = files.get(file);
+    if (known == null) {
+      String text = read(file);
+      reading.add(file);
+      known = ServiceCompiler.compile(text, this::resolve);
+      reading.removeLast();
+      files.put(file, known);
+    }
+    return known;
+  }
+
+  private String read(String file) throws ServiceImport.NotFoundException {
+    var unreadable =
+        new ServiceImport.NotFoundException(
+            "cannot read a service in " + file,
+            "Its path starts from the importing file's folder.");
+    try {
+      return options
+          .imports()
+          .sources()
+          .apply(file)
+          .filter(ServiceParser::recognizes)
+          .orElseThrow(() -> unreadable);
+    } catch (UncheckedIOException _) {
+      throw unreadable;
+    }
+  }
+}
