@@ -1,0 +1,209 @@
+package tollgate.runtime;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.service.Prices;
+import tollgate.machine.Progress;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.value.Stack;
+import tollgate.runtime.value.Value;
+
+/**
+ * Where one transaction's tokens go. It knows every stack that is in no cell or row, and sends home
+ * what is left in them at the end. So nothing need notice where a stack is dropped.
+ */
+final class Accounts {
+  /** Each movement may read and write a record. */
+  private static final int MOVEMENT_TICKS = 400;
+
+  /** A receipt has room for 32 debits, of which the demand may take 17. */
+  private static final int COLLECTIONS_MAX = 15;
+
+  private final ServiceCut cut;
+  private final Hash payer;
+  private final Tariff tariff;
+  private final List<Movement> movements = new ArrayList<>();
+  private final List<Stack> loose = new ArrayList<>();
+
+  /** What stands in place of the movements since the savepoint, if those are undone. */
+  private final List<Movement> refunds = new ArrayList<>(1);
+
+  private final Set<Hash> opened = HashSet.newHashSet(0);
+  private int collections;
+  private long units;
+  private int movementsAtSavepoint;
+  private long unitsAtSavepoint;
+
+  Accounts(ServiceCut cut, Hash payer) {
+    this.cut = cut;
+    this.payer = payer;
+    this.tariff = cut.services.tariff;
+  }
+
+  void debit(Hash purse, long tokens) {
+    add(new Movement.Debit(purse, tokens, false));
+  }
+
+  void credit(Hash purse, long tokens) {
+    add(new Movement.Credit(purse, tokens));
+  }
+
+  /** Takes what earlier cuts paid to a service. */
+  Stack collect(Hash address) {
+    long tokens = cut.collectable(address);
+    if (tokens > 0 && ++collections > COLLECTIONS_MAX) {
+      throw new Fault(
+          Fault.Reason.SIZE_LIMIT, "at most " + COLLECTIONS_MAX + " services collect in one call");
+    }
+    add(new Movement.Debit(address, tokens, true));
+    return track(new Stack(Stack.TOKEN, tokens, address));
+  }
+
+  /** Has a new stack go home unless it is emptied. */
+  Stack track(Stack stack) {
+    if (stack.count() > 0) {
+      loose.add(stack);
+    }
+    return stack;
+  }
+
+  /** Opens an address's purse, and returns whether it had none. */
+  boolean open(Hash address) {
+    boolean isNew = !cut.hasPurse(address) && opened.add(address);
+    if (isNew) {
+      add(new Movement.Open(address, tariff.tokensFor(Prices.HOME_ROOM)));
+    }
+    return isNew;
+  }
+
+  /** Empties the stacks of a value that has just been written to a service's state. */
+  void store(Value value, Hash service) {
+    value.forEachStack(stack -> hold(stack.home(), stack.takeAll(), service));
+  }
+
+  /** Takes up the stacks of a value that has just been removed from there. */
+  Value release(Value value, Hash service) {
+    value.forEachStack(stack -> hold(stack.home(), -track(stack).count(), service));
+    return value;
+  }
+
+  void hold(Hash purse, long tokens, Hash service) {
+    add(new Movement.Hold(purse, tokens, service, false));
+  }
+
+  /** A service keeps so many more units on a purse's deposit, or fewer if they are negative. */
+  void holdDeposit(Hash purse, long moreUnits, Hash service) {
+    units += moreUnits;
+    add(new Movement.Hold(purse, tariff.tokensFor(moreUnits), service, true));
+  }
+
+  /** Sends home the fuel and the deposit of something that has gone. */
+  void refund(Hash purse, long steps, long room, Hash service) {
+    hold(purse, -steps, service);
+    holdDeposit(purse, -room, service);
+    credit(purse, steps + tariff.tokensFor(room));
+  }
+
+  void savepoint() {
+    movementsAtSavepoint = movements.size();
+    unitsAtSavepoint = units;
+    for (Stack stack : loose) {
+      refunds.add(new Movement.Credit(stack.home(), stack.count()));
+    }
+  }
+
+  /** Undoes all since the savepoint, and sends home the stacks that were in hand then. */
+  void rollBack() {
+    movements.subList(movementsAtSavepoint, movements.size()).clear();
+    movements.addAll(refunds);
+    units = unitsAtSavepoint;
+    loose.clear();
+  }
+
+  /** Sends the loose stacks home, and enters everything in the cut. */
+  void settle(Hash deployment, long steps) {
+    for (Stack stack : loose) {
+      credit(stack.home(), stack.takeAll());
+    }
+    long held = 0;
+    long spent = 0;
+    for (Movement movement : movements) {
+      cut.enter(movement, deployment, payer);
+      held += movement instanceof Movement.Hold ? movement.tokens() : 0;
+      spent += movement instanceof Movement.Debit ? movement.tokens() : -movement.tokens();
+    }
+    cut.add(new Services.Totals(held, spent, steps, units));
+    cut.count(ticks());
+  }
+
+  /** The work of storing the movements so far. A new purse is three records. */
+  long ticks() {
+    return (long) MOVEMENT_TICKS * (movements.size() + 2 * opened.size());
+  }
+
+  /** Each purse once. */
+  List<Progress.Credit> credits() {
+    Map<Hash, Progress.Credit> credits = LinkedHashMap.newLinkedHashMap(2);
+    for (Movement movement : movements) {
+      if (movement instanceof Movement.Credit(Hash purse, long tokens)) {
+        credits.merge(
+            purse,
+            new Progress.Credit(purse, tokens),
+            (a, b) -> new Progress.Credit(a.purse(), a.amount() + b.amount()));
+      }
+    }
+    return new ArrayList<>(credits.values());
+  }
+
+  List<Instance.Claim> collected() {
+    return collections == 0
+        ? List.of()
+        : movements.stream()
+            .filter(it -> it instanceof Movement.Debit debit && debit.isCollected())
+            .map(it -> new Instance.Claim(it.purse(), it.tokens()))
+            .toList();
+  }
+
+  /**
+   * The fate of the debits, each purse's by its net change: what more is held for it, then what it
+   * got back. The rest went to others.
+   */
+  Progress.Charge charge(long steps) {
+    long held = 0;
+    long returned = 0;
+    long paid = 0;
+    for (Movement debit : movements) {
+      if (debit instanceof Movement.Debit(Hash purse, long tokens, boolean _)) {
+        long left = purse.equals(payer) ? tokens - steps : tokens;
+        long kept = 0;
+        long credited = 0;
+        for (Movement other : movements) {
+          if (purse.equals(other instanceof Movement.Open ? payer : other.purse())) {
+            boolean isKept = other instanceof Movement.Hold || other instanceof Movement.Open;
+            kept += isKept ? other.tokens() : 0;
+            credited += other instanceof Movement.Credit ? other.tokens() : 0;
+          }
+        }
+        kept = Math.clamp(kept, 0, left);
+        credited = Math.min(credited, left - kept);
+        held += kept;
+        returned += credited;
+        paid += left - kept - credited;
+      }
+    }
+    return new Progress.Charge(steps, held, returned, paid);
+  }
+
+  private void add(Movement movement) {
+    if (movement.tokens() != 0) {
+      movements.add(movement);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package tollgate.runtime;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.Recent;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.machine.state.Directory;
+import tollgate.runtime.storage.Family;
+import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.storage.Records;
+
+/** The services by id and by label, their shared programs, and those that have lately gone. */
+final class Catalog {
+  /** For so long a call to a service that has gone is refused at once, and does not wait for it. */
+  private static final long RETIRED_MEMORY_MS = 10 * 60 * 1000;
+
+  /** Of encoded bytes. Decoded, they take up to 36 times as much. */
+  private static final long PROGRAM_CACHE_BYTES = 1 << 20;
+
+  private static final long CHARTER_CACHE_BYTES = 8 << 20;
+
+  /** A charter over this is weighed like a program of its own. */
+  private static final int SMALL_CHARTER_BYTES = 2048;
+
+  /** It holds only while its record is unchanged, so no undo need tell the cache. */
+  private record Decoded(Bytes record, Charter charter) {}
+
+  private final Records records;
+  private final OrderedMap retirements;
+  private final Recent<Hash, VerifiedProgram> programs =
+      new Recent<>(PROGRAM_CACHE_BYTES, program -> program.bytes().length);
+  private final Recent<Hash, Decoded> charters =
+      new Recent<>(CHARTER_CACHE_BYTES, decoded -> decoded.record().length());
+
+  Catalog(Records records) {
+    this.records = records;
+    this.retirements = new OrderedMap(records, Family.RETIREMENTS.key());
+  }
+
+  @Nullable Listing listing(Hash labelKey) {
+    byte[] record = records.get(Family.LABEL.key(labelKey));
+    return record == null ? null : Decoder.whole(record, Listing::decode);
+  }
+
+  @Nullable Deployed find(Hash id) {
+    byte[] record = records.get(Family.CHARTER.key(id));
+    if (record == null) {
+      return null;
+    }
+    Decoded decoded = charters.get(id);
+    if (decoded == null || !Arrays.equals(decoded.record().array(), record)) {
+      decoded = new Decoded(Bytes.wrap(record), Decoder.whole(record, Charter::decode));
+      charters.put(id, decoded);
+    }
+    Hash hash = decoded.charter().program();
+    return new Deployed(decoded.charter(), programs.getOrAdd(hash, () -> load(hash)), records);
+  }
+
+  /** The services that these are or import, as far as they are still there. */
+  List<Hash> footprintOf(List<Hash> imports) {
+    Set<Hash> footprint = new LinkedHashSet<>(imports);
+    for (Hash id : imports) {
+      Deployed imported = find(id);
+      footprint.addAll(imported == null ? List.of() : imported.charter().footprint());
+    }
+    if (footprint.size() >= ServiceLimits.FOOTPRINT_MAX) {
+      throw Transaction.tooManyServices();
+    }
+    return List.copyOf(footprint);
+  }
+
+  Deployed add(Charter charter, VerifiedProgram program) {
+    Deployed added = new Deployed(charter, program, records);
+    records.put(Family.CHARTER.key(added.id()), charter.toBytes());
+    if (records.add(Family.PROGRAM_USERS.key(program.hash()), 1) == 1) {
+      records.put(Family.PROGRAM.key(program.hash()), program.bytes());
+    }
+    Listing listing = new Listing(added.id(), sizeOf(added));
+    records.put(Family.LABEL.key(charter.labelKey()), listing.toBytes());
+    return added;
+  }
+
+  void remove(Deployed gone, long timeMs) {
+    Hash program = gone.program().hash();
+    records.remove(Family.CHARTER.key(gone.id()));
+    records.remove(Family.LABEL.key(gone.charter().labelKey()));
+    if (records.add(Family.PROGRAM_USERS.key(program), -1) == 0) {
+      records.remove(Family.PROGRAM.key(program));
+    }
+    records.add(retiredKey(gone.id()), 1);
+    Encoder key = new Encoder().fixed64(timeMs + RETIRED_MEMORY_MS).hash(gone.id());
+    retirements.put(key.toArray(), new byte[0]);
+  }
+
+  boolean hasRetired(Hash id) {
+    return records.get(retiredKey(id)) != null;
+  }
+
+  /** Forgets up to so many of the services that went long ago. */
+  void forgetRetired(long timeMs, int countMax) {
+    for (int count = 0; count < countMax; count++) {
+      OrderedMap.Entry oldest = retirements.first();
+      if (oldest == null || new Decoder(oldest.key()).fixed64() > timeMs) {
+        return;
+      }
+      retirements.remove(oldest.key());
+      records.remove(retiredKey(Hash.read(oldest.key(), Long.BYTES)));
+    }
+  }
+
+  /** Services of the same programs have the same size, so a cut counts it once. */
+  private Directory.ProgramSize sizeOf(Deployed service) {
+    List<Deployed> all = new ArrayList<>(List.of(service));
+    service.charter().footprint().stream().map(this::find).filter(Objects::nonNull).forEach(all::add);
+    long id = 0;
+    int bytes = 0;
+    for (Deployed each : all) {
+      int excess = Math.max(0, each.charter().toBytes().length - SMALL_CHARTER_BYTES);
+      Hash part = excess == 0 ? each.program().hash() : each.id();
+      id = new Encoder().fixed64(id).hash(part).digest().w0();
+      bytes += each.program().bytes().length + excess;
+    }
+    return new Directory.ProgramSize(id, bytes);
+  }
+
+  private VerifiedProgram load(Hash program) {
+    return Checker.check(Objects.requireNonNull(records.get(Family.PROGRAM.key(program))))
+        .orThrow();
+  }
+
+  /** A pin may be any bytes. */
+  private static Hash retiredKey(Hash id) {
+    return Family.RETIRED.key(id.hashed());
+  }
+}

@@ -1,0 +1,85 @@
+package tollgate.runtime;
+
+import java.util.List;
+import java.util.Objects;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.machine.state.Directory;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.value.Functions;
+
+/**
+ * The part of a service that never changes.
+ *
+ * @param heir zero if it never ends
+ * @param latestMs {@link #NEVER} if it never ends
+ * @param units the deposit of its payer for this, its cells and its program
+ * @param footprint the ids of its imports, and of theirs
+ */
+record Charter(
+    Bindings bindings,
+    Hash program,
+    Hash address,
+    Hash heir,
+    long latestMs,
+    long units,
+    List<Hash> footprint,
+    Bytes intent) {
+  static final long NEVER = Long.MAX_VALUE;
+
+  private static final int ADDRESS_TAG = 'S';
+
+  static Charter of(DirectCall call, Bindings bindings, long height, List<Hash> footprint) {
+    VerifiedProgram program = call.instance().program();
+    Direct direct = Scope.directOf(program);
+    Service service = Objects.requireNonNull(direct.service());
+    Service.Ending ending = service.ending();
+    Hash heir = ending == null ? Hash.ZERO : Scope.addressOf(bindings.valueOf(ending.heir()));
+    if (heir == null) {
+      throw new Fault(Fault.Reason.WRONG_TYPE, "the heir must be an Address");
+    }
+    return new Charter(
+        bindings,
+        program.hash(),
+        new Encoder().u8(ADDRESS_TAG).hash(call.id()).nat(height).hash(heir).digest(),
+        heir,
+        ending == null ? NEVER : Functions.clamp(bindings.valueOf(ending.latestMs()), 0, NEVER),
+        Prices.serviceRoom(direct.parameters(), service)
+            + DirectCall.storageUnits(call.instance(), call.intent()),
+        footprint,
+        call.intent());
+  }
+
+  static Charter decode(Decoder in) {
+    return new Charter(
+        Bindings.decode(in),
+        in.hash(),
+        in.hash(),
+        in.hash(),
+        in.nat(),
+        in.nat(),
+        in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash),
+        Bytes.wrap(in.bytes(in.remaining())));
+  }
+
+  byte[] toBytes() {
+    Encoder out = bindings.encode(new Encoder(1024));
+    out.hash(program).hash(address).hash(heir).nat(latestMs).nat(units);
+    return out.list(footprint, (id, next) -> next.hash(id)).bytes(intent.array()).toArray();
+  }
+
+  Hash labelKey() {
+    return Directory.labelKey(bindings.signer(), bindings.labels().getFirst());
+  }
+
+  Hash payer() {
+    return bindings.purses().getFirst();
+  }
+}

@@ -1,0 +1,118 @@
+package tollgate.runtime;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.kernel.service.Type;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.value.Value;
+
+/** Answers one {@link Query}. */
+final class Inquiry {
+  private static final Cost FREE = new Cost(ServiceLimits.COUNT_MAX, 0, ServiceLimits.WORK_MAX);
+
+  private final Transaction transaction;
+  private final Scope scope;
+  private final Service service;
+
+  Inquiry(ServiceCut cut, Deployed deployed) {
+    this.transaction = new Transaction(cut, deployed.id(), Hash.ZERO, FREE);
+    this.scope = transaction.visit(deployed);
+    this.service = deployed.service();
+  }
+
+  /** It may throw a {@link Fault}. */
+  Reading answer(Query query) {
+    return switch (query) {
+      case Query.View view -> view(view);
+      case Query.Rows rows ->
+          member("table", rows.table(), service.tables(), Service.Table::name, i -> rows(i, rows));
+      case Query.Cell(String name) ->
+          member("cell", name, service.cells(), Field::name, i -> of(scope.state().cell(i, scope), false));
+    };
+  }
+
+  private Reading view(Query.View query) {
+    List<Routine> views =
+        service.methods().stream()
+            .filter(it -> it.signature().isPublic() && it.signature().isView())
+            .toList();
+    return member(
+        "view",
+        query.name(),
+        views,
+        it -> it.signature().name(),
+        i -> run(views.get(i), query.arguments()));
+  }
+
+  private Reading run(Routine view, List<Data> given) {
+    List<Field> parameters = view.signature().parameters();
+    if (given.size() != parameters.size()) {
+      throw new Fault(
+          Fault.Reason.WRONG_TYPE,
+          "the view takes " + parameters.size() + " arguments, but got " + given.size());
+    }
+    Value[] arguments = new Value[given.size()];
+    for (int i = 0; i < arguments.length; i++) {
+      Field parameter = parameters.get(i);
+      arguments[i] = valueOf(given.get(i), parameter.type(), "the argument for " + parameter.name());
+    }
+    return of(Evaluator.call(transaction, scope, view, arguments, null), false);
+  }
+
+  private Reading rows(int table, Query.Rows query) {
+    Type key = service.tables().get(table).key();
+    if (query.under().size() > key.parts().size()) {
+      throw new Fault(
+          Fault.Reason.WRONG_TYPE, "a key is " + key + ", so it cannot start with those fields");
+    }
+    Value[] under = new Value[query.under().size()];
+    Arrays.setAll(
+        under, i -> valueOf(query.under().get(i), key.parts().get(i), "field " + (i + 1) + " of a key"));
+    Value after =
+        query.after() == null ? null : valueOf(query.after(), key, "the key to start after");
+    Rows rows = new Rows(scope, table, under, after);
+    List<Value> pairs = new ArrayList<>();
+    int limit = Math.min(query.limit(), Query.Rows.ROWS_MAX);
+    OrderedMap.Entry entry = rows.next();
+    for (long bytes = 0;
+        entry != null && pairs.size() < limit && bytes < Query.Rows.BYTES_MAX;
+        entry = rows.next()) {
+      pairs.add(Value.Items.tuple(Layout.keyOf(entry), Layout.Row.of(entry.value()).value()));
+      bytes += pairs.getLast().size();
+    }
+    return of(Value.Items.of(true, pairs.toArray(Value[]::new)), entry != null);
+  }
+
+  private Reading of(Value value, boolean hasMore) {
+    return new Reading.Answer(transaction.deployment, value.toData(), hasMore);
+  }
+
+  private static <T> Reading member(
+      String kind, String name, List<T> members, Function<T, String> nameOf, IntFunction<Reading> read) {
+    List<String> names = members.stream().map(nameOf).toList();
+    if (names.contains(name)) {
+      return read.apply(names.indexOf(name));
+    }
+    String others = names.isEmpty() ? "none" : String.join(", ", names);
+    return new Reading.Failure(
+        Reading.Failure.NO_MEMBER, "the service has no such " + kind + ". It has " + others);
+  }
+
+  private static Value valueOf(Data data, Type type, String what) {
+    if (!type.admits(data)) {
+      throw new Fault(Fault.Reason.WRONG_TYPE, what + " must fit " + type);
+    }
+    return Value.of(data, type);
+  }
+}

@@ -1,0 +1,89 @@
+package tollgate.runtime;
+
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Service;
+import tollgate.machine.Progress;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.value.Stack;
+import tollgate.runtime.value.Value;
+
+/** Runs a deployment's entry: its block, or the birth of its service. */
+final class Launch {
+  private final DirectCall call;
+  private final Instance instance;
+  private final Direct direct;
+  private final Transaction transaction;
+
+  private Launch(DirectCall call, Transaction transaction) {
+    this.call = call;
+    this.instance = call.instance();
+    this.direct = Scope.directOf(instance.program());
+    this.transaction = transaction;
+  }
+
+  static Result run(DirectCall call, ServiceCut cut) {
+    Instance instance = call.instance();
+    Hash payer = instance.purses().getFirst();
+    Cost declared = Scope.directOf(instance.program()).cost(instance.arguments());
+    long room = DirectCall.depositUnits(instance, call.intent());
+    Transaction transaction =
+        new Transaction(cut, call.id(), payer, new Cost(instance.fuel(), room, declared.work()));
+    for (Instance.Claim claim : instance.demand()) {
+      long deposit = claim.purse().equals(payer) ? cut.services.tariff.tokensFor(room) : 0;
+      transaction.accounts.debit(claim.purse(), claim.amount() + deposit);
+    }
+    Launch launch = new Launch(call, transaction);
+    Value[] draws = launch.draws();
+    transaction.attempt(() -> launch.enter(draws));
+    return transaction.finish(Progress.Phase.DONE);
+  }
+
+  private Value[] draws() {
+    List<Header.Draw> declared = instance.program().program().header().draws();
+    Value[] draws = new Value[declared.size()];
+    for (int i = 0; i < draws.length; i++) {
+      Hash purse = instance.purses().get(declared.get(i).purse());
+      draws[i] = transaction.accounts.track(new Stack(Stack.TOKEN, instance.drawAmount(i), purse));
+    }
+    return draws;
+  }
+
+  private Value enter(Value[] draws) {
+    transaction.moveTo(instance.program().hash(), direct.entry().at());
+    transaction.step(instance.unwrapSteps());
+    Bindings bindings = Bindings.of(call);
+    Service service = direct.service();
+    Scope scope =
+        service == null
+            ? new Scope(bindings, instance.program(), null)
+            : publish(service, bindings);
+    for (int i = 0; i < draws.length; i++) {
+      if (!scope.fits(direct.draws().get(i), draws[i])) {
+        throw new Fault(Fault.Reason.WRONG_TYPE, "a draw names an asset that no service issues");
+      }
+    }
+    return Evaluator.call(transaction, scope, direct.entry(), draws, null);
+  }
+
+  private Scope publish(Service service, Bindings bindings) {
+    ServiceCut cut = transaction.cut;
+    Catalog catalog = cut.services.catalog;
+    Charter charter = Charter.of(call, bindings, cut.height, catalog.footprintOf(call.imports()));
+    String label = instance.labels().getFirst();
+    if (catalog.listing(charter.labelKey()) != null || cut.hasPlainLabel(call.signer(), label)) {
+      throw Fault.labelTaken(label);
+    }
+    Cost onEnd = service.ending() == null ? Cost.ZERO : service.ending().onEnd().cost();
+    transaction.work(Prices.birth(direct.parameters(), service).work());
+    transaction.setAside(onEnd.steps(), charter.units() + onEnd.room(), call.id());
+    Deployed deployed = catalog.add(charter, instance.program());
+    cut.services.agenda.file(deployed, cut.timeMs);
+    return transaction.visit(deployed);
+  }
+}

@@ -1,0 +1,93 @@
+package tollgate.runtime;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.value.Value;
+import tollgate.runtime.value.ValueCodec;
+
+/** The keys and values in the one ordered map that holds all of a service's state. */
+final class Layout {
+  /** A key's first byte tells what it is for. After these comes one for each table. */
+  static final int CELLS = 3;
+
+  static final int TIMERS = 4;
+  static final int FIRST_TABLE = 5;
+
+  /** When the service ends, if that was moved. */
+  static final byte[] END_KEY = {0};
+
+  /** Its key in the {@link Agenda}, if it has one. */
+  static final byte[] TURN_KEY = {1};
+
+  /** Present once {@code on end} has run. */
+  static final byte[] WINDING_UP_KEY = {2};
+
+  /** From here on, entries hold tokens. */
+  static final byte[] CONTENTS = {CELLS};
+
+  private static final byte[] TIMERS_PREFIX = {TIMERS};
+
+  /** A row's value, and whose deposit it has. */
+  record Row(Hash depositor, Value value) {
+    static Row of(byte[] bytes) {
+      Decoder in = new Decoder(bytes);
+      return new Row(in.hash(), ValueCodec.read(in));
+    }
+
+    byte[] toBytes() {
+      Encoder out = new Encoder(2 * Hash.BYTES + (int) value.size());
+      return ValueCodec.write(value, out.hash(depositor)).toArray();
+    }
+  }
+
+  /**
+   * A stored call.
+   *
+   * @param cause the deployment whose follow-up tells of it
+   * @param payer whose steps and room it holds
+   * @param arguments a tuple
+   */
+  record Timer(
+      long dueMs, Hash cause, Hash payer, long steps, long room, int method, Value arguments) {
+    static Timer of(byte[] bytes) {
+      Decoder in = new Decoder(bytes);
+      return new Timer(
+          in.nat(), in.hash(), in.hash(), in.nat(), in.nat(), in.u8(), ValueCodec.read(in));
+    }
+
+    byte[] key(long serial) {
+      return new Encoder(17).u8(TIMERS).fixed64(dueMs).fixed64(serial).toArray();
+    }
+
+    byte[] toBytes() {
+      Encoder out = new Encoder().nat(dueMs).hash(cause).hash(payer);
+      return ValueCodec.write(arguments, out.nat(steps).nat(room).u8(method)).toArray();
+    }
+  }
+
+  private Layout() {}
+
+  static byte[] cellKey(int cell) {
+    return new byte[] {CELLS, (byte) cell};
+  }
+
+  static byte[] rowKey(int table, Value key) {
+    return ValueCodec.writeKey(key, rowsOf(table)).toArray();
+  }
+
+  /** The start of each of a table's keys. */
+  static Encoder rowsOf(int table) {
+    return new Encoder(48).u8(FIRST_TABLE + table);
+  }
+
+  static Value keyOf(OrderedMap.Entry row) {
+    return ValueCodec.read(new Decoder(row.key(), 1, row.key().length - 1));
+  }
+
+  static OrderedMap.@Nullable Entry firstTimer(OrderedMap state) {
+    return state.first(TIMERS_PREFIX, TIMERS_PREFIX);
+  }
+}

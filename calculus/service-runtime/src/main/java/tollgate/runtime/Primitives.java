@@ -1,0 +1,114 @@
+package tollgate.runtime;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Type;
+import tollgate.machine.Progress;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.value.Functions;
+import tollgate.runtime.value.Stack;
+import tollgate.runtime.value.Value;
+import tollgate.machine.value.Author;
+
+/** The primitives that see the transaction or move stacks. The rest are {@link Functions}. */
+record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
+  /** Null if it fails, and then nothing has changed. Each place among the operands is its stack. */
+  @Nullable Value apply(Primitive op, Value[] x) {
+    return switch (op) {
+      case NOW -> new Value.Int(transaction.cut.timeMs);
+      case HEIGHT -> new Value.Int(transaction.cut.height);
+      case CALLER -> {
+        if (caller == null) {
+          throw new Fault(Fault.Reason.NO_RIGHT, "no one has made this call");
+        }
+        yield Value.of(caller);
+      }
+      case SELF -> Value.of(scope.state().deployed.address());
+      case ENDS_AT -> new Value.Int(scope.state().endMs());
+      case END_AT -> {
+        scope.state().endAt(x[0]);
+        yield Value.UNIT;
+      }
+      case ANNOUNCE -> emit(ownTopic(), x[0]);
+      case COUNT -> new Value.Int(stack(x[0]).count());
+      case HOME -> stack(x[0]).count() == 0 ? null : Value.of(stack(x[0]).home());
+      case ASSET -> Value.of(stack(x[0]).asset());
+      case MOVE -> split(stack(x[0]), stack(x[0]).count());
+      case SPLIT -> x[1] instanceof Value.Int(long some) ? split(stack(x[0]), some) : null;
+      case EMIT, COLLECT, JOIN, REHOME, DEPOSIT -> {
+        Hash address = Scope.addressOf(x[op.places()]);
+        yield address == null ? null : applyTo(address, op, x);
+      }
+      case MINT, BURN, FREEZE -> null;
+      default -> Functions.apply(op, x);
+    };
+  }
+
+  /** Why {@link #apply} failed. */
+  static Fault failure(Primitive op, Value[] x) {
+    return switch (op) {
+      case HOME -> new Fault(Fault.Reason.OUT_OF_RANGE, "an empty stack has no home");
+      case SPLIT ->
+          new Fault(
+              Fault.Reason.OUT_OF_RANGE,
+              "that many cannot be split from a stack of " + stack(x[0]).count());
+      case EMIT, COLLECT, JOIN, REHOME, DEPOSIT ->
+          Scope.addressOf(x[op.places()]) == null
+              ? Scope.misfit("an address", Type.ADDRESS, x[op.places()])
+              : new Fault(Fault.Reason.WRONG_TYPE, "stacks of two assets cannot be joined");
+      case MINT, BURN, FREEZE ->
+          new Fault(Fault.Reason.NO_RIGHT, "this service does not issue that asset");
+      default -> Functions.failure(op, x);
+    };
+  }
+
+  /** Empties a stack into one with another home. */
+  Stack rehome(Stack stack, Hash home) {
+    return stackAt(home, stack.asset(), stack.takeAll());
+  }
+
+  private @Nullable Value applyTo(Hash address, Primitive op, Value[] x) {
+    return switch (op) {
+      case EMIT -> emit(address, x[1]);
+      case COLLECT -> scope.state().collect(address);
+      case REHOME -> rehome(stack(x[0]), address);
+      case JOIN ->
+          stack(x[0]).asset().equals(stack(x[1]).asset())
+              ? stackAt(address, stack(x[0]).asset(), stack(x[0]).takeAll() + stack(x[1]).takeAll())
+              : null;
+      default -> {
+        transaction.prepareHome(address, stack(x[0]).count());
+        transaction.accounts.credit(address, stack(x[0]).takeAll());
+        yield Value.UNIT;
+      }
+    };
+  }
+
+  private Stack stackAt(Hash home, Hash asset, long count) {
+    transaction.prepareHome(home, count);
+    return transaction.accounts.track(new Stack(asset, count, home));
+  }
+
+  private @Nullable Stack split(Stack stack, long some) {
+    return some < 0 || some > stack.count() ? null : transaction.accounts.track(stack.split(some));
+  }
+
+  private Value emit(Hash topic, Value value) {
+    Bindings own = scope.bindings;
+    transaction.emit(
+        new Progress.Event(topic, value.toReceiptText(), own.id(), own.signer(), own.labels()));
+    return Value.UNIT;
+  }
+
+  private Hash ownTopic() {
+    Bindings own = scope.bindings;
+    return own.labels().isEmpty()
+        ? own.signer()
+        : Author.topic(own.signer(), own.labels().getFirst());
+  }
+
+  private static Stack stack(Value value) {
+    return (Stack) value;
+  }
+}

@@ -1,0 +1,144 @@
+package tollgate.runtime;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.machine.Elsewhere;
+import tollgate.machine.Outcome;
+import tollgate.runtime.storage.Family;
+
+/** The services' part of one cut. */
+public final class ServiceCut {
+  /** So many retirements are forgotten in a cut, and one more for each thing that was due. */
+  private static final int FORGOTTEN_MIN = 16;
+
+/** Decoding and checking a program. */
+private static final int PROGRAM_BYTE_TICKS = 8;
+
+  final Services services;
+  final long height;
+  final long timeMs;
+  private final World world;
+  private final Map<Hash, long[]> moved = new LinkedHashMap<>();
+  private final Map<Hash, Elsewhere.OpenedPurse> opened = new LinkedHashMap<>();
+  private final Set<Hash> collected = new HashSet<>();
+private final Set<Hash> programs = new HashSet<>();
+  private Services.Totals change = Services.Totals.ZERO;
+  private int forgettable = FORGOTTEN_MIN;
+  private long ticks;
+
+  ServiceCut(Services services, long height, long timeMs, World world) {
+    this.services = services;
+    this.height = height;
+    this.timeMs = timeMs;
+    this.world = world;
+  }
+
+  /** Fires timers and ends services until none is due, or the cut has so many ticks. */
+  public List<Result> runDue(long ticksMax) {
+    List<Result> results = new ArrayList<>();
+    for (Hash id = services.agenda.dueAt(timeMs);
+        id != null && ticks < ticksMax;
+        id = services.agenda.dueAt(timeMs)) {
+      new Turn(this, Objects.requireNonNull(services.catalog.find(id))).take().ifPresent(results::add);
+    }
+    forgettable += results.size();
+    return results;
+  }
+
+  /** Runs a deployment to its end. */
+  public Result run(DirectCall call) {
+    return Launch.run(call, this);
+  }
+
+  /** The work so far, with that of storing its results. */
+  public long ticks() {
+    return ticks;
+  }
+
+  /** What was paid to a purse so far, less what was taken from it. */
+  public long moved(Hash purse) {
+    long[] sum = moved.get(purse);
+    return sum == null ? 0 : sum[0];
+  }
+
+  /** The purses that were paid or debited, or whose held tokens changed. */
+  public Collection<Hash> touchedPurses() {
+    return moved.keySet();
+  }
+
+  /** Their deposits have left the services' accounts, and are for the ledger to keep. */
+  public Collection<Elsewhere.OpenedPurse> openedPurses() {
+    return opened.values();
+  }
+
+  /** Returns the records that have changed, which must be stored before anything more is asked. */
+  public List<Outcome.Change> finish() {
+    services.catalog.forgetRetired(timeMs, forgettable);
+    if (!change.equals(Services.Totals.ZERO)) {
+      services.records.put(Family.TOTALS.key(), services.totals().plus(change).toBytes());
+    }
+    return services.records.flush();
+  }
+
+  /** Undoes the whole cut. */
+  public void abandon() {
+    services.records.discard();
+  }
+
+  boolean hasPurse(Hash address) {
+    return world.hasPurse(address) || opened.containsKey(address);
+  }
+
+  boolean hasPlainLabel(Hash publisher, String label) {
+    return world.hasLabel(publisher, label);
+  }
+
+  /** What earlier cuts paid to a service, unless this one has collected that. */
+  long collectable(Hash address) {
+    return collected.contains(address) ? 0 : world.balance(address);
+  }
+
+  void count(long moreTicks) {
+    ticks += moreTicks;
+  }
+
+  /** Counts what loading a service would take, if the cut has yet to meet the like. */
+  void countLoad(Deployed service) {
+    if (programs.add(service.program().hash())) {
+      ticks += (long) PROGRAM_BYTE_TICKS * service.program().bytes().length;
+    }
+    ticks += service.intent().length();
+  }
+
+  /** Enters one of a finished transaction's movements. */
+  void enter(Movement movement, Hash deployment, Hash payer) {
+    Hash purse = movement.purse();
+    long[] sum = moved.computeIfAbsent(purse, _ -> new long[1]);
+    switch (movement) {
+      case Movement.Credit credit -> sum[0] += credit.tokens();
+      case Movement.Debit debit -> {
+        sum[0] -= debit.tokens();
+        if (debit.isCollected()) {
+          collected.add(purse);
+        }
+      }
+      case Movement.Hold hold ->
+          services.holdings.add(purse, hold.service(), hold.isDeposit(), hold.tokens());
+      case Movement.Open open ->
+          opened.put(purse, new Elsewhere.OpenedPurse(purse, deployment, payer, open.tokens()));
+    }
+  }
+
+  void add(Services.Totals more) {
+    Invariant.check(more.spent() == more.reductions(), "a call spends a token for each step");
+    change = change.plus(more);
+  }
+}

@@ -1,0 +1,166 @@
+package tollgate.runtime;
+
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Type;
+import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.value.Functions;
+import tollgate.runtime.value.Stack;
+import tollgate.runtime.value.Value;
+import tollgate.runtime.value.ValueCodec;
+
+/**
+ * One service's state during one transaction. Rows and timers are written at once, to records that
+ * can be rolled back. Cells and the end are read once, and written at the commit.
+ */
+final class ServiceState {
+  /** A cell that has been read. A stack in it shrinks in place. */
+  private static final class Cell {
+    final long storedTokens;
+    final Hash storedHome;
+    Value value;
+    boolean isAssigned;
+
+    Cell(Value stored) {
+      value = stored;
+      storedTokens = stored instanceof Stack stack ? stack.count() : 0;
+      storedHome = stored instanceof Stack stack ? stack.home() : Hash.ZERO;
+    }
+
+    boolean hasChanged() {
+      return isAssigned || (value instanceof Stack stack && stack.count() != storedTokens);
+    }
+  }
+
+  private record FreedDeposit(Hash depositor, long units) {}
+
+  final Deployed deployed;
+  private final Transaction transaction;
+  private final Accounts accounts;
+  private final OrderedMap map;
+  private final @Nullable Cell[] cells;
+
+  /** By the key of each removed row. They go home at the commit, unless the row is put back. */
+  private final Map<Bytes, FreedDeposit> freed = new TreeMap<>();
+
+  private final long storedEndMs;
+private OptionalLong movedEndMs = OptionalLong.empty();
+  private boolean hasNewTimer;
+  private boolean hasCollected;
+
+  ServiceState(Transaction transaction, Deployed deployed) {
+    this.transaction = transaction;
+    this.accounts = transaction.accounts;
+    this.deployed = deployed;
+    this.map = deployed.state();
+this.storedEndMs = deployed.endMs();
+    this.cells = new Cell[deployed.service().cells().size()];
+  }
+
+  Value cell(int index, Scope scope) {
+    return load(index, scope).value;
+  }
+
+  /** A stack that was there goes home. */
+  void assign(int index, Value value, Scope scope) {
+    Cell cell = load(index, scope);
+    if (cell.value instanceof Stack old) {
+      accounts.track(old);
+    }
+    cell.value = value instanceof Stack stack ? stack.split(stack.count()) : value;
+    cell.isAssigned = true;
+  }
+
+  /** Its stacks are copies, which only {@link #take} makes real. */
+  Layout.@Nullable Row row(byte[] key) {
+    byte[] bytes = map.get(key);
+    return bytes == null ? null : Layout.Row.of(bytes);
+  }
+
+  /** Removes a row that has just been read, and returns its value. */
+  Value take(Service.Table table, byte[] key, Layout.Row row) {
+    map.remove(key);
+    freed.put(Bytes.wrap(key), new FreedDeposit(row.depositor(), Prices.rowRoom(table)));
+    return accounts.release(row.value(), deployed.id());
+  }
+
+  /** The stacks of a row that was there go home, and its depositor stays. */
+  void put(Service.Table table, byte[] key, Value value) {
+    Layout.Row old = row(key);
+    FreedDeposit putBack = old == null ? freed.remove(Bytes.wrap(key)) : null;
+    Hash depositor = transaction.payer;
+    if (old != null) {
+      depositor = old.depositor();
+      transaction.cut.count(accounts.release(old.value(), deployed.id()).size());
+    } else if (putBack != null) {
+      depositor = putBack.depositor();
+    } else {
+      transaction.setAside(0, Prices.rowRoom(table), deployed.id());
+    }
+    map.put(key, new Layout.Row(depositor, value).toBytes());
+    accounts.store(value, deployed.id());
+  }
+
+  /** Its fuel and room must be held already. */
+  void add(Layout.Timer timer) {
+    map.put(timer.key(map.records().takeSerial()), timer.toBytes());
+    accounts.store(timer.arguments(), deployed.id());
+    hasNewTimer = true;
+  }
+
+  long endMs() {
+    return movedEndMs.orElse(storedEndMs);
+  }
+
+  /** Once reached, the end is final. */
+  void endAt(Value time) {
+    if (transaction.cut.timeMs < storedEndMs) {
+      movedEndMs = OptionalLong.of(Functions.clamp(time, 0, deployed.charter().latestMs()));
+    }
+  }
+
+  Stack collect(Hash asset) {
+    if (hasCollected || !asset.equals(Stack.TOKEN)) {
+      return Stack.empty(asset);
+    }
+    hasCollected = true;
+    return accounts.collect(deployed.address());
+  }
+
+  void commit() {
+    for (int i = 0; i < cells.length; i++) {
+      Cell cell = cells[i];
+      if (cell != null && cell.hasChanged()) {
+        Encoder out = new Encoder((int) cell.value.size() + Long.BYTES);
+        map.put(Layout.cellKey(i), ValueCodec.write(cell.value, out).toArray());
+        accounts.hold(cell.storedHome, -cell.storedTokens, deployed.id());
+        accounts.store(cell.value, deployed.id());
+        transaction.cut.count(cell.value.size());
+      }
+    }
+    movedEndMs.ifPresent(end -> map.put(Layout.END_KEY, new Encoder(10).nat(end).toArray()));
+    if (hasNewTimer || movedEndMs.isPresent()) {
+      transaction.cut.services.agenda.file(deployed, transaction.cut.timeMs);
+    }
+  }
+
+  private Cell load(int index, Scope scope) {
+    Cell cell = cells[index];
+    if (cell == null) {
+      byte[] stored = map.get(Layout.cellKey(index));
+      Type type = deployed.service().cells().get(index).type();
+      cell = new Cell(stored == null ? scope.blank(type) : ValueCodec.read(new Decoder(stored)));
+      cells[index] = cell;
+      transaction.cut.count(cell.value.size());
+    }
+    return cell;
+  }
+}

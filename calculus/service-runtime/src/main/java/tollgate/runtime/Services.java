@@ -1,0 +1,121 @@
+package tollgate.runtime;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Holding;
+import tollgate.machine.state.Directory;
+import tollgate.machine.state.RecordSource;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.storage.Family;
+import tollgate.runtime.storage.Records;
+
+/** All the services of a ledger. One thread at a time may use it. */
+public final class Services {
+  /**
+   * Running totals since genesis.
+   *
+   * @param held in stacks, deposits and the fuel of timers
+   * @param spent the tokens that came in, and are neither held nor paid out
+   * @param keptUnits the room in use, all of which has a deposit
+   */
+  public record Totals(long held, long spent, long reductions, long keptUnits) {
+    static final Totals ZERO = new Totals(0, 0, 0, 0);
+
+    Totals plus(Totals more) {
+      return new Totals(
+          held + more.held,
+          spent + more.spent,
+          reductions + more.reductions,
+          keptUnits + more.keptUnits);
+    }
+
+    byte[] toBytes() {
+      return new Encoder().nat(held).nat(spent).nat(reductions).nat(keptUnits).toArray();
+    }
+  }
+
+  final Tariff tariff;
+  final Records records;
+  final Catalog catalog;
+  final Agenda agenda;
+  final Holdings holdings;
+
+  /** Goes on from some records, or from none, and reads them as it needs them. */
+  public Services(Tariff tariff, RecordSource source) {
+    this.tariff = tariff;
+    this.records = new Records(source);
+    this.catalog = new Catalog(records);
+    this.agenda = new Agenda(records);
+    this.holdings = new Holdings(records);
+  }
+
+  /** The cut must be finished or abandoned before the next begins. */
+  public ServiceCut begin(long height, long timeMs, World world) {
+    return new ServiceCut(this, height, timeMs, world);
+  }
+
+  /** Asks the service under a label, between cuts. */
+  public Reading read(Hash publisher, String label, Query query, long height, long timeMs) {
+    Deployed service = published(publisher, label, timeMs);
+    if (service == null) {
+      return Reading.Failure.NO_SERVICE;
+    }
+    ServiceCut cut = begin(height, timeMs, _ -> 0);
+    try {
+      return new Inquiry(cut, service).answer(query);
+    } catch (Fault fault) {
+      return new Reading.Failure(fault.reason().code(), fault.detail());
+    } finally {
+      cut.abandon();
+    }
+  }
+
+  /** The service under a label, unless it has ended by a time. */
+  public @Nullable Deployed published(Hash publisher, String label, long timeMs) {
+    Listing listing = listing(Directory.labelKey(publisher, label));
+    Deployed found = listing == null ? null : find(listing);
+    return found == null || timeMs >= found.endMs() ? null : found;
+  }
+
+  /** By its {@link Directory#labelKey}. A service is listed until all that it held has gone home. */
+  public @Nullable Listing listing(Hash labelKey) {
+    return catalog.listing(labelKey);
+  }
+
+  public Deployed find(Listing listing) {
+    return Objects.requireNonNull(catalog.find(listing.id()), "a listed service is stored");
+  }
+
+  /** Whether this deployment's service went in the last ten minutes. */
+  public boolean hasRetired(Hash deployment) {
+    return catalog.hasRetired(deployment);
+  }
+
+  /** When the earliest timer or end is due. */
+  public OptionalLong nextDueMs() {
+    return agenda.nextMs();
+  }
+
+  /** The tokens in services whose home is a purse. */
+  public long held(Hash purse) {
+    return holdings.total(purse);
+  }
+
+  /** Where they are, in the order of the services' ids. */
+  public List<Holding> holdings(Hash purse, int countMax) {
+    return holdings.list(purse, countMax);
+  }
+
+  public Totals totals() {
+    byte[] record = records.get(Family.TOTALS.key());
+    return record == null
+        ? Totals.ZERO
+        : Decoder.whole(record, in -> new Totals(in.nat(), in.nat(), in.nat(), in.nat()));
+  }
+}

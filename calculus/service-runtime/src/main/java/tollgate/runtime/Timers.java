@@ -1,0 +1,48 @@
+package tollgate.runtime;
+
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.kernel.Limits;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Signature;
+import tollgate.runtime.value.Stack;
+import tollgate.runtime.value.Value;
+
+/** Sets timers. */
+record Timers(Transaction transaction, Scope scope) {
+  /**
+   * Stores a call, or else changes nothing and returns why not.
+   *
+   * @param fuel what pays for it, unless the transaction does
+   */
+  @Nullable String set(int method, Value[] arguments, Value time, @Nullable Stack fuel) {
+    Signature signature = scope.service().methods().get(method).signature();
+    Deployed service = scope.state().deployed;
+    scope.requireArguments(signature, arguments);
+    Value stored = Value.Items.tuple(arguments);
+    transaction.work(Prices.rowTicks(stored.size() - Limits.NODE_BYTES));
+    if (!(time instanceof Value.Int(long dueMs)) || dueMs > service.charter().latestMs()) {
+      return "a timer's time must be an Int, and not past the service's latest end";
+    }
+    Cost held = Prices.timer(signature);
+    Hash payer = transaction.payer;
+    if (fuel == null) {
+      transaction.setAside(held.steps(), held.room(), service.id());
+    } else {
+      long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(held.room());
+      if (!fuel.asset().equals(Stack.TOKEN) || fuel.count() < tokens) {
+        return "the stack has too few tokens to pay for the timer";
+      }
+      payer = fuel.home();
+      fuel.take(tokens);
+      transaction.accounts.hold(payer, held.steps(), service.id());
+      transaction.accounts.holdDeposit(payer, held.room(), service.id());
+    }
+    Hash cause = transaction.deployment;
+    scope
+        .state()
+        .add(new Layout.Timer(Math.max(0, dueMs), cause, payer, held.steps(), held.room(), method, stored));
+    return null;
+  }
+}

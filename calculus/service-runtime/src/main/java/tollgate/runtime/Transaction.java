@@ -1,0 +1,193 @@
+package tollgate.runtime;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import tollgate.codec.Hash;
+import tollgate.kernel.Position;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.machine.Notice;
+import tollgate.machine.Progress;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.value.Value;
+
+/** One activation through any number of services: its meter, and its commit or its undoing. */
+final class Transaction {
+  /** The work of pricing, merging and starting a call, and of a receipt with nothing in it. */
+  private static final int START_TICKS = 1000;
+
+  private static final int EVENT_BYTES = 100;
+
+  final ServiceCut cut;
+  final Accounts accounts;
+
+  /** The deployment whose receipt tells of it. */
+  final Hash deployment;
+
+  /** Whose fuel and room it has. */
+  final Hash payer;
+
+  private final Cost limit;
+  private final List<Scope> visited = new ArrayList<>(2);
+  private final List<Progress.Event> events = new ArrayList<>(0);
+  private List<String> output = List.of();
+  private List<Notice> notices = List.of();
+  private long steps;
+  private long stepsSetAside;
+  private long room;
+  private long work;
+
+  // Where a fault would be.
+  private Hash program = Hash.ZERO;
+  private int at;
+
+  /** The payer's tokens for the limit's steps and room must be in the accounts by the end. */
+  Transaction(ServiceCut cut, Hash deployment, Hash payer, Cost limit) {
+    this.cut = cut;
+    this.accounts = new Accounts(cut, payer);
+    this.deployment = deployment;
+    this.payer = payer;
+    this.limit = limit;
+  }
+
+  static Fault tooManyServices() {
+    return new Fault(
+        Fault.Reason.SIZE_LIMIT,
+        "a call may reach at most " + ServiceLimits.FOOTPRINT_MAX + " services");
+  }
+
+  void moveTo(Hash inProgram, int position) {
+    program = inProgram;
+    at = position;
+  }
+
+  /** Burns so many tokens. */
+  void step(long more) {
+    requireFuel(more);
+    steps += more;
+  }
+
+  void work(long ticks) {
+    work += ticks;
+    if (work > limit.work()) {
+      throw new Fault(Fault.Reason.WORK_LIMIT, "the call does more work than it declares");
+    }
+  }
+
+  /** Has a service hold some of the payer's fuel and room. */
+  void setAside(long fuel, long units, Hash service) {
+    requireFuel(fuel);
+    stepsSetAside += fuel;
+    takeRoom(units);
+    accounts.hold(payer, fuel, service);
+    accounts.holdDeposit(payer, units, service);
+  }
+
+  /** Makes sure of a purse for so many tokens, so that going there never needs room. */
+  void prepareHome(Hash address, long tokens) {
+    if (tokens > 0 && accounts.open(address)) {
+      takeRoom(Prices.HOME_ROOM);
+    }
+  }
+
+  void emit(Progress.Event event) {
+    events.add(event);
+  }
+
+  /** An imported service, as this transaction has left it so far. */
+  Scope reach(Hash id) {
+    for (int i = 0; i < visited.size(); i++) {
+      if (visited.get(i).bindings.id().equals(id)) {
+        return visited.get(i);
+      }
+    }
+    if (visited.size() == ServiceLimits.FOOTPRINT_MAX) {
+      throw tooManyServices();
+    }
+    Deployed service = cut.services.catalog.find(id);
+    Scope scope = service == null ? null : visit(service);
+if (scope == null || cut.timeMs >= scope.state().endMs()) {
+      throw new Fault(Fault.Reason.NO_CONTRACT, "the service has ended");
+    }
+    return scope;
+  }
+
+  /** Begins to work on a service, whether or not it has ended. */
+  Scope visit(Deployed service) {
+    cut.countLoad(service);
+    visited.add(
+        new Scope(service.charter().bindings(), service.program(), new ServiceState(this, service)));
+    return visited.getLast();
+  }
+
+  /** Runs some code, which gives the output, and commits what it did unless it faults. */
+  void attempt(Supplier<Value> code) {
+    cut.services.records.savepoint();
+    accounts.savepoint();
+    try {
+      Value result = code.get();
+      if (!(result instanceof Value.Items all && !all.isList() && all.items().length == 0)) {
+        output = List.of(result.toReceiptText());
+      }
+      for (Scope scope : visited) {
+        scope.state().commit();
+      }
+    } catch (Fault fault) {
+      cut.services.records.rollBack();
+      accounts.rollBack();
+      events.clear();
+      stepsSetAside = 0;
+      room = 0;
+      int line = Position.line(at);
+      notices =
+          List.of(
+              new Notice(
+                  Notice.Kind.FAULT, fault.reason(), fault.detail(), program, line, Position.column(at)));
+    }
+  }
+
+  /** Gives the payer back what was not used. */
+  Result finish(Progress.Phase phase) {
+    long fuelLeft = limit.steps() - steps - stepsSetAside;
+    accounts.credit(payer, fuelLeft + cut.services.tariff.tokensFor(limit.room() - room));
+    accounts.settle(deployment, steps);
+    cut.count(
+        START_TICKS + work + tollgate.machine.state.Cost.RECEIPT_BYTE_TICKS * receiptBytes());
+    Progress.Charge charge =
+        phase == Progress.Phase.LATER ? Progress.Charge.NONE : accounts.charge(steps);
+    return new Result(
+        new Progress(
+            deployment, phase, steps, charge, accounts.credits(), output, List.of(), events, notices),
+        accounts.collected(),
+        new Cost(steps + stepsSetAside, room, work));
+  }
+
+  private long receiptBytes() {
+    long bytes = output.isEmpty() ? 0 : utf8Bytes(output.getFirst());
+    bytes += notices.isEmpty() ? 0 : utf8Bytes(notices.getFirst().detail());
+    for (Progress.Event event : events) {
+      bytes += EVENT_BYTES + utf8Bytes(event.text());
+    }
+    return bytes;
+  }
+
+  private static int utf8Bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
+  }
+
+  private void requireFuel(long more) {
+    if (more > limit.steps() - steps - stepsSetAside) {
+      throw new Fault(Fault.Reason.RAN_DRY, "the call takes more steps than it declares");
+    }
+  }
+
+  private void takeRoom(long units) {
+    room += units;
+    if (room > limit.room()) {
+      throw new Fault(Fault.Reason.RAN_DRY, "the call takes more room than it declares");
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package tollgate.runtime;
+
+import java.util.Objects;
+import java.util.Optional;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
+import tollgate.machine.Progress;
+import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.value.Value;
+import tollgate.runtime.value.ValueCodec;
+
+/**
+ * The next thing that a service has to do by itself. Its timers fire in order. Once it has ended
+ * and those due by then have fired, {@code on end} runs. Then all that it holds goes home in
+ * slices, which run none of its code, and last its balance goes to its heir.
+ */
+final class Turn {
+  private static final int SLICE_TICKS = 100_000;
+
+  private final ServiceCut cut;
+  private final Deployed service;
+  private final OrderedMap state;
+  private final Charter charter;
+
+  Turn(ServiceCut cut, Deployed service) {
+    this.cut = cut;
+    this.service = service;
+    this.state = service.state();
+    this.charter = service.charter();
+  }
+
+  Optional<Result> take() {
+    Agenda agenda = cut.services.agenda;
+    agenda.remove(service);
+    boolean isWindingUp = state.get(Layout.WINDING_UP_KEY) != null;
+    if (!isWindingUp || state.ceiling(Layout.CONTENTS) != null) {
+      Result result = isWindingUp ? sendSliceHome() : runCode();
+      agenda.file(service, cut.timeMs);
+      return Optional.of(result);
+    }
+    if (cut.touchedPurses().contains(charter.address())) {
+      // What this cut has paid there can be taken only in a later one.
+      cut.count(Prices.rowTicks(0));
+      agenda.file(service, cut.timeMs + 1);
+      return Optional.empty();
+    }
+    return Optional.of(leave());
+  }
+
+  private Result runCode() {
+    OrderedMap.Entry entry = Layout.firstTimer(state);
+    Layout.Timer timer = entry == null ? null : Layout.Timer.of(entry.value());
+    if (entry != null && timer != null && timer.dueMs() <= Math.min(cut.timeMs, service.endMs())) {
+      state.remove(entry.key());
+      cut.count(Prices.rowTicks(timer.arguments().size()));
+      Routine method = service.service().methods().get(timer.method());
+      Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
+      return run(method, timer.arguments(), prepaid(timer.cause(), timer.payer(), held));
+    }
+    Invariant.check(cut.timeMs >= service.endMs(), "a service has a turn only when one is due");
+    state.put(Layout.WINDING_UP_KEY, new byte[0]);
+    Routine onEnd = Objects.requireNonNull(service.service().ending()).onEnd();
+    return run(onEnd, Value.UNIT, prepaid(service.id(), charter.payer(), onEnd.cost()));
+  }
+
+  private Result run(Routine routine, Value arguments, Transaction transaction) {
+    Value[] given = ((Value.Items) transaction.accounts.release(arguments, service.id())).items();
+    transaction.attempt(
+        () -> {
+          Evaluator.call(transaction, transaction.visit(service), routine, given, null);
+          return Value.UNIT;
+        });
+    return transaction.finish(Progress.Phase.LATER);
+  }
+
+  private Result sendSliceHome() {
+    Transaction transaction = prepaid(service.id(), charter.payer(), Cost.ZERO);
+    long ticks = 0;
+    for (OrderedMap.Entry entry = state.ceiling(Layout.CONTENTS);
+        entry != null && ticks < SLICE_TICKS;
+        entry = state.ceiling(Layout.CONTENTS)) {
+      state.remove(entry.key());
+      Value value = refundDeposit(entry, transaction.accounts);
+      ticks += Prices.rowTicks(transaction.accounts.release(value, service.id()).size());
+    }
+    cut.count(ticks);
+    cut.countLoad(service);
+    return transaction.finish(Progress.Phase.LATER);
+  }
+
+  /** Returns the value that the entry held. */
+  private Value refundDeposit(OrderedMap.Entry entry, Accounts accounts) {
+    int part = entry.key()[0];
+    if (part == Layout.CELLS) {
+      return ValueCodec.read(new Decoder(entry.value()));
+    }
+    if (part == Layout.TIMERS) {
+      Layout.Timer timer = Layout.Timer.of(entry.value());
+      accounts.refund(timer.payer(), timer.steps(), timer.room(), service.id());
+      return timer.arguments();
+    }
+    Layout.Row row = Layout.Row.of(entry.value());
+    Service.Table table = service.service().tables().get(part - Layout.FIRST_TABLE);
+    accounts.refund(row.depositor(), 0, Prices.rowRoom(table), service.id());
+    return row.value();
+  }
+
+  /** The service's own deposit opens the heir's purse, if it must. */
+  private Result leave() {
+    Transaction transaction =
+        prepaid(service.id(), charter.payer(), new Cost(0, charter.units(), 0));
+    long estate = transaction.accounts.collect(charter.address()).takeAll();
+    transaction.prepareHome(charter.heir(), estate);
+    transaction.accounts.credit(charter.heir(), estate);
+    state.remove(Layout.END_KEY);
+    state.remove(Layout.WINDING_UP_KEY);
+    cut.services.catalog.remove(service, cut.timeMs);
+    cut.count(Prices.rowTicks(0));
+    cut.countLoad(service);
+    return transaction.finish(Progress.Phase.LATER);
+  }
+
+  /** A transaction with fuel and room that the service has held for it. */
+  private Transaction prepaid(Hash cause, Hash payer, Cost held) {
+    Transaction transaction = new Transaction(cut, cause, payer, held);
+    transaction.accounts.hold(payer, -held.steps(), service.id());
+    transaction.accounts.holdDeposit(payer, -held.room(), service.id());
+    return transaction;
+  }
+}

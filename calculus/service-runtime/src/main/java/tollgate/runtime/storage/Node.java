@@ -1,0 +1,175 @@
+package tollgate.runtime.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+
+/**
+ * A node of an {@link OrderedMap}, which is searched as it is stored: its level, a count, where
+ * each entry starts after this header, and the entries. An entry is its key's length, its key and
+ * its value. Numbers take two bytes. It is immutable.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Node(byte[] bytes) {
+  static final Node EMPTY = of(0, List.of());
+
+  private static final int STARTS_AT = 3;
+
+  /** With more, a leaf would not lie in the store's own page, and would take a second read. */
+  private static final int LEAF_BYTES_MAX = 960;
+
+  private static final int BRANCH_BYTES_MAX = 4096;
+
+  static Node of(int level, List<OrderedMap.Entry> entries) {
+    byte[] bytes = new byte[bytesOf(entries)];
+    bytes[0] = (byte) level;
+    setNumber(bytes, 1, entries.size());
+    int body = STARTS_AT + 2 * entries.size();
+    for (int i = 0, at = body; i < entries.size(); i++) {
+      setNumber(bytes, STARTS_AT + 2 * i, at - body);
+      at = write(entries.get(i), bytes, at);
+    }
+    return new Node(bytes);
+  }
+
+  /** Whether one node may hold all these. */
+  static boolean holds(int level, List<OrderedMap.Entry> entries) {
+    return holds(level, entries.size(), bytesOf(entries));
+  }
+
+  /** 0 for a leaf. */
+  int level() {
+    return bytes[0];
+  }
+
+  int count() {
+    return number(1);
+  }
+
+  /** The index of a key in a leaf, or else -1 less the index that it would get. */
+  int find(byte[] key) {
+    return search(0, key);
+  }
+
+  /** The child of a branch that a key belongs under. The first child's own key means nothing. */
+  int childFor(byte[] key) {
+    int found = search(1, key);
+    return found >= 0 ? found : -2 - found;
+  }
+
+  Hash child(int index) {
+    int at = valueAt(index);
+    return Family.NODE.key(new Decoder(bytes, at, bytes.length - at).nat());
+  }
+
+  byte[] value(int index) {
+    return Arrays.copyOfRange(bytes, valueAt(index), start(index + 1));
+  }
+
+  OrderedMap.Entry entry(int index) {
+    return new OrderedMap.Entry(
+        Arrays.copyOfRange(bytes, start(index) + 2, valueAt(index)), value(index));
+  }
+
+  List<OrderedMap.Entry> entries() {
+    List<OrderedMap.Entry> entries = new ArrayList<>(count() + 2);
+    for (int i = 0; i < count(); i++) {
+      entries.add(entry(i));
+    }
+    return entries;
+  }
+
+  /** Whether {@link #splice} would give a node that is not too large. */
+  boolean hasRoom(int from, int to, OrderedMap.Entry added) {
+    int kept = bytes.length - (start(to) - start(from)) - 2 * (to - from);
+    return holds(level(), count() - (to - from) + 1, kept + 2 + bytesOf(added));
+  }
+
+  /** With one entry, or none, in place of those from one index up to another. */
+  Node splice(int from, int to, OrderedMap.@Nullable Entry added) {
+    int moreEntries = (added == null ? 0 : 1) - (to - from);
+    int moreBytes = (added == null ? 0 : bytesOf(added)) - (start(to) - start(from));
+    int body = body();
+    int before = start(from) - body;
+    byte[] next = new byte[bytes.length + 2 * moreEntries + moreBytes];
+    System.arraycopy(bytes, 0, next, 0, STARTS_AT + 2 * from);
+    setNumber(next, 1, count() + moreEntries);
+    for (int i = to; i < count(); i++) {
+      setNumber(next, STARTS_AT + 2 * (i + moreEntries), start(i) - body + moreBytes);
+    }
+    System.arraycopy(bytes, body, next, body + 2 * moreEntries, before);
+    int at = body + 2 * moreEntries + before;
+    if (added != null) {
+      setNumber(next, STARTS_AT + 2 * from, before);
+      at = write(added, next, at);
+    }
+    System.arraycopy(bytes, start(to), next, at, next.length - at);
+    return new Node(next);
+  }
+
+  private int search(int from, byte[] key) {
+    int body = body();
+    int low = from;
+    for (int high = count() - 1; low <= high; ) {
+      int middle = (low + high) >>> 1;
+      int at = body + number(STARTS_AT + 2 * middle);
+      int order = Arrays.compareUnsigned(bytes, at + 2, at + 2 + number(at), key, 0, key.length);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1 - low;
+  }
+
+  private int body() {
+    return STARTS_AT + 2 * count();
+  }
+
+  private int start(int index) {
+    return index == count() ? bytes.length : body() + number(STARTS_AT + 2 * index);
+  }
+
+  private int valueAt(int index) {
+    int start = start(index);
+    return start + 2 + number(start);
+  }
+
+  private int number(int at) {
+    return (bytes[at] & 0xFF) << Byte.SIZE | (bytes[at + 1] & 0xFF);
+  }
+
+  private static boolean holds(int level, int count, int bytes) {
+    return count == 1 || bytes <= (level == 0 ? LEAF_BYTES_MAX : BRANCH_BYTES_MAX);
+  }
+
+  private static int write(OrderedMap.Entry entry, byte[] to, int at) {
+    setNumber(to, at, entry.key().length);
+    System.arraycopy(entry.key(), 0, to, at + 2, entry.key().length);
+    System.arraycopy(entry.value(), 0, to, at + 2 + entry.key().length, entry.value().length);
+    return at + bytesOf(entry);
+  }
+
+  private static void setNumber(byte[] to, int at, int number) {
+    to[at] = (byte) (number >>> Byte.SIZE);
+    to[at + 1] = (byte) number;
+  }
+
+  private static int bytesOf(OrderedMap.Entry entry) {
+    return 2 + entry.key().length + entry.value().length;
+  }
+
+  private static int bytesOf(List<OrderedMap.Entry> entries) {
+    int bytes = STARTS_AT;
+    for (OrderedMap.Entry entry : entries) {
+      bytes += 2 + bytesOf(entry);
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,158 @@
+package tollgate.runtime.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+
+/**
+ * A map of bytes to bytes in ascending order of key, as a B+ tree whose nodes are records. Its root
+ * never moves, so a small map is one record and an empty one is none. A node goes when it is empty,
+ * and is never merged with another.
+ */
+public record OrderedMap(Records records, Hash root) {
+  private static final byte[] NO_KEY = {};
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Entry(byte[] key, byte[] value) {}
+
+  /** The least key above this one. */
+  public static byte[] successor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  public byte @Nullable [] get(byte[] key) {
+    Node node = load(root);
+    while (node.level() > 0) {
+      node = load(node.child(node.childFor(key)));
+    }
+    int index = node.find(key);
+    return index < 0 ? null : node.value(index);
+  }
+
+  public @Nullable Entry first() {
+    return ceiling(NO_KEY);
+  }
+
+  /** The first entry whose key starts with a prefix and is not below {@code from}. */
+  public @Nullable Entry first(byte[] prefix, byte[] from) {
+    Entry found = ceiling(Arrays.compareUnsigned(prefix, from) > 0 ? prefix : from);
+    int length = prefix.length;
+    return found != null
+            && found.key.length >= length
+            && Arrays.equals(found.key, 0, length, prefix, 0, length)
+        ? found
+        : null;
+  }
+
+  /** The first entry whose key is not below this one. */
+  public @Nullable Entry ceiling(byte[] key) {
+    return ceiling(load(root), key);
+  }
+
+  public @Nullable Entry after(Entry entry) {
+    return ceiling(successor(entry.key));
+  }
+
+  public void put(byte[] key, byte[] value) {
+    put(root, new Entry(key, value));
+  }
+
+  /** Does nothing if there is no such key. */
+  public void remove(byte[] key) {
+    remove(root, key);
+    for (Node top = load(root); top.level() > 0 && top.count() == 1; top = load(root)) {
+      records.put(root, load(top.child(0)).bytes());
+      records.remove(top.child(0));
+    }
+  }
+
+  private @Nullable Entry ceiling(Node node, byte[] key) {
+    if (node.level() == 0) {
+      int found = node.find(key);
+      int index = found < 0 ? -1 - found : found;
+      return index < node.count() ? node.entry(index) : null;
+    }
+    Entry found = null;
+    for (int child = node.childFor(key); found == null && child < node.count(); child++) {
+      found = ceiling(load(node.child(child)), key);
+    }
+    return found;
+  }
+
+  /** Returns a pointer to each node that was split off, for the parent. */
+  private List<Entry> put(Hash place, Entry entry) {
+    Node node = load(place);
+    if (node.level() == 0) {
+      int found = node.find(entry.key);
+      int from = found < 0 ? -1 - found : found;
+      return replace(place, node, from, found < 0 ? from : from + 1, List.of(entry));
+    }
+    int child = node.childFor(entry.key);
+    List<Entry> splitOff = put(node.child(child), entry);
+    return splitOff.isEmpty() ? splitOff : replace(place, node, child + 1, child + 1, splitOff);
+  }
+
+  private List<Entry> replace(Hash place, Node node, int from, int to, List<Entry> added) {
+    if (added.size() == 1 && node.hasRoom(from, to, added.getFirst())) {
+      records.put(place, node.splice(from, to, added.getFirst()).bytes());
+      return List.of();
+    }
+    List<Entry> entries = node.entries();
+    entries.subList(from, to).clear();
+    entries.addAll(from, added);
+    List<List<Entry>> parts = new ArrayList<>();
+    divide(node.level(), entries, parts);
+    boolean growsTaller = parts.size() > 1 && place.equals(root);
+    List<Entry> pointers = new ArrayList<>();
+    for (int i = growsTaller ? 0 : 1; i < parts.size(); i++) {
+      long serial = records.takeSerial();
+      records.put(Family.NODE.key(serial), Node.of(node.level(), parts.get(i)).bytes());
+      byte[] key = i == 0 ? NO_KEY : separator(node.level(), parts.get(i - 1), parts.get(i));
+      pointers.add(new Entry(key, new Encoder(10).nat(serial).toArray()));
+    }
+    Node stays =
+        growsTaller ? Node.of(node.level() + 1, pointers) : Node.of(node.level(), parts.getFirst());
+    records.put(place, stays.bytes());
+    return growsTaller ? List.of() : pointers;
+  }
+
+  private static void divide(int level, List<Entry> entries, List<List<Entry>> parts) {
+    if (Node.holds(level, entries)) {
+      parts.add(entries);
+    } else {
+      divide(level, entries.subList(0, entries.size() / 2), parts);
+      divide(level, entries.subList(entries.size() / 2, entries.size()), parts);
+    }
+  }
+
+  /** Between leaves it is as short as can be, so that a branch has hundreds of children. */
+  private static byte[] separator(int level, List<Entry> left, List<Entry> right) {
+    byte[] first = right.getFirst().key;
+    return level > 0 ? first : Arrays.copyOf(first, Arrays.mismatch(left.getLast().key, first) + 1);
+  }
+
+  /** Returns whether the node has gone. */
+  private boolean remove(Hash place, byte[] key) {
+    Node node = load(place);
+    int index = node.level() == 0 ? node.find(key) : node.childFor(key);
+    if (index < 0 || (node.level() > 0 && !remove(node.child(index), key))) {
+      return false;
+    }
+    if (node.count() == 1) {
+      records.remove(place);
+    } else {
+      records.put(place, node.splice(index, index + 1, null).bytes());
+    }
+    return node.count() == 1;
+  }
+
+  private Node load(Hash place) {
+    byte[] bytes = records.get(place);
+    Invariant.check(bytes != null || place.equals(root), "a branch's children are stored");
+    return bytes == null ? Node.EMPTY : new Node(bytes);
+  }
+}

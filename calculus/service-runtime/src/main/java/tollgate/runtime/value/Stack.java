@@ -1,0 +1,62 @@
+package tollgate.runtime.value;
+
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.kernel.service.Type;
+
+/**
+ * So much of an asset, with one home. Its count can only fall, by as much as is taken from it. So
+ * two references to one stack are worth no more than one, and empty ones can be shared.
+ */
+public final class Stack implements Value {
+  /** The asset that is the network's token. */
+  public static final Hash TOKEN = Hash.ZERO;
+
+  private final Hash asset;
+  private final Hash home;
+  private long count;
+
+  public Stack(Hash asset, long count, Hash home) {
+    this.asset = asset;
+    this.count = count;
+    this.home = home;
+  }
+
+  public static Stack empty(Hash asset) {
+    return new Stack(asset, 0, Hash.ZERO);
+  }
+
+  public Hash asset() {
+    return asset;
+  }
+
+  public long count() {
+    return count;
+  }
+
+  /** It means nothing once the stack is empty. */
+  public Hash home() {
+    return home;
+  }
+
+  /** Returns how many it took, which the caller must account for. */
+  public long take(long some) {
+    Invariant.check(some >= 0 && some <= count, "a stack gives only what it has");
+    count -= some;
+    return some;
+  }
+
+  public long takeAll() {
+    return take(count);
+  }
+
+  /** Moves so many to a new stack with the same home. */
+  public Stack split(long some) {
+    return new Stack(asset, take(some), home);
+  }
+
+  @Override
+  public long size() {
+    return Type.STACK_BYTES;
+  }
+}
