@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>tollgate</groupId>
-      <artifactId>tollgate-machine</artifactId>
+      <artifactId>tollgate-service-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

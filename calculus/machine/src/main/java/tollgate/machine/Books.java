@@ -99,6 +99,16 @@ final class Books {
     }
   }
 
+  /** Takes in tokens that a service's call was debited. */
+  void takeOver(Hash home, long tokens) {
+    changeHeld(home, tokens);
+  }
+
+  /** Has {@link #emptied} look at a purse. */
+  void watch(Hash purse) {
+    entryOf(purse);
+  }
+
   /** Takes over a run that ended in other books, which counted its work. It holds nothing. */
   void adopt(Report report, List<Instance.Claim> demand) {
     Progress progress = report.end();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import tollgate.codec.Hash;
 import tollgate.machine.primitive.Meter;
+import tollgate.machine.state.Cost;
 
 /**
  * How much work a cut and a second may do, in units of about one simple step. Every validator must
@@ -47,7 +48,7 @@ public record Budget(
   static final long HEADROOM_TICKS = 1_500_000;
 
   /** What a cut's deployments get whatever came before them. */
-  static final long SURE_TICKS = 1_000_000;
+  public static final long SURE_TICKS = 1_000_000;
 
   private static final int DRY_RUN_WORK = 400_000;
 
@@ -88,6 +89,11 @@ public record Budget(
   /** A cut that has done so much starts no more deployments. */
   static long fullTicks(boolean isCold) {
     return isCold ? FULL_COLD_TICKS : FULL_WARM_TICKS;
+  }
+
+  /** The ticks of a full cut on a ledger that keeps so much. */
+  public static long fullTicksWith(long keptBytes) {
+    return fullTicks(keptBytes > Cost.WARM_BYTES_MAX);
   }
 
   long dryRunTicks() {

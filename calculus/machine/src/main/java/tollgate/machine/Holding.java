@@ -29,7 +29,9 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     /** Work in the carry queue. */
     QUEUED,
     /** The deposit for a term, a program or a purse. */
-    DEPOSIT
+    DEPOSIT,
+    /** The stacks and the fuel that one service holds, which is then the deployment. */
+    SERVICE
   }
 
   /** One look for a purse's tokens. It is bounded, since it delays the next cut. */

@@ -72,8 +72,9 @@ final class Interpreter {
     Header header = author.code().program().program().header();
     int slot = header.firstDrawSlot() - header.opens().size() - header.publications().size();
     for (String label : author.labels()) {
-      if (cut.state().directory().published(author.deployer(), label) != null) {
-        throw new Fault(Fault.Reason.LABEL_TAKEN, "the signer has already published " + label);
+      if (cut.state().directory().published(author.deployer(), label) != null
+          || cut.purses().elsewhere().hasLabel(author.deployer(), label)) {
+        throw Fault.labelTaken(label);
       }
       activation.add(new Effect.Publish(label, (Name) activation.get(slot++)));
     }

@@ -102,6 +102,7 @@ public final class Machine {
     OpenCut open =
         new OpenCut(new CutContext(state, height, timeMs, accepted.size(), tariff, purses));
     open.cut.meter().count(priorTicks);
+    open.cut.placeholders().adoptPurses();
     open.start(accepted, true, workers);
     return open;
   }
@@ -129,10 +130,10 @@ public final class Machine {
     /**
      * Does carried work, and stores the result.
      *
-     * @param refused the ids to keep of those that were refused. Each has an empty progress
+     * @param runless the ids to keep of refusals and direct calls. Each has an empty progress
      */
-    public Outcome close(List<KeptId> refused) {
-      for (KeptId kept : refused) {
+    public Outcome close(List<KeptId> runless) {
+      for (KeptId kept : runless) {
         cut.books().turnTo(kept.id());
         cut.books().debit(List.of(new Instance.Claim(kept.payer(), kept.tokens())));
         cut.placeholders().keep(kept);

@@ -77,11 +77,17 @@ public record Need(
     return new Deposit(units, tariff.tokensFor(units), tariff.tokensFor(forProgram), all, null);
   }
 
-  /** Whether the ledger takes it with so many bytes in use. What is open must be able to finish. */
-  public boolean fits(Deposit deposit, long usedBytes, Tariff tariff) {
+  /**
+   * Whether the ledger takes a deployment with so many bytes in use. What is open must be able to
+   * finish.
+   *
+   * @param mayStay whether it can leave code of its own behind
+   */
+  public static boolean fits(
+      Instance instance, boolean mayStay, Deposit deposit, long usedBytes, Tariff tariff) {
     Header header = instance.program().program().header();
     boolean isCall = !header.imports().isEmpty() && header.publications().isEmpty();
-    if (deposit.units() == 0 || (isCall && !profile.mayStay() && header.draws().isEmpty())) {
+    if (deposit.units() == 0 || (isCall && !mayStay && header.draws().isEmpty())) {
       return true;
     }
     long limitBytes = isCall ? tariff.capacityBytes() : tariff.nearlyFullBytes();

@@ -61,6 +61,16 @@ final class Placeholders {
     deposits.add(new Placeholder(state.takeSerial(), subject, KeptId.UNITS), deposit);
   }
 
+  /** Keeps the deposit for each purse that this cut's services have opened. */
+  void adoptPurses() {
+    for (Elsewhere.OpenedPurse purse : purses.elsewhere().openedPurses()) {
+      books.takeOver(purse.payer(), purse.tokens());
+      deposits.add(
+          new Placeholder(state.takeSerial(), Subject.purse(purse.address()), 1),
+          Stack.of(purse.deployment(), purse.payer(), purse.tokens()));
+    }
+  }
+
   /** The addresses that an activation is about to pay, and that have no purse. */
   Set<Hash> pursesOpenedBy(Activation activation) {
     Set<Hash> opened = Set.of();
@@ -126,7 +136,13 @@ final class Placeholders {
    * @param held the tokens in terms whose home is a purse, before the cut
    */
   void closePurses(ToLongFunction<Hash> held) {
-    books.emptied(purses, held).forEach(purse -> remove(Subject.purse(purse)));
+    Elsewhere elsewhere = purses.elsewhere();
+    elsewhere.drainedPurses().forEach(books::watch);
+    books
+        .emptied(
+            purse -> purses.balance(purse) + elsewhere.moved(purse),
+            purse -> held.applyAsLong(purse) + elsewhere.held(purse))
+        .forEach(purse -> remove(Subject.purse(purse)));
   }
 
   /** For runs that are never stored: refunds each program but those that would have stayed. */

@@ -1,6 +1,9 @@
 package tollgate.machine;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import tollgate.codec.Hash;
 
 /**
@@ -54,4 +57,30 @@ public record Progress(
    * @param labels what it published, whose followers hear the event too
    */
   public record Event(Hash topic, String text, Hash emitter, Hash signer, List<String> labels) {}
+
+  /**
+   * All the news of one deployment in one cut. Only the first part may be other than {@code LATER}.
+   */
+  public static Progress joined(List<Progress> parts) {
+    Progress first = parts.getFirst();
+    if (parts.size() == 1) {
+      return first;
+    }
+    Map<Hash, Long> credits = new LinkedHashMap<>();
+    all(parts, Progress::credits).forEach(it -> credits.merge(it.purse(), it.amount(), Long::sum));
+    return new Progress(
+        first.deployment,
+        first.phase,
+        parts.stream().mapToLong(Progress::reductions).sum(),
+        first.charge,
+        credits.entrySet().stream().map(it -> new Credit(it.getKey(), it.getValue())).toList(),
+        all(parts, Progress::output),
+        all(parts, Progress::errorOutput),
+        all(parts, Progress::events),
+        all(parts, Progress::notices));
+  }
+
+  private static <T> List<T> all(List<Progress> parts, Function<Progress, List<T>> field) {
+    return parts.stream().map(field).flatMap(List::stream).toList();
+  }
 }

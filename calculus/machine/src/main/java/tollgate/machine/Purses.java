@@ -10,4 +10,9 @@ public interface Purses {
 
   /** A hint that these will soon be asked about, so that their reads can overlap. */
   default void prefetch(List<Hash> addresses) {}
+
+  /** What services have done with them since. */
+  default Elsewhere elsewhere() {
+    return Elsewhere.NOTHING;
+  }
 }

@@ -27,6 +27,7 @@ final class Accounts {
   private static final int COLLECTIONS_MAX = 15;
 
   private final ServiceCut cut;
+  private final Hash deployment;
   private final Hash payer;
   private final Tariff tariff;
   private final List<Movement> movements = new ArrayList<>();
@@ -41,7 +42,8 @@ final class Accounts {
   private int movementsAtSavepoint;
   private long unitsAtSavepoint;
 
-  Accounts(ServiceCut cut, Hash payer) {
+  Accounts(ServiceCut cut, Hash deployment, Hash payer) {
+    this.deployment = deployment;
     this.cut = cut;
     this.payer = payer;
     this.tariff = cut.services.tariff;
@@ -58,10 +60,16 @@ final class Accounts {
   /** Takes what earlier cuts paid to a service. */
   Stack collect(Hash address) {
     long tokens = cut.collectable(address);
-    if (tokens > 0 && ++collections > COLLECTIONS_MAX) {
+    if (tokens > 0 && ++collections + cut.collectionsFor(deployment) > COLLECTIONS_MAX) {
       throw new Fault(
           Fault.Reason.SIZE_LIMIT, "at most " + COLLECTIONS_MAX + " services collect in one call");
     }
+    return sweep(address);
+  }
+
+  /** The same for the last time, which cannot fail. */
+  Stack sweep(Hash address) {
+    long tokens = cut.collectable(address);
     add(new Movement.Debit(address, tokens, true));
     return track(new Stack(Stack.TOKEN, tokens, address));
   }
@@ -128,7 +136,7 @@ final class Accounts {
   }
 
   /** Sends the loose stacks home, and enters everything in the cut. */
-  void settle(Hash deployment, long steps) {
+  void settle(long steps) {
     for (Stack stack : loose) {
       credit(stack.home(), stack.takeAll());
     }

@@ -67,6 +67,12 @@ final class Catalog {
     return new Deployed(decoded.charter(), programs.getOrAdd(hash, () -> load(hash)), records);
   }
 
+  @Nullable VerifiedProgram program(Hash hash) {
+    return records.get(Family.PROGRAM_USERS.key(hash)) == null
+        ? null
+        : programs.getOrAdd(hash, () -> load(hash));
+  }
+
   /** The services that these are or import, as far as they are still there. */
   List<Hash> footprintOf(List<Hash> imports) {
     Set<Hash> footprint = new LinkedHashSet<>(imports);
@@ -122,7 +128,10 @@ final class Catalog {
   /** Services of the same programs have the same size, so a cut counts it once. */
   private Directory.ProgramSize sizeOf(Deployed service) {
     List<Deployed> all = new ArrayList<>(List.of(service));
-    service.charter().footprint().stream().map(this::find).filter(Objects::nonNull).forEach(all::add);
+    service.charter().footprint().stream()
+        .map(this::find)
+        .filter(Objects::nonNull)
+        .forEach(all::add);
     long id = 0;
     int bytes = 0;
     for (Deployed each : all) {

@@ -27,22 +27,27 @@ final class Inquiry {
 
   Inquiry(ServiceCut cut, Deployed deployed) {
     this.transaction = new Transaction(cut, deployed.id(), Hash.ZERO, FREE);
-    this.scope = transaction.visit(deployed);
+    this.scope = transaction.reach(deployed.id());
     this.service = deployed.service();
   }
 
   /** It may throw a {@link Fault}. */
-  Reading answer(Query query) {
+  Reply answer(Query query) {
     return switch (query) {
       case Query.View view -> view(view);
       case Query.Rows rows ->
           member("table", rows.table(), service.tables(), Service.Table::name, i -> rows(i, rows));
       case Query.Cell(String name) ->
-          member("cell", name, service.cells(), Field::name, i -> of(scope.state().cell(i, scope), false));
+          member(
+              "cell",
+              name,
+              service.cells(),
+              Field::name,
+              i -> of(scope.state().cell(i, scope), false));
     };
   }
 
-  private Reading view(Query.View query) {
+  private Reply view(Query.View query) {
     List<Routine> views =
         service.methods().stream()
             .filter(it -> it.signature().isPublic() && it.signature().isView())
@@ -55,7 +60,7 @@ final class Inquiry {
         i -> run(views.get(i), query.arguments()));
   }
 
-  private Reading run(Routine view, List<Data> given) {
+  private Reply run(Routine view, List<Data> given) {
     List<Field> parameters = view.signature().parameters();
     if (given.size() != parameters.size()) {
       throw new Fault(
@@ -65,12 +70,13 @@ final class Inquiry {
     Value[] arguments = new Value[given.size()];
     for (int i = 0; i < arguments.length; i++) {
       Field parameter = parameters.get(i);
-      arguments[i] = valueOf(given.get(i), parameter.type(), "the argument for " + parameter.name());
+      arguments[i] =
+          valueOf(given.get(i), parameter.type(), "the argument for " + parameter.name());
     }
     return of(Evaluator.call(transaction, scope, view, arguments, null), false);
   }
 
-  private Reading rows(int table, Query.Rows query) {
+  private Reply rows(int table, Query.Rows query) {
     Type key = service.tables().get(table).key();
     if (query.under().size() > key.parts().size()) {
       throw new Fault(
@@ -78,7 +84,8 @@ final class Inquiry {
     }
     Value[] under = new Value[query.under().size()];
     Arrays.setAll(
-        under, i -> valueOf(query.under().get(i), key.parts().get(i), "field " + (i + 1) + " of a key"));
+        under,
+        i -> valueOf(query.under().get(i), key.parts().get(i), "field " + (i + 1) + " of a key"));
     Value after =
         query.after() == null ? null : valueOf(query.after(), key, "the key to start after");
     Rows rows = new Rows(scope, table, under, after);
@@ -94,19 +101,23 @@ final class Inquiry {
     return of(Value.Items.of(true, pairs.toArray(Value[]::new)), entry != null);
   }
 
-  private Reading of(Value value, boolean hasMore) {
-    return new Reading.Answer(transaction.deployment, value.toData(), hasMore);
+  private Reply of(Value value, boolean hasMore) {
+    return new Reply.Answer(transaction.deployment, value.toData(), hasMore);
   }
 
-  private static <T> Reading member(
-      String kind, String name, List<T> members, Function<T, String> nameOf, IntFunction<Reading> read) {
+  private static <T> Reply member(
+      String kind,
+      String name,
+      List<T> members,
+      Function<T, String> nameOf,
+      IntFunction<Reply> read) {
     List<String> names = members.stream().map(nameOf).toList();
     if (names.contains(name)) {
       return read.apply(names.indexOf(name));
     }
     String others = names.isEmpty() ? "none" : String.join(", ", names);
-    return new Reading.Failure(
-        Reading.Failure.NO_MEMBER, "the service has no such " + kind + ". It has " + others);
+    return new Reply.Failure(
+        Reply.Failure.NO_MEMBER, "the service has no such " + kind + ". It has " + others);
   }
 
   private static Value valueOf(Data data, Type type, String what) {

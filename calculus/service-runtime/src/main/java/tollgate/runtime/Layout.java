@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Service;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Value;
 import tollgate.runtime.value.ValueCodec;
@@ -65,6 +67,26 @@ final class Layout {
     byte[] toBytes() {
       Encoder out = new Encoder().nat(dueMs).hash(cause).hash(payer);
       return ValueCodec.write(arguments, out.nat(steps).nat(room).u8(method)).toArray();
+    }
+  }
+
+  /** What a cell, a timer or a row holds. A cell's deposit is part of the service's own. */
+  record Kept(Hash depositor, long steps, long room, Value value) {
+    static Kept in(OrderedMap.Entry entry, Service service) {
+      int part = entry.key()[0];
+      if (part == CELLS) {
+        return new Kept(Hash.ZERO, 0, 0, ValueCodec.read(new Decoder(entry.value())));
+      }
+      if (part == TIMERS) {
+        Timer timer = Timer.of(entry.value());
+        return new Kept(timer.payer(), timer.steps(), timer.room(), timer.arguments());
+      }
+      Row row = Row.of(entry.value());
+      return new Kept(
+          row.depositor(),
+          0,
+          Prices.rowRoom(service.tables().get(part - FIRST_TABLE)),
+          row.value());
     }
   }
 

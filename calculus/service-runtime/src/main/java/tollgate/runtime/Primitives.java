@@ -5,11 +5,11 @@ import tollgate.codec.Hash;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Type;
 import tollgate.machine.Progress;
+import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Functions;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
-import tollgate.machine.value.Author;
 
 /** The primitives that see the transaction or move stacks. The rest are {@link Functions}. */
 record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {

@@ -9,7 +9,9 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 import tollgate.machine.value.Fault;
@@ -98,19 +100,23 @@ final class Scope {
   }
 
   void requireArguments(Signature signature, Value[] arguments) {
-for (int i = 0; i < signature.parameters().size(); i++) {
-Field parameter = signature.parameters().get(i);
-if (!fits(parameter.type(), arguments[i])) {
-throw misfit("the argument for " + parameter.name(), parameter.type(), arguments[i]);
-}}}
+    for (int i = 0; i < signature.parameters().size(); i++) {
+      Field parameter = signature.parameters().get(i);
+      if (!fits(parameter.type(), arguments[i])) {
+        throw misfit("the argument for " + parameter.name(), parameter.type(), arguments[i]);
+      }
+    }
+  }
 
-/** Who calls when this code does: a service itself, or the purse that a block names. */
-@Nullable Hash speaker(int purse) {
-if (state != null) { return state.deployed.address(); }
-return purse == Term.Invoke.NO_PURSE ? null : bindings.purses().get(purse);
-}
+  /** Who calls when this code does: a service itself, or the purse that a block names. */
+  @Nullable Hash speaker(int purse) {
+    if (state != null) {
+      return state.deployed.address();
+    }
+    return purse == Term.Invoke.NO_PURSE ? null : bindings.purses().get(purse);
+  }
 
-/** The fault for a value that does not fit. */
+  /** The fault for a value that does not fit. */
   static Fault misfit(String what, Type type, Value value) {
     String why =
         switch (value) {

@@ -2,6 +2,7 @@ package tollgate.runtime;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,15 +13,13 @@ import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
+import tollgate.machine.state.Cost;
 import tollgate.runtime.storage.Family;
 
 /** The services' part of one cut. */
 public final class ServiceCut {
   /** So many retirements are forgotten in a cut, and one more for each thing that was due. */
   private static final int FORGOTTEN_MIN = 16;
-
-/** Decoding and checking a program. */
-private static final int PROGRAM_BYTE_TICKS = 8;
 
   final Services services;
   final long height;
@@ -29,7 +28,8 @@ private static final int PROGRAM_BYTE_TICKS = 8;
   private final Map<Hash, long[]> moved = new LinkedHashMap<>();
   private final Map<Hash, Elsewhere.OpenedPurse> opened = new LinkedHashMap<>();
   private final Set<Hash> collected = new HashSet<>();
-private final Set<Hash> programs = new HashSet<>();
+  private final Map<Hash, Integer> collections = new HashMap<>();
+  private final Set<Hash> programs = new HashSet<>();
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
   private long ticks;
@@ -47,7 +47,9 @@ private final Set<Hash> programs = new HashSet<>();
     for (Hash id = services.agenda.dueAt(timeMs);
         id != null && ticks < ticksMax;
         id = services.agenda.dueAt(timeMs)) {
-      new Turn(this, Objects.requireNonNull(services.catalog.find(id))).take().ifPresent(results::add);
+      new Turn(this, Objects.requireNonNull(services.catalog.find(id)))
+          .take()
+          .ifPresent(results::add);
     }
     forgettable += results.size();
     return results;
@@ -106,6 +108,11 @@ private final Set<Hash> programs = new HashSet<>();
     return collected.contains(address) ? 0 : world.balance(address);
   }
 
+  /** How many services have collected for the one receipt that a deployment gets in this cut. */
+  int collectionsFor(Hash deployment) {
+    return collections.getOrDefault(deployment, 0);
+  }
+
   void count(long moreTicks) {
     ticks += moreTicks;
   }
@@ -113,7 +120,7 @@ private final Set<Hash> programs = new HashSet<>();
   /** Counts what loading a service would take, if the cut has yet to meet the like. */
   void countLoad(Deployed service) {
     if (programs.add(service.program().hash())) {
-      ticks += (long) PROGRAM_BYTE_TICKS * service.program().bytes().length;
+      ticks += Cost.ofLoadingProgram(service.program().bytes().length);
     }
     ticks += service.intent().length();
   }
@@ -128,6 +135,7 @@ private final Set<Hash> programs = new HashSet<>();
         sum[0] -= debit.tokens();
         if (debit.isCollected()) {
           collected.add(purse);
+          collections.merge(deployment, 1, Integer::sum);
         }
       }
       case Movement.Hold hold ->

@@ -52,7 +52,7 @@ final class ServiceState {
   private final Map<Bytes, FreedDeposit> freed = new TreeMap<>();
 
   private final long storedEndMs;
-private OptionalLong movedEndMs = OptionalLong.empty();
+  private OptionalLong movedEndMs = OptionalLong.empty();
   private boolean hasNewTimer;
   private boolean hasCollected;
 
@@ -61,7 +61,7 @@ private OptionalLong movedEndMs = OptionalLong.empty();
     this.accounts = transaction.accounts;
     this.deployed = deployed;
     this.map = deployed.state();
-this.storedEndMs = deployed.endMs();
+    this.storedEndMs = deployed.endMs();
     this.cells = new Cell[deployed.service().cells().size()];
   }
 

@@ -2,12 +2,15 @@ package tollgate.runtime;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Census;
 import tollgate.machine.Holding;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.RecordSource;
@@ -45,10 +48,12 @@ public final class Services {
   final Catalog catalog;
   final Agenda agenda;
   final Holdings holdings;
+  private final RecordSource source;
 
   /** Goes on from some records, or from none, and reads them as it needs them. */
   public Services(Tariff tariff, RecordSource source) {
     this.tariff = tariff;
+    this.source = source;
     this.records = new Records(source);
     this.catalog = new Catalog(records);
     this.agenda = new Agenda(records);
@@ -60,36 +65,37 @@ public final class Services {
     return new ServiceCut(this, height, timeMs, world);
   }
 
-  /** Asks the service under a label, between cuts. */
-  public Reading read(Hash publisher, String label, Query query, long height, long timeMs) {
-    Deployed service = published(publisher, label, timeMs);
-    if (service == null) {
-      return Reading.Failure.NO_SERVICE;
-    }
+  /** Asks a service, between cuts. */
+  public Reply read(Deployed service, Query query, long height, long timeMs) {
     ServiceCut cut = begin(height, timeMs, _ -> 0);
     try {
       return new Inquiry(cut, service).answer(query);
     } catch (Fault fault) {
-      return new Reading.Failure(fault.reason().code(), fault.detail());
+      return new Reply.Failure(fault.reason().code(), fault.detail());
     } finally {
       cut.abandon();
     }
   }
 
-  /** The service under a label, unless it has ended by a time. */
-  public @Nullable Deployed published(Hash publisher, String label, long timeMs) {
-    Listing listing = listing(Directory.labelKey(publisher, label));
-    Deployed found = listing == null ? null : find(listing);
-    return found == null || timeMs >= found.endMs() ? null : found;
-  }
-
-  /** By its {@link Directory#labelKey}. A service is listed until all that it held has gone home. */
+  /**
+   * By its {@link Directory#labelKey}. A service is listed until all that it held has gone home.
+   */
   public @Nullable Listing listing(Hash labelKey) {
     return catalog.listing(labelKey);
   }
 
   public Deployed find(Listing listing) {
     return Objects.requireNonNull(catalog.find(listing.id()), "a listed service is stored");
+  }
+
+  /** The service that a deployment made. */
+  public Optional<Deployed> find(Hash id) {
+    return Optional.ofNullable(catalog.find(id)).filter(found -> found.id().equals(id));
+  }
+
+  /** The program of some service. */
+  public Optional<VerifiedProgram> program(Hash hash) {
+    return Optional.ofNullable(catalog.program(hash)).filter(found -> found.hash().equals(hash));
   }
 
   /** Whether this deployment's service went in the last ten minutes. */
@@ -110,6 +116,11 @@ public final class Services {
   /** Where they are, in the order of the services' ids. */
   public List<Holding> holdings(Hash purse, int countMax) {
     return holdings.list(purse, countMax);
+  }
+
+  /** Adds a recount of the services to the machine's, in time linear in the state. */
+  public Census census(Census ofMachine) {
+    return new Recount(this).addTo(ofMachine, source.all());
   }
 
   public Totals totals() {

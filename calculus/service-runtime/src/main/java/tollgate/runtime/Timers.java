@@ -42,7 +42,9 @@ record Timers(Transaction transaction, Scope scope) {
     Hash cause = transaction.deployment;
     scope
         .state()
-        .add(new Layout.Timer(Math.max(0, dueMs), cause, payer, held.steps(), held.room(), method, stored));
+        .add(
+            new Layout.Timer(
+                Math.max(0, dueMs), cause, payer, held.steps(), held.room(), method, stored));
     return null;
   }
 }

@@ -47,7 +47,7 @@ final class Transaction {
   /** The payer's tokens for the limit's steps and room must be in the accounts by the end. */
   Transaction(ServiceCut cut, Hash deployment, Hash payer, Cost limit) {
     this.cut = cut;
-    this.accounts = new Accounts(cut, payer);
+    this.accounts = new Accounts(cut, deployment, payer);
     this.deployment = deployment;
     this.payer = payer;
     this.limit = limit;
@@ -109,7 +109,7 @@ final class Transaction {
     }
     Deployed service = cut.services.catalog.find(id);
     Scope scope = service == null ? null : visit(service);
-if (scope == null || cut.timeMs >= scope.state().endMs()) {
+    if (scope == null || cut.timeMs >= scope.state().endMs()) {
       throw new Fault(Fault.Reason.NO_CONTRACT, "the service has ended");
     }
     return scope;
@@ -119,7 +119,8 @@ if (scope == null || cut.timeMs >= scope.state().endMs()) {
   Scope visit(Deployed service) {
     cut.countLoad(service);
     visited.add(
-        new Scope(service.charter().bindings(), service.program(), new ServiceState(this, service)));
+        new Scope(
+            service.charter().bindings(), service.program(), new ServiceState(this, service)));
     return visited.getLast();
   }
 
@@ -145,7 +146,12 @@ if (scope == null || cut.timeMs >= scope.state().endMs()) {
       notices =
           List.of(
               new Notice(
-                  Notice.Kind.FAULT, fault.reason(), fault.detail(), program, line, Position.column(at)));
+                  Notice.Kind.FAULT,
+                  fault.reason(),
+                  fault.detail(),
+                  program,
+                  line,
+                  Position.column(at)));
     }
   }
 
@@ -153,14 +159,21 @@ if (scope == null || cut.timeMs >= scope.state().endMs()) {
   Result finish(Progress.Phase phase) {
     long fuelLeft = limit.steps() - steps - stepsSetAside;
     accounts.credit(payer, fuelLeft + cut.services.tariff.tokensFor(limit.room() - room));
-    accounts.settle(deployment, steps);
-    cut.count(
-        START_TICKS + work + tollgate.machine.state.Cost.RECEIPT_BYTE_TICKS * receiptBytes());
+    accounts.settle(steps);
+    cut.count(START_TICKS + work + tollgate.machine.state.Cost.RECEIPT_BYTE_TICKS * receiptBytes());
     Progress.Charge charge =
         phase == Progress.Phase.LATER ? Progress.Charge.NONE : accounts.charge(steps);
     return new Result(
         new Progress(
-            deployment, phase, steps, charge, accounts.credits(), output, List.of(), events, notices),
+            deployment,
+            phase,
+            steps,
+            charge,
+            accounts.credits(),
+            output,
+            List.of(),
+            events,
+            notices),
         accounts.collected(),
         new Cost(steps + stepsSetAside, room, work));
   }

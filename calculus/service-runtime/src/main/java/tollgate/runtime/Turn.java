@@ -2,17 +2,14 @@ package tollgate.runtime;
 
 import java.util.Objects;
 import java.util.Optional;
-import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Routine;
-import tollgate.kernel.service.Service;
 import tollgate.machine.Progress;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Value;
-import tollgate.runtime.value.ValueCodec;
 
 /**
  * The next thing that a service has to do by itself. Its timers fire in order. Once it has ended
@@ -85,36 +82,20 @@ final class Turn {
         entry != null && ticks < SLICE_TICKS;
         entry = state.ceiling(Layout.CONTENTS)) {
       state.remove(entry.key());
-      Value value = refundDeposit(entry, transaction.accounts);
-      ticks += Prices.rowTicks(transaction.accounts.release(value, service.id()).size());
+      Layout.Kept kept = Layout.Kept.in(entry, service.service());
+      transaction.accounts.refund(kept.depositor(), kept.steps(), kept.room(), service.id());
+      ticks += Prices.rowTicks(transaction.accounts.release(kept.value(), service.id()).size());
     }
     cut.count(ticks);
     cut.countLoad(service);
     return transaction.finish(Progress.Phase.LATER);
   }
 
-  /** Returns the value that the entry held. */
-  private Value refundDeposit(OrderedMap.Entry entry, Accounts accounts) {
-    int part = entry.key()[0];
-    if (part == Layout.CELLS) {
-      return ValueCodec.read(new Decoder(entry.value()));
-    }
-    if (part == Layout.TIMERS) {
-      Layout.Timer timer = Layout.Timer.of(entry.value());
-      accounts.refund(timer.payer(), timer.steps(), timer.room(), service.id());
-      return timer.arguments();
-    }
-    Layout.Row row = Layout.Row.of(entry.value());
-    Service.Table table = service.service().tables().get(part - Layout.FIRST_TABLE);
-    accounts.refund(row.depositor(), 0, Prices.rowRoom(table), service.id());
-    return row.value();
-  }
-
   /** The service's own deposit opens the heir's purse, if it must. */
   private Result leave() {
     Transaction transaction =
         prepaid(service.id(), charter.payer(), new Cost(0, charter.units(), 0));
-    long estate = transaction.accounts.collect(charter.address()).takeAll();
+    long estate = transaction.accounts.sweep(charter.address()).takeAll();
     transaction.prepareHome(charter.heir(), estate);
     transaction.accounts.credit(charter.heir(), estate);
     state.remove(Layout.END_KEY);

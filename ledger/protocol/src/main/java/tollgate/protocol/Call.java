@@ -66,6 +66,11 @@ public final class Call {
     return instance.program();
   }
 
+  /** Whether it is a service or an {@code atomic} block, which runs at once and leaves no run. */
+  public boolean isDirect() {
+    return program().program().direct() != null;
+  }
+
   /** The fuel that the proof reserves. */
   public long bound() {
     return instance.bound();

@@ -1,12 +1,15 @@
 package tollgate.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.ChannelType;
@@ -25,9 +28,15 @@ import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Weight;
 import tollgate.protocol.Call;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
+import tollgate.protocol.Parties;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
+import tollgate.runtime.Deployed;
+import tollgate.runtime.Query;
+import tollgate.runtime.Reply;
+import tollgate.runtime.Services;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
@@ -38,13 +47,14 @@ record Books(
     GatedRules rules,
     Store store,
     Machine machine,
+    Services services,
     JudgedIds judged,
     DelayedQueue delayed,
     CarriedRuns carried,
     ProgramTable programs)
     implements Engine {
 
-  record MachineRecords(Store store) implements RecordSource {
+  record StoredRecords(Store store, RecordKind kind) implements RecordSource {
     /** The store holds what it is given in memory until a commit, so more goes in parts. */
     private static final long PART_BYTES_MAX = 8 << 20;
 
@@ -55,8 +65,7 @@ record Books(
           bytes += changes.get(to++).length();
         }
         List<Outcome.Change> part = changes.subList(from, to);
-        store.writeAll(
-            RecordKind.MACHINE, part, Outcome.Change::key, Outcome.Change::value, workers);
+        store.writeAll(kind, part, Outcome.Change::key, Outcome.Change::value, workers);
         if (bytes >= PART_BYTES_MAX) {
           store.commit();
         }
@@ -70,18 +79,26 @@ record Books(
 
     @Override
     public byte @Nullable [] get(Hash key) {
-      return store.get(RecordKind.MACHINE, key);
+      return store.get(kind, key);
     }
 
     @Override
     public void prefetch(List<Hash> keys, BiConsumer<Hash, byte @Nullable []> found) {
-      store.prefetch(RecordKind.MACHINE, keys, found);
+      store.prefetch(kind, keys, found);
     }
 
     @Override
     public Iterable<byte[]> all() {
-      return store.records(RecordKind.MACHINE);
+      return store.records(kind);
     }
+  }
+
+  static StoredRecords machineRecords(Store store) {
+    return new StoredRecords(store, RecordKind.MACHINE);
+  }
+
+  static StoredRecords serviceRecords(Store store) {
+    return new StoredRecords(store, RecordKind.SERVICES);
   }
 
   static Books open(Commons commons, GatedRules rules) {
@@ -94,10 +111,12 @@ record Books(
             rules.edition(),
             rules.budget(),
             rules.tariff(),
-            new MachineRecords(store),
+            machineRecords(store),
             Machine.CACHE_BYTES);
     delayed.restore(store.records(RecordKind.DELAYED), machine);
-    return new Books(rules, store, machine, commons.judged(), delayed, carried, commons.programs());
+    Services services = new Services(rules.tariff(), serviceRecords(store));
+    return new Books(
+        rules, store, machine, services, commons.judged(), delayed, carried, commons.programs());
   }
 
   /** Whether the rules in force have a change. */
@@ -150,22 +169,42 @@ record Books(
                     found.type(),
                     found.program(),
                     found.signers(),
-                    machine.upgradeOf(found)));
+                    machine.upgradeOf(found)))
+        .or(() -> service(name).map(Books::nameOf));
+  }
+
+  private Optional<Deployed> service(Name name) {
+    return Optional.ofNullable(services.listing(Directory.labelKey(name.publisher(), name.label())))
+        .map(services::find);
+  }
+
+  private static PublishedName nameOf(Deployed service) {
+    Parties parties = Parties.of(Decoder.whole(service.intent().array(), Intent::decode));
+    return new PublishedName(
+        service.id(), ChannelType.PLAIN, service.program(), parties.signers(), Optional.empty());
+  }
+
+  @Override
+  public Reply read(Checkpoint last, Name name, Query query) {
+    return service(name)
+        .map(found -> services.read(found, query, last.height(), last.timeMs()))
+        .orElse(Reply.Failure.NO_SERVICE);
   }
 
   @Override
   public Optional<Bytes> intent(Hash id) {
-    return machine.intent(id);
+    return machine.intent(id).or(() -> services.find(id).map(Deployed::intent));
   }
 
   @Override
   public Optional<VerifiedProgram> storedProgram(Hash hash) {
-    return machine.program(hash);
+    return machine.program(hash).or(() -> services.program(hash));
   }
 
   @Override
   public boolean isPublished(Name name) {
-    return machine.programBehind(Directory.labelKey(name.publisher(), name.label())).isPresent();
+    Hash key = Directory.labelKey(name.publisher(), name.label());
+    return machine.programBehind(key).isPresent() || services.listing(key) != null;
   }
 
   @Override
@@ -175,12 +214,14 @@ record Books(
 
   @Override
   public long held(Hash address) {
-    return machine.held(address);
+    return machine.held(address) + services.held(address);
   }
 
   @Override
   public List<Holding> holdings(Hash address, int countMax) {
-    return machine.holdings(address, countMax);
+    List<Holding> found = new ArrayList<>(machine.holdings(address, countMax));
+    found.addAll(services.holdings(address, countMax - found.size()));
+    return found;
   }
 
   @Override
@@ -195,17 +236,17 @@ record Books(
 
   @Override
   public OptionalLong nextTimerMs() {
-    return machine.nextTimerMs();
+    return LongStream.concat(machine.nextTimerMs().stream(), services.nextDueMs().stream()).min();
   }
 
   @Override
   public Census census() {
-    return machine.census();
+    return services.census(machine.census());
   }
 
   @Override
   public long keptBytes() {
-    return machine.usage().keptUnits() * Tariff.UNIT_BYTES
+    return (machine.usage().keptUnits() + services.totals().keptUnits()) * Tariff.UNIT_BYTES
         + store.purseCount() * Weight.PURSE_BYTES;
   }
 

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.machine.Accepted;
 import tollgate.machine.Deposit;
+import tollgate.machine.Machine;
 import tollgate.machine.Need;
 import tollgate.machine.Publication;
 import tollgate.merge.Claim;
@@ -15,17 +17,19 @@ import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Surcharge;
+import tollgate.runtime.DirectCall;
 
 /**
  * A deployment before the merge.
  *
+ * @param need absent for a direct call, whose proof tells its room
  * @param demand the proved demand, with the deposit
  * @param sinceMs the time of the cut that brought it
  * @param origin absent if that was an earlier cut
  */
 record Candidate(
     Call call,
-    Need need,
+    @Nullable Need need,
     Deposit deposit,
     Demand demand,
     long cutsWaited,
@@ -41,6 +45,22 @@ record Candidate(
   private static final int DECODED_BYTES = 16;
 
   record Origin(int lane, Authorized entry) {}
+
+  static @Nullable Need needOf(Call call, Machine machine) {
+    return call.isDirect() ? null : machine.needOf(call.instance(), call.intent()::toBytes);
+  }
+
+  /** What a direct call would keep of its intent. */
+  static Bytes keptIntent(Call call) {
+    return call.program().program().service() == null ? Bytes.EMPTY : call.intent().toBytes();
+  }
+
+  /** For a direct one whose imports the merge has found. */
+  DirectCall directCall(Hash id) {
+    List<Hash> pins = new ArrayList<>(call.intent().imports().size());
+    call.intent().imports().forEach(wanted -> pins.add(wanted.pin()));
+    return new DirectCall(id, call.instance(), call.parties().caller(), pins, keptIntent(call));
+  }
 
   Surcharge surcharge() {
     return new Surcharge(deposit.tokens(), 0);
@@ -80,7 +100,7 @@ record Candidate(
     int opens = call.program().program().header().opens().size();
     int lookups =
         demand.size()
-            + need.payees().size()
+            + (need == null ? 0 : need.payees().size())
             + call.intent().imports().size()
             + LOOKUPS_PER_OPEN_NAME * opens;
     return LOOKUP_BYTES * lookups

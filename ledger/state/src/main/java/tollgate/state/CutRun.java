@@ -3,10 +3,11 @@ package tollgate.state;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -26,6 +27,7 @@ import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
 import tollgate.protocol.Window;
+import tollgate.runtime.Services;
 
 /** One cut on its way through the ledger. */
 final class CutRun {
@@ -39,12 +41,16 @@ final class CutRun {
   private final Checkpoint previous;
   private final Workers workers;
   private final Pricing pricing;
+  private final DirectCalls direct;
   private final Receipts writer;
 
   private final List<Dropped> dropped = new ArrayList<>();
   private final Map<Hash, Candidate> started;
   private final List<Receipt> refusals = new ArrayList<>();
-  private final Map<Hash, KeptId> refusedIds = new LinkedHashMap<>();
+  private final Set<Hash> refusedIds = new HashSet<>();
+
+  /** Those that no run keeps: of refusals and of direct calls. */
+  private final List<KeptId> idsToKeep = new ArrayList<>();
 
   CutRun(Books books, Checkpoint previous, CheckedCut cut, Workers workers) {
     int entries = Math.min(cut.entryCount(), Intake.WEIGHT_MAX);
@@ -53,7 +59,8 @@ final class CutRun {
     this.previous = previous;
     this.workers = workers;
     this.pricing = new Pricing(books, new Balances(books.store(), workers, entries), cut.timeMs());
-    this.writer = new Receipts(cut.height(), cut.timeMs());
+    this.direct = new DirectCalls(books, pricing.balances(), cut.height(), cut.timeMs());
+    this.writer = new Receipts(cut.height(), cut.timeMs(), direct::collectedBy);
     this.started = HashMap.newHashMap(entries);
   }
 
@@ -64,18 +71,19 @@ final class CutRun {
       books.delayed().rationImports(cut.height(), pricing.imports());
     }
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
-    List<Candidate> order =
+    List<Candidate> fair =
         Intake.lightPayersFirst(
             MergeOrder.of(
                 delayed,
                 new Entries(books, cut, pricing).candidates(workers, dropped),
                 cut.height()),
             delayed.size());
+    List<Candidate> order = Intake.heavyCallsLast(fair, delayed.size(), cut.height());
     List<Ruling> rulings =
         Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, cut.timeMs()));
     Outcome outcome = run(order, rulings);
 
-    List<Receipt> receipts = receipts(outcome.progress());
+    List<Receipt> receipts = receipts(direct.progressWith(outcome.progress()));
     ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts, workers);
     writeDown(receipts, outcome.changes());
     Checkpoint checkpoint =
@@ -94,42 +102,64 @@ final class CutRun {
 
   /**
    * A ruling rests only on those before it, so the cut can end anywhere in the order. It ends where
-   * the machine has no time for the next deployment. The rest are not judged, and never ran.
+   * there is no time for the next deployment. The rest are not judged, and never ran, but for
+   * direct calls: those run first, and stay accepted if the machine stops short of them, since that
+   * only leaves more in their purses.
    */
   private Outcome run(List<Candidate> order, List<Ruling> rulings) {
-    List<Accepted> accepted = new ArrayList<>(order.size());
-    int[] positions = new int[order.size() + 1];
-    int refused = 0;
+    int accepted = 0;
     int end = 0;
-    for (; end < order.size() && refused < Intake.WEIGHT_MAX; end++) {
-      Candidate candidate = order.get(end);
+    for (int refused = 0; end < order.size() && refused < Intake.WEIGHT_MAX; end++) {
       refused += rulings.get(end) instanceof Ruling.Refuse ? 1 : 0;
-      if (rulings.get(end) == Ruling.Plain.ACCEPT) {
-        positions[accepted.size()] = end;
-        accepted.add(candidate.accepted(candidate.id(), pricing.imports()));
+      accepted += rulings.get(end) == Ruling.Plain.ACCEPT ? 1 : 0;
+    }
+    long priorTicks = Intake.ticksOf(order, accepted);
+    end = direct.run(order, rulings.subList(0, end), priorTicks);
+    direct.store(workers);
+    List<Accepted> plain = new ArrayList<>(accepted);
+    int[] positions = new int[accepted + 1];
+    for (int position = 0; position < end; position++) {
+      Candidate candidate = order.get(position);
+      if (rulings.get(position) == Ruling.Plain.ACCEPT && !candidate.call().isDirect()) {
+        positions[plain.size()] = position;
+        plain.add(candidate.accepted(candidate.id(), pricing.imports()));
       }
     }
-    positions[accepted.size()] = end;
-    long priorTicks = Intake.ticksOf(order, accepted.size());
+    positions[plain.size()] = end;
     Machine.OpenCut open =
         books
             .machine()
-            .open(cut.height(), cut.timeMs(), accepted, priorTicks, pricing.balances(), workers);
+            .open(
+                cut.height(),
+                cut.timeMs(),
+                plain,
+                priorTicks + direct.ticks(),
+                direct.purses(),
+                workers);
+    List<Ruling> kept = new ArrayList<>(rulings);
     int judged = positions[open.started()];
-    Remainders remainders = new Remainders(order, rulings.subList(0, judged), pricing.balances());
+    for (int position = judged; position < order.size(); position++) {
+      boolean hasRun =
+          position < end
+              && rulings.get(position) == Ruling.Plain.ACCEPT
+              && order.get(position).call().isDirect();
+      kept.set(position, hasRun ? Ruling.Plain.ACCEPT : Ruling.Plain.CROWDED_OUT);
+    }
+    Remainders remainders = new Remainders(order, kept, pricing.balances());
     for (int position = 0; position < order.size(); position++) {
       Candidate candidate = order.get(position);
-      if (position < judged || candidate.origin() != null) {
-        Ruling ruling = position < judged ? rulings.get(position) : Ruling.Plain.CROWDED_OUT;
+      Ruling ruling = kept.get(position);
+      if (position < judged || candidate.origin() != null || ruling == Ruling.Plain.ACCEPT) {
         enact(ruling, candidate, position, remainders);
       }
     }
-    return open.close(List.copyOf(refusedIds.values()));
+    return open.close(idsToKeep);
   }
 
   private boolean hasCarriedWork() {
     return books.machine().carried() > 0
-        || books.machine().nextTimerMs().orElse(Long.MAX_VALUE) < cut.timeMs();
+        || books.machine().nextTimerMs().orElse(Long.MAX_VALUE) < cut.timeMs()
+        || books.services().nextDueMs().orElse(Long.MAX_VALUE) <= cut.timeMs();
   }
 
   private void enact(Ruling ruling, Candidate candidate, int position, Remainders remainders) {
@@ -141,6 +171,10 @@ final class CutRun {
       case Ruling.Plain.ACCEPT -> {
         markJudged(candidate);
         started.put(candidate.id(), candidate);
+        KeptId kept = candidate.deposit().keptId();
+        if (kept != null && candidate.call().isDirect()) {
+          idsToKeep.add(kept);
+        }
       }
       case Ruling.Refuse refuse -> refuse(candidate, refuse.refusal(), remainders);
       case Ruling.Plain.DELAY -> {
@@ -167,7 +201,8 @@ final class CutRun {
       markJudged(candidate);
       refusals.add(writer.refused(candidate, refusal));
       if (kept != null) {
-        refusedIds.put(kept.id(), kept);
+        refusedIds.add(kept.id());
+        idsToKeep.add(kept);
       }
     } else if (origin == null) {
       books.delayed().remove(candidate.id());
@@ -197,7 +232,7 @@ final class CutRun {
     for (int i = 0; i < drafts.length; i++) {
       Receipt receipt = drafts[i];
       Receipt before = earlier[i];
-      if (refusedIds.containsKey(receipt.id())) {
+      if (refusedIds.contains(receipt.id())) {
         continue;
       }
       unreported -= receipt.status() != Receipt.Status.FOLLOW_UP && before == null ? 1 : 0;
@@ -232,16 +267,22 @@ final class CutRun {
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */
   private void writeDown(List<Receipt> receipts, List<Outcome.Change> changes) {
     pricing.balances().move(receipts);
-    new Books.MachineRecords(books.store()).write(changes, workers);
+    Books.machineRecords(books.store()).write(changes, workers);
     books.judged().endCut(cut.height());
     books.programs().prune(cut.timeMs());
   }
 
   private Supply checkedSupply(Supply before, Outcome.Totals totals, List<Receipt> receipts) {
+    Services.Totals services = books.services().totals();
     Supply supply =
-        new Supply(before.genesis(), books.store().purseTotal(), totals.held(), totals.spent());
+        new Supply(
+            before.genesis(),
+            books.store().purseTotal(),
+            totals.held() + services.held(),
+            totals.spent() + services.spent());
     Invariant.check(supply.isConserved(), "genesis supply = purses + held + spent");
-    Invariant.check(totals.spent() == totals.reductions(), "tokens spent = reductions");
+    Invariant.check(
+        supply.spent() == totals.reductions() + services.reductions(), "tokens spent = reductions");
     long burnt = 0;
     for (Receipt receipt : receipts) {
       burnt += receipt.movements().burnt();

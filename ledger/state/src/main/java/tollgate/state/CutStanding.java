@@ -8,12 +8,14 @@ import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
+import tollgate.kernel.service.Direct;
 import tollgate.machine.Publication;
 import tollgate.merge.LedgerView;
 import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Import;
 import tollgate.protocol.Refusal;
+import tollgate.runtime.Deployed;
 
 /** Answers one merge's questions from the state before its cut, and from programs' headers. */
 final class CutStanding implements LedgerView<Candidate> {
@@ -59,10 +61,10 @@ final class CutStanding implements LedgerView<Candidate> {
     if (!pricing.imports().mayLoadFor(candidate.id())) {
       return DELAY;
     }
-    Header header = header(candidate);
+
     List<Import> imports = candidate.call().intent().imports();
     for (int i = 0; i < imports.size(); i++) {
-      Ruling ruling = examine(imports.get(i), header.imports().get(i).type(), candidate);
+      Ruling ruling = examineImport(i, candidate);
       if (ruling != ACCEPT) {
         return ruling;
       }
@@ -75,23 +77,34 @@ final class CutStanding implements LedgerView<Candidate> {
     if (full != null) {
       return refuse(full);
     }
+    if (candidate.call().isDirect()) {
+      return ACCEPT;
+    }
     Hash payer = candidate.call().parties().payer();
     return vacancies == 0 || books.machine().isBehind(payer) ? DELAY : ACCEPT;
   }
 
   @Override
   public void onAccepted(Candidate candidate) {
-    vacancies--;
+    vacancies -= candidate.call().isDirect() ? 0 : 1;
     openNames.onAccepted(candidate);
   }
 
-  private Ruling examine(Import wanted, ChannelType assumed, Candidate importer) {
+  private Ruling examineImport(int index, Candidate importer) {
+    Import wanted = importer.call().intent().imports().get(index);
+    Direct direct = importer.call().program().program().direct();
+    Deployed service = pricing.imports().service(wanted.name());
+    if (service != null && service.id().equals(wanted.pin())) {
+      if (timeMs >= service.endMs()) {
+        return refuse(new Refusal.ImportRetired(wanted));
+      }
+      return acceptIf(
+          direct != null && service.service().allows(direct.imports().get(index)), wanted);
+    }
     Publication found = pricing.imports().published(wanted.name());
     if (found != null && found.deployment().equals(wanted.pin())) {
-      if (!allowsSends(found.type(), assumed)) {
-        return refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
-      }
-      return ACCEPT;
+      ChannelType assumed = header(importer).imports().get(index).type();
+      return acceptIf(direct == null && allowsSends(found.type(), assumed), wanted);
     }
     // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.
     if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {
@@ -102,8 +115,15 @@ final class CutStanding implements LedgerView<Candidate> {
         : refuse(new Refusal.ImportMissing(wanted));
   }
 
+  private static Ruling acceptIf(boolean isAsAssumed, Import wanted) {
+    return isAsAssumed
+        ? ACCEPT
+        : refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
+  }
+
   private boolean hasEnded(Hash id) {
     return books.machine().hasRetired(id)
+        || books.services().hasRetired(id)
         || (books.judged().contains(id) && !books.carried().contains(id));
   }
 

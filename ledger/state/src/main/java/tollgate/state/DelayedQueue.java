@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -27,7 +28,7 @@ import tollgate.state.store.Store;
  */
 final class DelayedQueue {
   /** The height and position in the merge order at which it was first delayed. */
-  private record Waiting(long height, int position, long sinceMs, Call call, Need need) {}
+  private record Waiting(long height, int position, long sinceMs, Call call, @Nullable Need need) {}
 
   private final Store store;
   private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
@@ -98,7 +99,6 @@ final class DelayedQueue {
     long sinceMs = in.nat();
     Call call =
         Call.of(Intent.decode(in), checker.apply(in.bytes(Limits.PROGRAM_BYTES_MAX))).orThrow();
-    return new Waiting(
-        height, position, sinceMs, call, machine.needOf(call.instance(), call.intent()::toBytes));
+    return new Waiting(height, position, sinceMs, call, Candidate.needOf(call, machine));
   }
 }

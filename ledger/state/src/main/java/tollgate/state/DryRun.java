@@ -16,16 +16,20 @@ import tollgate.protocol.Window;
 final class DryRun {
   private final Books books;
   private final long timeMs;
+  private final Pricing pricing;
+  private final DirectCalls direct;
   private final Receipts writer;
 
   DryRun(Books books, Checkpoint last) {
     this.books = books;
     this.timeMs = last.timeMs();
-    this.writer = new Receipts(last.height() + 1, timeMs);
+    this.pricing = new Pricing(books, new Balances(books.store(), Workers.NONE, 1), timeMs);
+    this.direct = new DirectCalls(books, pricing.balances(), last.height() + 1, timeMs);
+    this.writer = new Receipts(last.height() + 1, timeMs, direct::collectedBy);
   }
 
   Receipt of(Call call) {
-    Pricing pricing = new Pricing(books, new Balances(books.store(), Workers.NONE, 1), timeMs);
+
     Candidate impatient =
         pricing.candidate(
             call, pricing.needOf(call), 0, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
@@ -41,10 +45,13 @@ final class DryRun {
             impatient, new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding));
       }
     }
+    if (call.isDirect()) {
+      return writer.started(impatient, direct.dryRun(impatient.directCall(unusedId(call))));
+    }
     standing.onAccepted(impatient);
     Accepted accepted = impatient.accepted(unusedId(call), pricing.imports());
     return writer.started(
-        impatient, books.machine().dryRun(writer.height(), timeMs, accepted, pricing.balances()));
+        impatient, books.machine().dryRun(writer.height(), timeMs, accepted, direct.purses()));
   }
 
   /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */

@@ -18,6 +18,8 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
+import tollgate.runtime.Query;
+import tollgate.runtime.Reply;
 
 /** One version of the {@link Rules} at work on a state. {@link Ledger} describes each method. */
 public interface Engine {
@@ -70,6 +72,11 @@ public interface Engine {
   /** Rules 3 show a program only by a name that it publishes. */
   default Optional<VerifiedProgram> storedProgram(Hash hash) {
     return Optional.empty();
+  }
+
+  /** Rules 3 have no services. */
+  default Reply read(Checkpoint last, Name name, Query query) {
+    return Reply.Failure.NO_SERVICE;
   }
 
   /** Rules 3 had no one price. */

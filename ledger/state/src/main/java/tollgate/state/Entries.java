@@ -98,9 +98,9 @@ final class Entries {
         Authorized entry = entries.get(at).authorized();
         Call call = calls[at];
         if (call != null) {
-          Need need = Objects.requireNonNull(needs[at]);
+
           Candidate.Origin origin = new Candidate.Origin(lane.index(), entry);
-          candidates.add(pricing.candidate(call, need, 0, cut.timeMs(), origin));
+          candidates.add(pricing.candidate(call, needs[at], 0, cut.timeMs(), origin));
         } else {
           dropped.add(new Dropped(lane.index(), entry, Objects.requireNonNull(reasons[at])));
         }
@@ -122,7 +122,9 @@ final class Entries {
       if (call != null) {
         Need need = pricing.needOf(call);
         needs[at] = need;
-        need.payees().forEach(purses::add);
+        if (need != null) {
+          need.payees().forEach(purses::add);
+        }
         for (Instance.Claim claim : call.instance().demand()) {
           purses.add(claim.purse());
         }

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import tollgate.machine.edition.Gate;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -18,9 +19,12 @@ import tollgate.state.store.Store;
 /** Rules 4 and later. They share one ledger and one machine, and differ only at gates. */
 public record GatedRules(Edition edition, Budget budget, Tariff tariff, int programVersionMax)
     implements Rules {
+/** Earlier rules take no program that could make a service, so all that concerns them is idle. */
+private static final Gate RUNS_SERVICES = Gate.since(6);
+
   /** A version of programs that is added later must be for later rules alone. */
   public GatedRules(Edition edition, Budget budget, Tariff tariff) {
-    this(edition, budget, tariff, ProgramCodec.NONLINEAR_VERSION);
+    this(edition, budget, tariff, edition.has(RUNS_SERVICES) ? ProgramCodec.SERVICE_VERSION : ProgramCodec.NONLINEAR_VERSION);
   }
 
   /** At the price of a development network. */
@@ -42,13 +46,13 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
   public void migrate(Store store) {
     switch (edition) {
       case RULES_4 -> write(Migration.fromRules3(store.records(RecordKind.MACHINE)), store);
-      case RULES_5 -> Migration.fromRules4(new Books.MachineRecords(store), it -> write(it, store));
+      case RULES_5 -> Migration.fromRules4(Books.machineRecords(store), it -> write(it, store));
       case RULES_6 -> {}
     }
   }
 
   private static void write(Map<Hash, @Nullable Written> records, Store store) {
-    new Books.MachineRecords(store).write(Outcome.Change.allOf(records), Workers.NONE);
+    Books.machineRecords(store).write(Outcome.Change.allOf(records), Workers.NONE);
   }
 
   @Override

@@ -13,6 +13,9 @@ import tollgate.machine.Machine;
 import tollgate.machine.Publication;
 import tollgate.machine.state.Directory;
 import tollgate.protocol.Name;
+import tollgate.runtime.Deployed;
+import tollgate.runtime.Listing;
+import tollgate.runtime.Services;
 
 /**
  * The names that one cut's deployments import or publish, as they were before it. Each is looked up
@@ -22,17 +25,22 @@ final class Imports {
   private static final class Label {
     final Hash key;
     @Nullable Publication publication;
+    final @Nullable Listing listing;
+    @Nullable Deployed service;
 
-    Label(Name name) {
+    Label(Name name, Services services) {
       key = Directory.labelKey(name.publisher(), name.label());
+      listing = services.listing(key);
     }
   }
 
   private final Machine machine;
+  private final Services services;
   private final Map<Name, Label> labels = new HashMap<>();
   private final Set<Hash> passedOver = new HashSet<>();
 
-  Imports(Machine machine) {
+  Imports(Machine machine, Services services) {
+    this.services = services;
     this.machine = machine;
   }
 
@@ -51,16 +59,28 @@ final class Imports {
     for (Name name : names) {
       int known = labels.size();
       Label label = labelOf(name);
-      if (labels.size() > known) {
+      if (labels.size() > known && label.listing == null) {
         keys.add(label.key);
       }
     }
     machine.prefetch(keys);
   }
 
-  /** The program that {@link #published} would have to load. */
+  /** The program that {@link #published} or {@link #service} would have to load. */
   Optional<Directory.ProgramSize> programBehind(Name name) {
-    return machine.programBehind(labelOf(name).key);
+    Label label = labelOf(name);
+    return label.listing == null
+        ? machine.programBehind(label.key)
+        : Optional.of(label.listing.size());
+  }
+
+  /** The service under a name, even if it has ended. */
+  @Nullable Deployed service(Name name) {
+    Label label = labelOf(name);
+    if (label.service == null && label.listing != null) {
+      label.service = services.find(label.listing);
+    }
+    return label.service;
   }
 
   @Nullable Publication published(Name name) {
@@ -72,6 +92,6 @@ final class Imports {
   }
 
   private Label labelOf(Name name) {
-    return labels.computeIfAbsent(name, Label::new);
+    return labels.computeIfAbsent(name, _ -> new Label(name, services));
   }
 }

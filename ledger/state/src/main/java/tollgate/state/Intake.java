@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Budget;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Import;
@@ -28,7 +30,10 @@ import tollgate.protocol.Name;
  * share, or all that it asked for if that is less.
  */
 final class Intake {
-  /** What one cut takes in. A small deployment weighs 1, a call 2, and each further import 3. */
+  /**
+   * What one cut takes in. A small deployment weighs 1, a call 2, and each further import 3. A
+   * direct call weighs 1 for each import.
+   */
   static final int WEIGHT_MAX = Budget.DEPLOYMENTS_MAX;
 
   /**
@@ -56,6 +61,11 @@ final class Intake {
 
   /** One cut in so many also takes an entry whose programs alone outweigh their sure part. */
   private static final int CUTS_PER_OUTSIZED = 4;
+
+  /** A direct call that declares more work is heavy. */
+  private static final long LIGHT_TICKS_MAX = 128_000;
+
+  private static final int CUTS_PER_HEAVY_FIRST = 16;
 
   private final Function<Hash, @Nullable VerifiedProgram> programs;
   private final @Nullable Hash lot;
@@ -137,6 +147,29 @@ final class Intake {
     return fair;
   }
 
+  /**
+   * A direct call is never sliced, so a few heavy ones could fill every cut. If they declare more
+   * than one call may, they go after the others that are not delayed, and in one cut of 16 before
+   * them.
+   */
+  static List<Candidate> heavyCallsLast(List<Candidate> order, int delayed, long height) {
+    List<Candidate> light = new ArrayList<>(order.size());
+    List<Candidate> heavy = new ArrayList<>(0);
+    long heavyTicks = 0;
+    for (Candidate next : order.subList(delayed, order.size())) {
+      Direct direct = next.call().program().program().direct();
+      long ticks = direct == null ? 0 : direct.cost(next.call().instance().arguments()).work();
+      (ticks > LIGHT_TICKS_MAX ? heavy : light).add(next);
+      heavyTicks += ticks > LIGHT_TICKS_MAX ? ticks : 0;
+    }
+    if (heavyTicks <= ServiceLimits.WORK_MAX) {
+      return order;
+    }
+    light.addAll(height % CUTS_PER_HEAVY_FIRST == 1 ? 0 : light.size(), heavy);
+    light.addAll(0, order.subList(0, delayed));
+    return light;
+  }
+
   /** The work on a cut's candidates that the machine does not count, if so many are to run. */
   static long ticksOf(List<Candidate> order, int accepted) {
     Set<Hash> seen = new HashSet<>();
@@ -178,7 +211,8 @@ final class Intake {
       Header header = own.program().header();
       lookups += header.publications().size() + header.opens().size();
     }
-    return Math.max(1, 3 * intent.imports().size() - 1)
+    boolean isDirect = own != null && own.program().direct() != null;
+    return Math.max(1, isDirect ? intent.imports().size() : 3 * intent.imports().size() - 1)
         + intent.arguments().length() / BYTES_PER_WEIGHT
         + lookups / LOOKUPS_PER_WEIGHT;
   }

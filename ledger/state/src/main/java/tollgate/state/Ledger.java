@@ -28,6 +28,8 @@ import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Supply;
 import tollgate.protocol.Window;
+import tollgate.runtime.Query;
+import tollgate.runtime.Reply;
 import tollgate.state.store.DamagedStateException;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
@@ -209,12 +211,17 @@ public final class Ledger {
     return engine().contents(name, query);
   }
 
-  /** The tokens in terms whose home is this purse. */
+  /** Runs a service's view, or reads its cell or rows, within one call's work. Nothing changes. */
+  public Reply read(Name name, Query query) {
+    return engine().read(checkpoint, name, query);
+  }
+
+  /** The tokens in terms and services whose home is this purse. */
   public long held(Hash address) {
     return engine().held(address);
   }
 
-  /** Where those tokens are, oldest first. */
+  /** Where those tokens are: terms, oldest first, and then services. */
   public List<Holding> holdings(Hash address, int countMax) {
     return engine().holdings(address, countMax);
   }

@@ -15,6 +15,7 @@ import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Window;
+import tollgate.runtime.DirectCall;
 
 /** Works out deposits, and what fits, from the state before one cut. */
 final class Pricing {
@@ -29,7 +30,7 @@ final class Pricing {
     this.books = books;
     this.timeMs = timeMs;
     this.balances = balances;
-    this.imports = new Imports(books.machine());
+    this.imports = new Imports(books.machine(), books.services());
     this.tariff = books.machine().tariff();
     // What is lent past the limit is cheap, so it must not crowd out those who pay.
     long unpaidBytes = books.machine().usage().unpaidUnits() * Tariff.UNIT_BYTES;
@@ -44,25 +45,18 @@ final class Pricing {
     return imports;
   }
 
-  Need needOf(Call call) {
-    return books.machine().needOf(call.instance(), call.intent()::toBytes);
+  @Nullable Need needOf(Call call) {
+    return Candidate.needOf(call, books.machine());
   }
 
   /** One whose import has yet to come is priced again in each cut that it waits. */
   Candidate candidate(
-      Call call, Need need, long cutsWaited, long sinceMs, Candidate.@Nullable Origin origin) {
-    List<Growth> growths = new ArrayList<>(call.intent().imports().size());
-    for (Import wanted : call.intent().imports()) {
-      Publication found = imports.mayLoadFor(call.id()) ? imports.published(wanted.name()) : null;
-      if (found != null && found.deployment().equals(wanted.pin())) {
-        growths.add(found.growth());
-      }
-    }
-    Deposit deposit =
-        need.deposit(
-            tariff,
-            growths,
-            payee -> balances.balance(payee) == 0 && !books.machine().hasEmptyPurse(payee));
+      Call call,
+      @Nullable Need need,
+      long cutsWaited,
+      long sinceMs,
+      Candidate.@Nullable Origin origin) {
+    Deposit deposit = need == null ? directDeposit(call) : plainDeposit(call, need);
     Window window = call.intent().window();
     if (window.takesDepositAt(timeMs)) {
       long tokens = tariff.tokensFor(KeptId.UNITS);
@@ -78,9 +72,29 @@ final class Pricing {
     return new Candidate(call, need, deposit, Demand.of(demand), cutsWaited, sinceMs, origin);
   }
 
+  private Deposit plainDeposit(Call call, Need need) {
+    List<Growth> growths = new ArrayList<>(call.intent().imports().size());
+    for (Import wanted : call.intent().imports()) {
+      Publication found = imports.mayLoadFor(call.id()) ? imports.published(wanted.name()) : null;
+      if (found != null && found.deployment().equals(wanted.pin())) {
+        growths.add(found.growth());
+      }
+    }
+    return need.deposit(
+        tariff,
+        growths,
+        payee -> balances.balance(payee) == 0 && !books.machine().hasEmptyPurse(payee));
+  }
+
+  private Deposit directDeposit(Call call) {
+    long units = DirectCall.depositUnits(call.instance(), Candidate.keptIntent(call));
+    return new Deposit(units, tariff.tokensFor(units), 0, Growth.NONE, null);
+  }
+
   /** Why the ledger is too full for a candidate, if it is. */
   @Nullable Refusal refusalOf(Candidate candidate) {
-    if (candidate.need().fits(candidate.deposit(), usedBytes, tariff)) {
+    boolean mayStay = candidate.need() != null && candidate.need().profile().mayStay();
+    if (Need.fits(candidate.call().instance(), mayStay, candidate.deposit(), usedBytes, tariff)) {
       return null;
     }
     return new Refusal.NoRoom(

@@ -1,18 +1,16 @@
 package tollgate.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.machine.KeptId;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
 import tollgate.machine.edition.Edition;
-import tollgate.machine.value.Fault;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
 import tollgate.protocol.Charge;
@@ -24,13 +22,12 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.Receipt.Status;
 import tollgate.protocol.Refusal;
 
-/** Writes the receipts of one cut from what the merge and the machine report. */
-record Receipts(long height, long timeMs) {
-  private static final List<String> FAULT_CODES =
-      Arrays.stream(Fault.Reason.values())
-          .map(reason -> reason.name().toLowerCase(Locale.ROOT).replace('_', '-'))
-          .toList();
-
+/**
+ * Writes the receipts of one cut from what the merge, the services and the machine report.
+ *
+ * @param collected what each deployment's work took from the balances of services
+ */
+record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected) {
   /** It moves nothing, but for the deposit for an id that must be kept for long. */
   Receipt refused(Candidate candidate, Refusal refusal) {
     KeptId kept = candidate.deposit().keptId();
@@ -57,6 +54,7 @@ record Receipts(long height, long timeMs) {
   Receipt started(Candidate candidate, Progress progress) {
     Call call = candidate.call();
     Effects effects = effects(progress, call.names());
+    KeptId kept = call.isDirect() ? candidate.deposit().keptId() : null;
     return new Receipt(
         call.id(),
         status(progress, effects),
@@ -66,7 +64,7 @@ record Receipts(long height, long timeMs) {
         call.bound(),
         progress.reductions(),
         candidate.surcharge(),
-        charge(progress),
+        charge(progress, kept == null ? 0 : kept.tokens()),
         movements(candidate.demand().amounts(), progress),
         effects,
         null);
@@ -85,7 +83,7 @@ record Receipts(long height, long timeMs) {
         soFar.bound(),
         soFar.reductions() + progress.reductions(),
         soFar.surcharge(),
-        charge(progress),
+        charge(progress, 0),
         movements(List.of(), progress),
         effects,
         null);
@@ -113,14 +111,16 @@ record Receipts(long height, long timeMs) {
     return effects.faults().isEmpty() ? Status.EXECUTED : Status.FAULTED;
   }
 
-  private static Charge charge(Progress progress) {
+  private static Charge charge(Progress progress, long heldBesides) {
     Progress.Charge charge = progress.charge();
-    return new Charge(charge.spent(), charge.held(), charge.returned(), charge.paid());
+    return new Charge(
+        charge.spent(), charge.held() + heldBesides, charge.returned(), charge.paid());
   }
 
-  private static Movements movements(List<Amount> debits, Progress progress) {
+  private Movements movements(List<Amount> demand, Progress progress) {
+    List<Amount> more = collected.apply(progress.deployment());
     return new Movements(
-        debits,
+        more.isEmpty() ? demand : Stream.concat(demand.stream(), more.stream()).toList(),
         map(progress.credits(), credit -> new Amount(credit.purse(), credit.amount())),
         progress.reductions());
   }
@@ -163,7 +163,7 @@ record Receipts(long height, long timeMs) {
           case BOUNCE -> Effects.Fault.Kind.BOUNCE;
           case DROP -> Effects.Fault.Kind.DROP;
         };
-    String code = FAULT_CODES.get(notice.reason().ordinal());
+    String code = notice.reason().code();
     return new Effects.Fault(
         kind, code, notice.detail(), notice.program(), notice.line(), notice.column());
   }

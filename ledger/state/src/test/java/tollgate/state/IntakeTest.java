@@ -20,8 +20,11 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
+import tollgate.runtime.Services;
 
 class IntakeTest {
+  private static final Services SERVICES =
+      new Services(Tariff.DEVELOPMENT, RecordSource.of(Map.of()));
   private final Exchange exchange = new Exchange(Budget.DEFAULT);
 
   @Test
@@ -116,9 +119,12 @@ class IntakeTest {
         IntStream.range(0, Intake.WEIGHT_MAX).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     VerifiedProgram large = Prover.prove("@1!(\"" + "x".repeat(30_000) + "\")").orThrow().program();
-    assertThat(new Intake(_ -> null, new Imports(machine)).crowdedOut(entries, 1))
+    assertThat(new Intake(_ -> null, new Imports(machine, SERVICES)).crowdedOut(entries, 1))
         .isEqualTo(new BitSet());
-    assertThat(new Intake(_ -> large, new Imports(machine)).crowdedOut(entries, 1).cardinality())
+    assertThat(
+            new Intake(_ -> large, new Imports(machine, SERVICES))
+                .crowdedOut(entries, 1)
+                .cardinality())
         .isGreaterThan(70);
   }
 
@@ -133,7 +139,8 @@ class IntakeTest {
     List<CheckedCut.Entry> entries =
         IntStream.range(0, 80).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
-    BitSet out = new Intake(_ -> programs.next(), new Imports(machine)).crowdedOut(entries, 1);
+    BitSet out =
+        new Intake(_ -> programs.next(), new Imports(machine, SERVICES)).crowdedOut(entries, 1);
     assertThat(80 - out.cardinality()).isBetween(2 * 10, 2 * 26).isEven();
   }
 }

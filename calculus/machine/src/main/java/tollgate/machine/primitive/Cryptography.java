@@ -17,7 +17,7 @@ import tollgate.kernel.Op;
 import tollgate.machine.value.Value;
 
 /** Hashes and signature checks. A malformed key or signature does not verify, and is no fault. */
-final class Cryptography {
+public final class Cryptography {
   private static final int HASH_TICKS = 64;
   private static final int ED25519_TICKS = 6_000;
   private static final int SECP256K1_TICKS = 24_000;
@@ -30,26 +30,33 @@ final class Cryptography {
 
   static Value hash(Op op, byte[] data, Meter meter) {
     meter.charge(HASH_TICKS + data.length / 2);
+    return new Value.Blob(digest(op, data));
+  }
+
+  public static byte[] digest(Op op, byte[] data) {
     if (op == Op.SHA_256) {
-      return Value.of(Hash.of(data));
+      return Hash.of(data).toBytes();
     }
     Digest digest =
         op == Op.KECCAK_256 ? new KeccakDigest(DIGEST_BITS) : new Blake2bDigest(DIGEST_BITS);
     byte[] result = new byte[Hash.BYTES];
     digest.update(data, 0, data.length);
     digest.doFinal(result, 0);
-    return new Value.Blob(result);
+    return result;
   }
 
   static boolean verify(Op op, Value[] dataSignatureAndKey, Meter meter) {
     byte[] data = Operands.blob(dataSignatureAndKey[0]);
     byte[] signature = Operands.blob(dataSignatureAndKey[1]);
     byte[] key = Operands.blob(dataSignatureAndKey[2]);
+    meter.charge(op == Op.VERIFY_SECP256K1 ? SECP256K1_TICKS : ED25519_TICKS + data.length / 2);
+    return verifies(op, data, signature, key);
+  }
+
+  public static boolean verifies(Op op, byte[] data, byte[] signature, byte[] key) {
     if (op == Op.VERIFY_SECP256K1) {
-      meter.charge(SECP256K1_TICKS);
       return Secp256k1.verifies(data, signature, key);
     }
-    meter.charge(ED25519_TICKS + data.length / 2);
     return key.length == PublicKey.BYTES
         && new PublicKey(Bytes.wrap(key)).verifies(data, signature);
   }

@@ -21,7 +21,7 @@ public final class Cost {
   private static final int SMALL_TERM_BYTES = 2048;
 
   /** A ledger that keeps more than this has outgrown a validator's caches. */
-  static final long WARM_BYTES_MAX = 256 << 20;
+  public static final long WARM_BYTES_MAX = 256 << 20;
 
   /** A byte of a receipt. It is dearer than its time, since every validator keeps it for hours. */
   public static final int RECEIPT_BYTE_TICKS = 8;
@@ -70,7 +70,7 @@ public final class Cost {
     return RECORD_TICKS + weight / PAGE_BYTES_PER_TICK;
   }
 
-  static long ofLoadingProgram(int bytes) {
+  public static long ofLoadingProgram(int bytes) {
     return RECORD_TICKS + (long) PROGRAM_BYTE_TICKS * bytes;
   }
 

@@ -1,5 +1,7 @@
 package tollgate.machine.value;
 
+import java.util.Locale;
+
 /** Ends an activation, which then publishes nothing. Programs cause these, so it has no trace. */
 public final class Fault extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -22,7 +24,16 @@ public final class Fault extends RuntimeException {
     /** The state has no room for what it would keep, and it cannot wait for any. */
     NO_ROOM,
     /** No activation has this. It stands in a receipt for the faults that it has no place for. */
-    MORE_FAULTS
+    MORE_FAULTS,
+    /** A service or an {@code atomic} block gave up, with a text of its own. */
+    ABORTED;
+
+    private final String code = name().toLowerCase(Locale.ROOT).replace('_', '-');
+
+    /** Its name in a receipt. */
+    public String code() {
+      return code;
+    }
   }
 
   private final Reason reason;
@@ -34,6 +45,10 @@ public final class Fault extends RuntimeException {
 
   public static Fault expected(String what, Value found) {
     return new Fault(Reason.WRONG_TYPE, "expected " + what + ", found " + found.kind().noun());
+  }
+
+  public static Fault labelTaken(String label) {
+    return new Fault(Reason.LABEL_TAKEN, "the signer has already published " + label);
   }
 
   public Reason reason() {

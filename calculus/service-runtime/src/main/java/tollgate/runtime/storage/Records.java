@@ -11,8 +11,8 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.machine.Outcome;
-import tollgate.machine.state.Written;
 import tollgate.machine.state.RecordSource;
+import tollgate.machine.state.Written;
 
 /** The stored records with one cut's writes on top. No one may change an array that it has seen. */
 public final class Records {

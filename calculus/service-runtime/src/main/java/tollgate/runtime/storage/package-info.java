@@ -3,4 +3,3 @@
  * of such records. The bytes depend on the writes alone, and never on what is cached.
  */
 package tollgate.runtime.storage;
-

@@ -7,5 +7,6 @@ public enum RecordKind {
   DELAYED,
   RUNNING,
   PROGRAM,
-  PROGRAM_USE
+  PROGRAM_USE,
+  SERVICES
 }

@@ -1,0 +1,191 @@
+package tollgate.state;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tollgate.codec.Hash;
+import tollgate.codec.Workers;
+import tollgate.kernel.check.Instance;
+import tollgate.machine.Budget;
+import tollgate.machine.Elsewhere;
+import tollgate.machine.Machine;
+import tollgate.machine.Progress;
+import tollgate.machine.Purses;
+import tollgate.machine.state.Directory;
+import tollgate.merge.Ruling;
+import tollgate.protocol.Amount;
+import tollgate.runtime.DirectCall;
+import tollgate.runtime.Result;
+import tollgate.runtime.ServiceCut;
+import tollgate.runtime.World;
+
+/**
+ * The services' part of one cut: what is due, and then the direct calls in merge order. It is over
+ * before the machine's part begins. Neither sees the other's payments, so their order shows only in
+ * who gets a label that both want, and who pays for a purse that both open.
+ */
+final class DirectCalls implements Elsewhere {
+  /** What is kept for each plain deployment that comes earlier in the order. */
+  private static final int PLAIN_TICKS = 4_000;
+
+  /** Timers and ends begin only in the first so-manyth of a cut. */
+  private static final int DUE_SHARE = 4;
+
+  /** In one cut of so many, half is left for the machine's carried work. */
+  private static final int CUTS_PER_PAUSE = 16;
+
+  private final Books books;
+  private final Balances balances;
+  private final ServiceCut cut;
+  private final long fullTicks;
+  private final List<Result> due = new ArrayList<>();
+  private final List<Result> calls = new ArrayList<>();
+  private final Map<Hash, List<Amount>> collected = new HashMap<>();
+
+  DirectCalls(Books books, Balances balances, long height, long timeMs) {
+    boolean pauses = height % CUTS_PER_PAUSE == 0 && books.carried().size() > 0;
+    this.books = books;
+    this.balances = balances;
+    this.cut = books.services().begin(height, timeMs, new Before(books.machine(), balances));
+    this.fullTicks = Budget.fullTicksWith(books.keptBytes()) / (pauses ? 2 : 1);
+  }
+
+  private record Before(Machine machine, Balances balances) implements World {
+    @Override
+    public long balance(Hash address) {
+      return balances.balance(address);
+    }
+
+    @Override
+    public boolean hasPurse(Hash address) {
+      return balance(address) > 0 || machine.hasEmptyPurse(address);
+    }
+
+    @Override
+    public boolean hasLabel(Hash publisher, String label) {
+      return machine.programBehind(Directory.labelKey(publisher, label)).isPresent();
+    }
+  }
+
+  /**
+   * Runs what is due, and accepted calls until the cut is full. Returns the position of the first
+   * that it has no time for, or else the end of the order.
+   */
+  int run(List<Candidate> order, List<Ruling> rulings, long priorTicks) {
+    cut.runDue(fullTicks / DUE_SHARE).forEach(result -> due.add(noted(result)));
+    long ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + Budget.SURE_TICKS);
+    for (int position = 0; position < rulings.size(); position++) {
+      Candidate candidate = order.get(position);
+      if (rulings.get(position) != Ruling.Plain.ACCEPT) {
+        continue;
+      }
+      if (!candidate.call().isDirect()) {
+        ticksMax -= PLAIN_TICKS;
+      } else if (cut.ticks() < ticksMax) {
+        calls.add(noted(cut.run(candidate.directCall(candidate.id()))));
+      } else {
+        return position;
+      }
+    }
+    return rulings.size();
+  }
+
+  /** Runs one call alone, and undoes it. */
+  Progress dryRun(DirectCall call) {
+    try {
+      return noted(cut.run(call)).progress();
+    } finally {
+      cut.abandon();
+    }
+  }
+
+  long ticks() {
+    return cut.ticks();
+  }
+
+  void store(Workers workers) {
+    Books.serviceRecords(books.store()).write(cut.finish(), workers);
+  }
+
+  /** The purses as the machine is to see them. */
+  Purses purses() {
+    return new Purses() {
+      @Override
+      public long balance(Hash address) {
+        return balances.balance(address);
+      }
+
+      @Override
+      public void prefetch(List<Hash> addresses) {
+        balances.prefetch(addresses);
+      }
+
+      @Override
+      public Elsewhere elsewhere() {
+        return DirectCalls.this;
+      }
+    };
+  }
+
+  /** All the cut's news, with the machine's last, and one entry for each deployment. */
+  List<Progress> progressWith(List<Progress> ofMachine) {
+    if (due.isEmpty() && calls.isEmpty()) {
+      return ofMachine;
+    }
+    Map<Hash, List<Progress>> byId =
+        LinkedHashMap.newLinkedHashMap(due.size() + calls.size() + ofMachine.size());
+    Consumer<Progress> add =
+        next -> byId.computeIfAbsent(next.deployment(), _ -> new ArrayList<>(1)).add(next);
+    due.forEach(result -> add.accept(result.progress()));
+    calls.forEach(result -> add.accept(result.progress()));
+    ofMachine.forEach(add);
+    return byId.values().stream().map(Progress::joined).toList();
+  }
+
+  /** What a deployment's work took from the balances of services. */
+  List<Amount> collectedBy(Hash deployment) {
+    return collected.getOrDefault(deployment, List.of());
+  }
+
+  @Override
+  public boolean hasLabel(Hash publisher, String label) {
+    return books.services().listing(Directory.labelKey(publisher, label)) != null;
+  }
+
+  @Override
+  public long held(Hash purse) {
+    return books.services().held(purse);
+  }
+
+  @Override
+  public long moved(Hash purse) {
+    return cut.moved(purse);
+  }
+
+  @Override
+  public Collection<Hash> drainedPurses() {
+    List<Hash> drained = new ArrayList<>(cut.touchedPurses());
+    drained.removeIf(purse -> moved(purse) > 0);
+    balances.prefetch(drained);
+    drained.removeIf(purse -> balances.balance(purse) + moved(purse) > 0);
+    return drained;
+  }
+
+  @Override
+  public Collection<Elsewhere.OpenedPurse> openedPurses() {
+    return cut.openedPurses();
+  }
+
+  private Result noted(Result result) {
+    for (Instance.Claim taken : result.collected()) {
+      collected
+          .computeIfAbsent(result.progress().deployment(), _ -> new ArrayList<>(1))
+          .add(new Amount(taken.purse(), taken.amount()));
+    }
+    return result;
+  }
+}
