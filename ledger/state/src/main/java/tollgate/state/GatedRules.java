@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import tollgate.machine.edition.Gate;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -10,6 +9,7 @@ import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.machine.Outcome;
 import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Migration;
 import tollgate.machine.state.Written;
 import tollgate.protocol.Window;
@@ -19,12 +19,16 @@ import tollgate.state.store.Store;
 /** Rules 4 and later. They share one ledger and one machine, and differ only at gates. */
 public record GatedRules(Edition edition, Budget budget, Tariff tariff, int programVersionMax)
     implements Rules {
-/** Earlier rules take no program that could make a service, so all that concerns them is idle. */
-private static final Gate RUNS_SERVICES = Gate.since(6);
+  /** Earlier rules take no program that could make a service, so all that concerns them is idle. */
+  private static final Gate RUNS_SERVICES = Gate.since(6);
 
   /** A version of programs that is added later must be for later rules alone. */
   public GatedRules(Edition edition, Budget budget, Tariff tariff) {
-    this(edition, budget, tariff, edition.has(RUNS_SERVICES) ? ProgramCodec.SERVICE_VERSION : ProgramCodec.NONLINEAR_VERSION);
+    this(
+        edition,
+        budget,
+        tariff,
+        edition.has(RUNS_SERVICES) ? ProgramCodec.SERVICE_VERSION : ProgramCodec.NONLINEAR_VERSION);
   }
 
   /** At the price of a development network. */
