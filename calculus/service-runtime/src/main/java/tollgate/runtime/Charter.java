@@ -12,7 +12,6 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.state.Directory;
-import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Functions;
 
 /**
@@ -41,10 +40,11 @@ record Charter(
     Direct direct = Scope.directOf(program);
     Service service = Objects.requireNonNull(direct.service());
     Service.Ending ending = service.ending();
-    Hash heir = ending == null ? Hash.ZERO : Scope.addressOf(bindings.valueOf(ending.heir()));
-    if (heir == null) {
-      throw new Fault(Fault.Reason.WRONG_TYPE, "the heir must be an Address");
-    }
+    Hash heir =
+        ending == null
+            ? Hash.ZERO
+            : Objects.requireNonNull(Scope.addressOf(bindings.valueOf(ending.heir())));
+
     return new Charter(
         bindings,
         program.hash(),

@@ -23,10 +23,16 @@ public record DirectCall(
         + storageUnits(instance, intent);
   }
 
-  /** What a service keeps that its proof does not count: its program, and what was signed. */
+  /**
+   * What a service keeps that its proof does not count: its program, what was signed, and its
+   * header's values.
+   */
   static long storageUnits(Instance instance, Bytes intent) {
     return instance.program().program().service() == null
         ? 0
-        : Weight.unitsOf(instance.program()) + Tariff.units(intent.length());
+        : Weight.unitsOf(instance.program())
+            + Tariff.units(
+                intent.length()
+                    + (long) Hash.BYTES * instance.program().program().header().slots());
   }
 }

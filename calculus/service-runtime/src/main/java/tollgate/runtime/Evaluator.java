@@ -31,7 +31,7 @@ final class Evaluator {
   private final Scope scope;
   private final Primitives primitives;
   private final Value[] slots;
-  private Value returned = Value.UNIT;
+  private Value returned = Value.Items.UNIT;
 
   private Evaluator(Transaction transaction, Scope scope, @Nullable Hash caller, Value[] slots) {
     this.transaction = transaction;
@@ -105,7 +105,7 @@ final class Evaluator {
   }
 
   private @Nullable Value block(List<Term> terms) {
-    Value last = Value.UNIT;
+    Value last = Value.Items.UNIT;
     for (int i = 0; last != null && i < terms.size(); i++) {
       last = evaluate(terms.get(i));
     }
@@ -124,7 +124,7 @@ final class Evaluator {
         bind(fields.get(i), ((Value.Items) value).items()[i]);
       }
     }
-    return Value.UNIT;
+    return Value.Items.UNIT;
   }
 
   private @Nullable Value assign(Term.Assign term) {
@@ -143,7 +143,7 @@ final class Evaluator {
         scope.state().assign(index, value, scope);
       }
     }
-    return Value.UNIT;
+    return Value.Items.UNIT;
   }
 
   private @Nullable Value fit(Term.Fit term) {
@@ -185,7 +185,7 @@ final class Evaluator {
         results[i] = result;
       }
     }
-    return term.collects() ? Value.Items.of(true, results) : Value.UNIT;
+    return term.collects() ? Value.Items.of(true, results) : Value.Items.UNIT;
   }
 
   private @Nullable Value exit(Term.Return term) {
@@ -235,7 +235,7 @@ final class Evaluator {
     }
     step(term.at(), Prices.ROW);
     tables().put(term, key, value);
-    return Value.UNIT;
+    return Value.Items.UNIT;
   }
 
   private @Nullable Value lookUp(Term.Lookup term) {
@@ -305,7 +305,7 @@ final class Evaluator {
     Stack fuel = term.fuel() == null ? null : stackAt(term.fuel());
     String whyNot = new Timers(transaction, scope).set(term.method(), arguments, time, fuel);
     return whyNot == null
-        ? Value.UNIT
+        ? Value.Items.UNIT
         : fallBack(term.otherwise(), () -> new Fault(Fault.Reason.OUT_OF_RANGE, whyNot));
   }
 

@@ -63,11 +63,7 @@ final class Launch {
         service == null
             ? new Scope(bindings, instance.program(), null)
             : publish(service, bindings);
-    for (int i = 0; i < draws.length; i++) {
-      if (!scope.fits(direct.draws().get(i), draws[i])) {
-        throw new Fault(Fault.Reason.WRONG_TYPE, "a draw names an asset that no service issues");
-      }
-    }
+
     return Evaluator.call(transaction, scope, direct.entry(), draws, null);
   }
 

@@ -28,7 +28,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
       case ENDS_AT -> new Value.Int(scope.state().endMs());
       case END_AT -> {
         scope.state().endAt(x[0]);
-        yield Value.UNIT;
+        yield Value.Items.UNIT;
       }
       case ANNOUNCE -> emit(ownTopic(), x[0]);
       case COUNT -> new Value.Int(stack(x[0]).count());
@@ -80,7 +80,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
       default -> {
         transaction.prepareHome(address, stack(x[0]).count());
         transaction.accounts.credit(address, stack(x[0]).takeAll());
-        yield Value.UNIT;
+        yield Value.Items.UNIT;
       }
     };
   }
@@ -98,7 +98,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     Bindings own = scope.bindings;
     transaction.emit(
         new Progress.Event(topic, value.toReceiptText(), own.id(), own.signer(), own.labels()));
-    return Value.UNIT;
+    return Value.Items.UNIT;
   }
 
   private Hash ownTopic() {

@@ -146,6 +146,7 @@ final class ServiceState {
         transaction.cut.count(cell.value.size());
       }
     }
+    freed.values().forEach(it -> accounts.refund(it.depositor(), 0, it.units(), deployed.id()));
     movedEndMs.ifPresent(end -> map.put(Layout.END_KEY, new Encoder(10).nat(end).toArray()));
     if (hasNewTimer || movedEndMs.isPresent()) {
       transaction.cut.services.agenda.file(deployed, transaction.cut.timeMs);

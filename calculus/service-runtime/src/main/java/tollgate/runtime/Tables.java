@@ -36,7 +36,7 @@ record Tables(Transaction transaction, Scope scope) {
       case GET -> row == null ? null : readable(table, row);
       case TAKE -> taken;
       case HAS -> Value.of(row != null);
-      case REMOVE -> Value.UNIT;
+      case REMOVE -> Value.Items.UNIT;
     };
   }
 

@@ -62,7 +62,7 @@ final class Turn {
     Invariant.check(cut.timeMs >= service.endMs(), "a service has a turn only when one is due");
     state.put(Layout.WINDING_UP_KEY, new byte[0]);
     Routine onEnd = Objects.requireNonNull(service.service().ending()).onEnd();
-    return run(onEnd, Value.UNIT, prepaid(service.id(), charter.payer(), onEnd.cost()));
+    return run(onEnd, Value.Items.UNIT, prepaid(service.id(), charter.payer(), onEnd.cost()));
   }
 
   private Result run(Routine routine, Value arguments, Transaction transaction) {
@@ -70,7 +70,7 @@ final class Turn {
     transaction.attempt(
         () -> {
           Evaluator.call(transaction, transaction.visit(service), routine, given, null);
-          return Value.UNIT;
+          return Value.Items.UNIT;
         });
     return transaction.finish(Progress.Phase.LATER);
   }

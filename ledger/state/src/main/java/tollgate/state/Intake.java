@@ -19,6 +19,7 @@ import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.ServiceLimits;
+import tollgate.kernel.service.Signature;
 import tollgate.machine.Budget;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Import;
@@ -43,6 +44,9 @@ final class Intake {
 
   /** And so many purses and names in its header, each of which is read from the state. */
   private static final int LOOKUPS_PER_WEIGHT = 4;
+
+  /** And so many methods that it assumes of services, each of which the merge compares. */
+  private static final int SIGNATURES_PER_WEIGHT = 8;
 
   /** Only a lying leader makes a cut with more entries. The imports of the rest are not weighed. */
   private static final int WEIGHED_MAX = 4 * WEIGHT_MAX;
@@ -211,10 +215,18 @@ final class Intake {
       Header header = own.program().header();
       lookups += header.publications().size() + header.opens().size();
     }
-    boolean isDirect = own != null && own.program().direct() != null;
-    return Math.max(1, isDirect ? intent.imports().size() : 3 * intent.imports().size() - 1)
+    Direct direct = own == null ? null : own.program().direct();
+    return Math.max(1, direct != null ? weigh(direct) : 3 * intent.imports().size() - 1)
         + intent.arguments().length() / BYTES_PER_WEIGHT
         + lookups / LOOKUPS_PER_WEIGHT;
+  }
+
+  private static int weigh(Direct direct) {
+    int assumed = 0;
+    for (List<Signature> ofImport : direct.imports()) {
+      assumed += ofImport.size();
+    }
+    return direct.imports().size() + assumed / SIGNATURES_PER_WEIGHT;
   }
 
   private static long weigh(Collection<ProgramSize> programs) {

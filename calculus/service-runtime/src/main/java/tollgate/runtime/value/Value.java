@@ -15,7 +15,6 @@ import tollgate.machine.value.Printer;
 /** A value of a service. Each but a {@link Stack} is immutable, and knows its size at once. */
 public sealed interface Value
     permits Value.Int, Value.Wide, Value.Bool, Value.Octets, Value.Items, Stack {
-  Value UNIT = Items.tuple();
 
   /** What it is metered as. See {@link tollgate.kernel.service.Type}. */
   default long size() {
@@ -51,7 +50,7 @@ public sealed interface Value
   record Octets(boolean isText, byte[] bytes) implements Value {
     @Override
     public long size() {
-      return Limits.NODE_BYTES + bytes.length;
+      return (long) Limits.NODE_BYTES + bytes.length;
     }
 
     public String text() {
@@ -62,6 +61,8 @@ public sealed interface Value
   /** A tuple or a list. */
   @SuppressWarnings("ArrayRecordComponent") // Compared only by Functions.compare.
   record Items(boolean isList, Value[] items, long size) implements Value {
+    public static final Items UNIT = tuple();
+
     public static Items tuple(Value... fields) {
       return of(false, fields);
     }

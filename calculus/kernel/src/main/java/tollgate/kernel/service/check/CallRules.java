@@ -73,7 +73,6 @@ final class CallRules {
   }
 
   Type schedule(Term.Schedule timer) {
-    Declarations.unsupportedIf(true, "timers in services");
     scope.change();
     Signature method;
     if (timer.fuel() == null) {

@@ -169,7 +169,6 @@ final class Declarations {
   private void checkMembers() {
     unsupportedIf(!members.assets().isEmpty(), "assets");
     unsupportedIf(members.upgrading() != null, "upgrades of services");
-    unsupportedIf(isService() && !direct.imports().isEmpty(), "calls between services");
     checkNamed(members.methods(), it -> it.signature().name(), "methods");
     checkNamed(members.tables(), Service.Table::name, "tables");
     checkFields(members.cells());

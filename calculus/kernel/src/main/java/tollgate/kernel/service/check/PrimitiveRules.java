@@ -69,7 +69,6 @@ final class PrimitiveRules {
       case COLLECT, MINT, BURN, FREEZE -> {
         Refuse.unless(declared.isService(), Cause.SCOPE, "only a service collects or issues");
         scope.change();
-        Declarations.unsupportedIf(op == Primitive.COLLECT, "collect");
         Declarations.unsupportedIf(op != Primitive.COLLECT, "assets");
       }
       default -> {}
