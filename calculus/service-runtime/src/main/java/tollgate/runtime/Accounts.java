@@ -60,7 +60,7 @@ final class Accounts {
   /** Takes what earlier cuts paid to a service. */
   Stack collect(Hash address) {
     long tokens = cut.collectable(address);
-    if (tokens > 0 && ++collections + cut.collectionsFor(deployment) > COLLECTIONS_MAX) {
+    if (tokens > 0 && collections + cut.collectionsFor(deployment) >= COLLECTIONS_MAX) {
       throw new Fault(
           Fault.Reason.SIZE_LIMIT, "at most " + COLLECTIONS_MAX + " services collect in one call");
     }
@@ -70,6 +70,7 @@ final class Accounts {
   /** The same for the last time, which cannot fail. */
   Stack sweep(Hash address) {
     long tokens = cut.collectable(address);
+    collections += tokens > 0 ? 1 : 0;
     add(new Movement.Debit(address, tokens, true));
     return track(new Stack(Stack.TOKEN, tokens, address));
   }
