@@ -12,7 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.UUID;
 import tollgate.codec.MalformedException;
 
@@ -65,23 +69,64 @@ public final class TextFile {
     syncFolderOf(file);
   }
 
-  /** Writes a file in one step, so that neither a reader nor a power cut finds half of it. */
-  public static void replace(Path file, String text) throws IOException {
-    Path draft = Files.createFile(file.resolveSibling("." + UUID.randomUUID()));
-    if (Files.exists(file)) {
-      Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(file));
-    }
-    fill(draft, text);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  /**
+   * Writes a file in one step, so that neither a reader nor a power cut finds half of it. It keeps
+   * its mode, its access list and the links to it by name, and its group and owner as far as this
+   * user may give them.
+   */
+  public static void replace(Path given, String text) throws IOException {
+    Path file = Files.exists(given) ? given.toRealPath() : given;
+    Files.move(draftOf(file, text), file, StandardCopyOption.ATOMIC_MOVE);
     syncFolderOf(file);
   }
 
-  /** A file left half written would stand in the way of the next attempt. */
-  private static void fill(Path empty, String text) throws IOException {
+  /**
+   * Changes a file that several users take turns at. Only root can give a file away, so another
+   * user's is written in place if it may be, while a whole copy lies beside it.
+   */
+  public static void replaceShared(Path given, String text) throws IOException {
+    Path file = given.toRealPath();
+    Path draft = draftOf(file, text);
+    String identity = "unix:uid,gid,nlink";
+    if (Files.isWritable(file)
+        && !Files.readAttributes(draft, identity).equals(Files.readAttributes(file, identity))) {
+      syncFolderOf(draft);
+      Files.writeString(file, text, StandardOpenOption.WRITE);
+      try (FileChannel written = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        written.truncate(Files.size(draft)).force(/* metaData= */ true);
+      }
+      Files.delete(draft);
+    } else {
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    syncFolderOf(file);
+  }
+
+  private static Path draftOf(Path file, String text) throws IOException {
+    Path draft = file.resolveSibling("." + UUID.randomUUID());
+    if (!Files.exists(file)) {
+      fill(Files.createFile(draft), text);
+      return draft;
+    }
+    PosixFileAttributes old = Files.readAttributes(file, PosixFileAttributes.class);
+    Files.copy(file, draft, StandardCopyOption.COPY_ATTRIBUTES);
     try {
-      Files.writeString(empty, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.setAttribute(draft, "posix:group", old.group());
+    } catch (FileSystemException _) {
+      // Only a member of a group can give it a file.
+    }
+    Set<PosixFilePermission> writable = EnumSet.of(PosixFilePermission.OWNER_WRITE);
+    writable.addAll(old.permissions());
+    fill(Files.setPosixFilePermissions(draft, writable), text);
+    return Files.setPosixFilePermissions(draft, old.permissions());
+  }
+
+  /** A file left half written would stand in the way of the next attempt. */
+  private static void fill(Path fresh, String text) throws IOException {
+    try {
+      Files.writeString(fresh, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
     } catch (IOException e) {
-      Files.deleteIfExists(empty);
+      Files.deleteIfExists(fresh);
       throw e;
     }
   }

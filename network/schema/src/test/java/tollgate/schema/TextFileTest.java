@@ -16,6 +16,22 @@ class TextFileTest {
   @TempDir Path folder;
 
   @Test
+  void replacingKeepsOwnerGroupModeAndLinks(@TempDir Path shared) throws IOException {
+    Path file = Files.writeString(shared.resolve("file"), "a longer text");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+    if (Files.getAttribute(file, "unix:uid").equals(0)) {
+      Files.setAttribute(Files.setAttribute(file, "unix:uid", 61_001), "unix:gid", 61_000);
+    }
+    var before = Files.readAttributes(file, "unix:uid,gid,mode");
+    TextFile.replace(Files.createSymbolicLink(shared.resolve("soft"), file), "second");
+    assertThat(file).hasContent("second");
+    TextFile.replaceShared(Files.createLink(shared.resolve("hard"), file), "third");
+    assertThat(file).hasContent("third");
+    assertThat(Files.readAttributes(file, "unix:uid,gid,mode")).isEqualTo(before);
+    assertThat(shared.toFile().list()).containsOnly("file", "soft", "hard");
+  }
+
+  @Test
   void aFileSavedOnWindowsReadsLikeAnyOther() throws IOException {
     Path file = Files.writeString(folder.resolve("a"), "\uFEFFone\r\n貨物\r\n");
     assertThat(TextFile.read(file)).isEqualTo("one\n貨物\n");

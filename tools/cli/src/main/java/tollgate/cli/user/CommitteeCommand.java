@@ -61,7 +61,7 @@ final class CommitteeCommand {
       NetworkFile latest =
           Session.await(target.session().client().followCommittee(), target.session().timeoutMs());
       if (!latest.equals(target.network()) || NetworkFile.lacksAddresses(target.file())) {
-        TextFile.replace(target.file(), latest.toText());
+        TextFile.replaceShared(target.file(), latest.toText());
       }
       return latest;
     }
@@ -169,7 +169,7 @@ final class CommitteeCommand {
         }
         change = change.approvedBy(key, committee);
       }
-      TextFile.replace(changeFile, ChangeFile.toText(change, ChangeFile.cardsIn(changeFile)));
+      TextFile.replaceShared(changeFile, ChangeFile.toText(change, ChangeFile.cardsIn(changeFile)));
       describe(change, network, committee, console);
     }
   }

@@ -64,9 +64,8 @@ final class DeploymentFile {
     TextFile.create(file, textOf(deployment, deposit));
   }
 
-  /** Replaces the file in one step, so that no signature can be lost. */
   static void replace(Path file, Deployment deployment) throws IOException {
-    TextFile.replace(file, textOf(deployment, depositIn(file)));
+    TextFile.replaceShared(file, textOf(deployment, depositIn(file)));
   }
 
   /** Refuses a deployment that its signers could not make run, were they all to sign. */
