@@ -57,7 +57,11 @@ export function encodeArguments(values: readonly Data[]): Uint8Array {
 }
 
 export function decodeArguments(bytes: Uint8Array): Data[] {
-  return Decoder.whole(bytes, (from) => from.list(() => read(from, 1)));
+  return Decoder.whole(bytes, (from) => from.list(decodeData));
+}
+
+export function decodeData(from: Decoder): Data {
+  return read(from, 1);
 }
 
 function canonical(data: Data, depth: number): Canonical {

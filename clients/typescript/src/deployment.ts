@@ -6,6 +6,7 @@ import { Json } from "./json.js";
 import { type PublicKey, SIGNATURE_BYTES, type SigningKey, verifies } from "./key.js";
 import { type Domain, statement } from "./network.js";
 import { Purse } from "./purse.js";
+import { excess, isSponsor } from "./sponsorship.js";
 import { toPublicKey } from "./text.js";
 
 const VERSION = 1;
@@ -133,7 +134,28 @@ export class Deployment {
     return Deployment.unsigned(this.intent, this.program);
   }
 
+  /** A key that pays for another's call signs only as {@link sponsoredBy} does. */
   signedBy(key: SigningKey): Deployment {
+    return isSponsor(this.intent, key.publicKey) ? this.sponsoredBy(key) : this.fundedBy(key);
+  }
+
+  /** Signs for the fuel and the deposit alone. It throws if {@link sponsorsExcess} finds more. */
+  sponsoredBy(key: SigningKey): Deployment {
+    const more = this.sponsorsExcess(key.publicKey);
+    demand(
+      more === undefined,
+      `a sponsor gives only fuel and deposit, but ${more ?? ""}. To agree to that, sign with fundedBy`,
+    );
+    return this.fundedBy(key);
+  }
+
+  /** How a key's signature would let this draw on its purses, or speak for it, if it would. */
+  sponsorsExcess(key: PublicKey): string | undefined {
+    return excess(this.intent, this.program, toPublicKey(key));
+  }
+
+  /** Signs for all that the program draws, even as a sponsor. */
+  fundedBy(key: SigningKey): Deployment {
     return this.#with(this.#placeOf(key.publicKey), key.sign(this.statement));
   }
 

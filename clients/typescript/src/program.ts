@@ -2,11 +2,13 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { Decoder, demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
 import { Deployment, type Import, type Window, windowStarting } from "./deployment.js";
+import { readHeader } from "./header.js";
 import { Json } from "./json.js";
 import { type PublicKey, SigningKey } from "./key.js";
 import type { Domain } from "./network.js";
 import { ownersWith, Purse } from "./purse.js";
 import { toPublicKey } from "./text.js";
+import { TimeArguments } from "./time-arguments.js";
 
 const LIFETIME_MS = 60_000;
 /** Older programs booked room with these. The ledger ignores them, so they are optional. */
@@ -46,6 +48,8 @@ export interface Call {
   readonly validForMs?: number;
   /** Left out, it is random. The same call with the same nonce and window has the same id. */
   readonly nonce?: bigint;
+  /** Signs arguments that look like a mistake, as `deploy --allow-faults` does. */
+  readonly allowFaults?: boolean;
 }
 
 /** A program that `tollgate build` has proved. This reads its interface, and not its proof. */
@@ -57,14 +61,20 @@ export class Program {
   private constructor(
     private readonly bytes: Uint8Array,
     readonly imports: readonly string[],
+    private readonly times: TimeArguments,
   ) {
-    const from = new Decoder(bytes);
+    const header = readHeader(bytes);
     const sorts = Object.keys(SORTS) as Sort[];
-    // The second version differs only after the part that is read here.
-    from.version(bytes[0] === 1 ? 1 : 2, "the program");
-    this.parameters = from.list(() => ({ name: from.text(), sort: from.tag(sorts) }));
-    this.purses = from.list(() => from.text());
-    demand(from.nat() === imports.length, "the file lists other imports than its program has");
+    this.parameters = header.parameters.map(({ name, sort: tag }) => {
+      const sort = sorts[tag];
+      demand(sort !== undefined, `unknown tag ${tag}`);
+      return { name, sort };
+    });
+    this.purses = header.purses;
+    demand(
+      header.imports.length === imports.length,
+      "the file lists other imports than its program has",
+    );
     this.hash = hashOf(bytes);
   }
 
@@ -75,7 +85,11 @@ export class Program {
       .get("imports")
       .list()
       .map((each) => each.get("name").text());
-    return new Program(json.get("program").base64(), imports);
+    return new Program(
+      json.get("program").base64(),
+      imports,
+      new TimeArguments(json.find("times")),
+    );
   }
 
   /** A deployment with a new id, signed with the keys at hand. */
@@ -96,6 +110,7 @@ export class Program {
       purses,
       imports: this.imports.map((name) => required("import", name, imports)),
     };
+    if (!call.allowFaults) this.times.check(call.arguments ?? {}, intent.fromMs);
     return call.signers
       .filter((signer) => signer instanceof SigningKey)
       .reduce((draft, key) => draft.signedBy(key), Deployment.unsigned(intent, this.bytes));

@@ -96,9 +96,9 @@ test("deployments built here have Java's bytes", () => {
     ],
   };
   const built = [
-    Deployment.unsigned(simple, new Uint8Array()).signedBy(first),
-    Deployment.unsigned(joint, new Uint8Array()).signedBy(first),
-    Deployment.unsigned(joint, utf8.decode("a program")).signedBy(first).signedBy(second),
+    Deployment.unsigned(simple, new Uint8Array()).fundedBy(first),
+    Deployment.unsigned(joint, new Uint8Array()).fundedBy(first),
+    Deployment.unsigned(joint, utf8.decode("a program")).fundedBy(first).fundedBy(second),
   ];
   for (const [index, vector] of ledger.deployments.entries()) {
     for (const each of [at(built, index), Deployment.fromBytes(hex.decode(vector.bytes))]) {

@@ -13,6 +13,7 @@ import tollgate.prover.draft.Places;
 import tollgate.prover.flow.Audit;
 import tollgate.prover.flow.Handouts;
 import tollgate.prover.flow.Lockups;
+import tollgate.prover.flow.TimeArguments;
 
 /** What a signer should know of a program, read from its bytes and not from its source. */
 public final class Inspection {
@@ -76,6 +77,11 @@ public final class Inspection {
             return Optional.of(Prover.unproved(e, Places.NONE));
           }
         });
+  }
+
+  /** Where it takes its parameters as times. */
+  public static List<TimeArguments.Use> times(VerifiedProgram program) {
+    return DeepStack.call(() -> TimeArguments.usesIn(program));
   }
 
   /** The imports whose publishers can replace their code. The merge holds each to this type. */

@@ -45,6 +45,7 @@ public final class Draft {
   private final Map<String, Import> imports = new HashMap<>();
   private final List<PublicKey> signers = new ArrayList<>();
   private final List<SigningKey> keys = new ArrayList<>();
+  private final List<SigningKey> funders = new ArrayList<>();
   private @Nullable Window window;
   private OptionalLong nonce = OptionalLong.empty();
 
@@ -57,9 +58,18 @@ public final class Draft {
         .forEach(parameter -> arguments.put(parameter.name(), LedgerParameter.LEFT_OUT));
   }
 
-  /** Adds a signer whose key is at hand. The first signer is the caller. */
+  /**
+   * Adds a signer whose key is at hand. The first signer is the caller. One who pays for another's
+   * call gives only fuel and deposit, as with {@link Deployment#sponsoredBy}.
+   */
   public Draft signedBy(SigningKey key) {
     keys.add(key);
+    return coSigner(key.publicKey());
+  }
+
+  /** Adds a sponsor who also agrees to what the program draws from their purses. */
+  public Draft fundedBy(SigningKey key) {
+    funders.add(key);
     return coSigner(key.publicKey());
   }
 
@@ -166,6 +176,9 @@ public final class Draft {
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
     for (SigningKey key : keys) {
       deployment = deployment.signedBy(key);
+    }
+    for (SigningKey key : funders) {
+      deployment = deployment.fundedBy(key);
     }
     return Deployment.read(deployment.toBytes()).orThrow();
   }

@@ -121,7 +121,28 @@ public final class Deployment {
     return intent.domain().statement("deployment", id());
   }
 
+  /** A key that pays for another's call signs only as {@link #sponsoredBy} does. */
   public Deployment signedBy(SigningKey key) {
+    return Sponsorship.isSponsor(intent, key.publicKey()) ? sponsoredBy(key) : fundedBy(key);
+  }
+
+  /**
+   * Signs for the fuel and the deposit alone.
+   *
+   * @throws MalformedException if it would draw on a purse of that key's, or speak for it
+   */
+  public Deployment sponsoredBy(SigningKey key) {
+    Optional<String> excess = Sponsorship.excess(this, key.publicKey());
+    if (excess.isPresent()) {
+      throw new MalformedException(
+          "a sponsor gives only fuel and deposit, but %s. To agree to that, sign with fundedBy"
+              .formatted(excess.get()));
+    }
+    return fundedBy(key);
+  }
+
+  /** Signs for all that the program draws, even as a sponsor. */
+  public Deployment fundedBy(SigningKey key) {
     return withSignature(key.publicKey(), Bytes.wrap(key.sign(statement().toBytes())));
   }
 

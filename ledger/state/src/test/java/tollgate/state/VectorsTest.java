@@ -127,7 +127,7 @@ class VectorsTest {
             .signer(user(0))
             .purse(PURSES.getFirst())
             .build();
-    add("key 0 pays from purse 0", Deployment.unsigned(plain).signedBy(key(0)));
+    add("key 0 pays from purse 0", Deployment.unsigned(plain).fundedBy(key(0)));
 
     Intent.Builder joint =
         Intent.builder(NETWORK, PROGRAM, window, -2).signer(user(1)).signer(user(0));
@@ -136,13 +136,13 @@ class VectorsTest {
         .importing(LOT)
         .arguments(
             List.of(new Data.Text("lot"), new Data.Int(-300), new Data.ListOf(List.of(Data.NIL))));
-    Deployment half = Deployment.unsigned(joint.build()).signedBy(key(0));
+    Deployment half = Deployment.unsigned(joint.build()).fundedBy(key(0));
     add(
         "keys 1 and 0, all purses, an import, arguments \"lot\", -300, [Nil]; key 1 is awaited",
         half);
     add(
         "the same, signed by both, with its program",
-        half.signedBy(key(1)).withProgram(Bytes.ofText("a program")));
+        half.fundedBy(key(1)).withProgram(Bytes.ofText("a program")));
   }
 
   private void add(String what, Deployment deployment) {

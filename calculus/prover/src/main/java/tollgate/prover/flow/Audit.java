@@ -71,8 +71,9 @@ public final class Audit {
    * caller has tokens or time enough to make it. The supply is asked for only if that matters.
    */
   public static void checkArguments(Instance deployment, LongSupplier supply, long nowMs) {
+    Audit audit = new Audit(deployment.program(), deployment.inputs());
+    TimeArguments.check(audit.flow, audit.routes, deployment, nowMs);
     if (deployment.program().sites().size() > 1) {
-      Audit audit = new Audit(deployment.program(), deployment.inputs());
       Entries entries = new Entries(audit.flow, audit.routes, Route::builtShape, audit.parts::type);
       audit.checkArguments(deployment.inputs(), entries);
       long own = deployment.demand().stream().mapToLong(Instance.Claim::amount).sum();

@@ -70,7 +70,7 @@ final class Sandbox {
   WholeRun deploy(Intent intent, List<SigningKey> signers, VerifiedProgram program) {
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
     for (SigningKey signer : signers) {
-      deployment = deployment.signedBy(signer);
+      deployment = deployment.fundedBy(signer);
     }
     Authorized authorized = Authorized.check(deployment, DOMAIN).orThrow();
     Admitted.check(authorized, program).orThrow();

@@ -2,8 +2,10 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.cli.language.SourceFile;
 import tollgate.codec.MalformedException;
@@ -12,6 +14,7 @@ import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.ImportSpec;
+import tollgate.prover.Inspection;
 import tollgate.prover.Markup;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
@@ -81,7 +84,21 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Mark
         "format", FORMAT,
         "version", VERSION,
         "imports", imports,
+        "times", timesInJson(),
         "program", Shapes.base64(program.bytes()));
+  }
+
+  /** For a client that cannot read a program's body. */
+  private Object timesInJson() {
+    Set<List<String>> sums = new LinkedHashSet<>();
+    Set<String> due = new LinkedHashSet<>();
+    for (var use : Inspection.times(program)) {
+      List<String> names =
+          use.parameters().stream().map(i -> header().parameters().get(i).name()).toList();
+      sums.add(names);
+      due.addAll(use.isDue() ? names : List.of());
+    }
+    return Json.object("due", List.copyOf(due), "sums", List.copyOf(sums));
   }
 
   private static BuiltProgram fromJson(JsonValue json) {

@@ -72,7 +72,7 @@ final class DeployCommand implements Action {
         }
         Cautions.of(call.program(), Inspection.lockups(call.instance())).forEach(console::progress);
       }
-      return signing.finish(deployment, console);
+      return signing.finish(deployment, party, console);
     }
   }
 

@@ -34,7 +34,7 @@ final class References {
 
   private References() {}
 
-  private static boolean isPasted(String reference) {
+  static boolean isPasted(String reference) {
     // A file that is named like an address must not take its place.
     return TextForm.isHex(reference)
         || TextForm.resembles(reference)

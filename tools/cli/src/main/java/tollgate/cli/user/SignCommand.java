@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
@@ -26,11 +27,20 @@ final class SignCommand implements Action {
       description = References.KEY_HELP + " Leave it out to look first.")
   List<String> keys = List.of();
 
+  @Option(
+      names = "--sponsor",
+      paramLabel = "KEY",
+      description = "Sign with this key only if that gives nothing but the fuel and the deposit.")
+  List<String> sponsors = List.of();
+
+  @Mixin SponsorLimit sponsorLimit;
+
   @Override
   public int run(Console console) throws IOException, InterruptedException {
     Deployment deployment = DeploymentFile.read(file);
     DeploymentFile.requireRunnable(deployment);
-    DeploymentFile.show(console, file, keys.isEmpty() ? deployment : signed(deployment));
+    boolean onlyLooks = keys.isEmpty() && sponsors.isEmpty();
+    DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment));
     return OK;
   }
 
@@ -51,7 +61,10 @@ final class SignCommand implements Action {
         throw Failure.of("altered", file + " has just been replaced, so it was not signed");
       }
       for (String key : keys) {
-        deployment = deployment.signedBy(References.key(key));
+        deployment = sponsorLimit.sign(deployment, References.key(key));
+      }
+      for (String key : sponsors) {
+        deployment = SponsorLimit.sponsor(deployment, References.key(key));
       }
       DeploymentFile.replace(turn.file(), deployment);
       return deployment;

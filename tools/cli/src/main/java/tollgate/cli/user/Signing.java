@@ -31,6 +31,8 @@ final class Signing {
 
   @Mixin Recipients recipients;
 
+  @Mixin SponsorLimit sponsorLimit;
+
   @Option(
       names = "--key",
       paramLabel = "KEY",
@@ -80,6 +82,17 @@ final class Signing {
           .address();
     }
 
+    /** Whether a key that was named as the payer would call, though others take part. */
+    boolean isPayerFirstOfSeveral() {
+      Purse payer = purses.get(Draft.PAYER);
+      if (keys.isEmpty() || payer == null || !payer.address().equals(caller())) {
+        return false;
+      }
+      PublicKey first = keys.getFirst().publicKey();
+      return coSigners.stream().anyMatch(it -> !it.equals(first))
+          || purses.values().stream().anyMatch(it -> !it.policy().keys().contains(first));
+    }
+
     boolean awaitsSigners() {
       List<PublicKey> atHand = keys.stream().map(SigningKey::publicKey).toList();
       return !atHand.containsAll(coSigners)
@@ -104,6 +117,10 @@ final class Signing {
     for (Map.Entry<String, String> purse : namedPurses.entrySet()) {
       add(party, purse.getKey(), purse.getValue());
     }
+    if (keys.isEmpty() && party.isPayerFirstOfSeveral()) {
+      throw Failure.usage(
+          "say who calls, with --key: otherwise the deployment would speak for whoever pays its fuel");
+    }
     if (party.keys().isEmpty() && party.coSigners().isEmpty()) {
       party.keys().add(developmentKey());
     }
@@ -114,15 +131,20 @@ final class Signing {
     return party;
   }
 
+  /** It is unsigned until {@link #finish}. */
   Draft draft(VerifiedProgram program, Party party) throws IOException {
     Draft draft = new Draft(sending.target.network().domain(), program).window(window(party));
-    party.keys().forEach(draft::signedBy);
+    party.keys().forEach(key -> draft.coSigner(key.publicKey()));
     party.coSigners().forEach(draft::coSigner);
     party.purses().forEach(draft::purse);
     return draft;
   }
 
-  int finish(Deployment deployment, Console console) throws IOException {
+  int finish(Deployment unsigned, Party party, Console console) throws IOException {
+    Deployment deployment = unsigned;
+    for (SigningKey key : party.keys()) {
+      deployment = sponsorLimit.sign(deployment, key);
+    }
     for (Purse purse : deployment.intent().purses()) {
       int missing = purse.policy().signersMissing(deployment.intent().signers());
       if (missing > 0) {

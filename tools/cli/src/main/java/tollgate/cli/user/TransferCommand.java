@@ -1,6 +1,7 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,13 +46,20 @@ final class TransferCommand implements Action {
     }
     try (var _ = signing.sending.open()) {
       Hash recipient = signing.recipients.address(to);
+      if (signing.keys.isEmpty() && from != null && isKey(from)) {
+        signing.keys = List.of(from);
+      }
       Signing.Party party = signing.gather(from == null ? Map.of() : Map.of("wallet", from));
       Draft draft =
           signing
               .draft(Example.TRANSFER.program(), party)
               .argument("to", TextForm.ADDRESS.format(recipient))
               .argument("amount", tokens);
-      return signing.finish(draft.build(), console);
+      return signing.finish(draft.build(), party, console);
     }
+  }
+
+  private static boolean isKey(String purse) throws IOException {
+    return !References.isPasted(purse) && References.ownerOf(purse).isPresent();
   }
 }

@@ -43,7 +43,7 @@ class DraftTest {
         .hasMessageContaining("30 days");
   }
 
-  private static Draft payment() {
+  static Draft payment() {
     return new Draft(new Domain(Hash.ZERO, 0), Example.TRANSFER.program())
         .signedBy(DevelopmentPurses.key(0))
         .window(new Window(0, 60_000))

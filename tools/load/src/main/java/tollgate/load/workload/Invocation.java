@@ -71,7 +71,7 @@ public final class Invocation {
   public Deployment sign(Domain domain, Window window, long nonce) {
     Deployment deployment = Deployment.unsigned(intent(domain, window, nonce));
     for (SigningKey key : keys) {
-      deployment = deployment.signedBy(key);
+      deployment = deployment.fundedBy(key);
     }
     return deployment.withProgram(Bytes.wrap(program.bytes()));
   }

@@ -1,0 +1,29 @@
+// Whether a signature gives only fuel and deposit. See journal/bugs/sponsor-pays-bond.md.
+import { hashOf } from "./codec.js";
+import type { Intent } from "./deployment.js";
+import { readHeader } from "./header.js";
+import type { PublicKey } from "./key.js";
+
+/** Whether a key owns the purse that pays the fuel, and the caller does not. */
+export function isSponsor(intent: Intent, key: PublicKey): boolean {
+  return owns(intent, 0, key) && !owns(intent, 0, intent.signers[0]);
+}
+
+/** What a key's signature would give beyond the fuel and the deposit, if anything. */
+export function excess(intent: Intent, program: Uint8Array, key: PublicKey): string | undefined {
+  if (!owns(intent, 0, key)) return "this key does not own the purse that pays the fuel";
+  if (!isSponsor(intent, key))
+    return "the caller owns the paying purse, so it can speak for the sponsor";
+  if (hashOf(program) !== intent.program)
+    return "its program is not attached, so what it draws is unknown";
+  // A draw that calls itself fuel counts too: the checker lets it be paid out like any stack.
+  const drawn = readHeader(program).draws.find((purse) => owns(intent, purse, key));
+  if (drawn === undefined) return undefined;
+  return drawn === 0
+    ? "the program draws on payer, which is the sponsor's purse"
+    : "a purse that the program draws on is the sponsor's";
+}
+
+function owns({ purses }: Intent, purse: number, key: PublicKey | undefined): boolean {
+  return purses[purse]?.keys.some((owner) => owner === key) ?? false;
+}

@@ -1,0 +1,53 @@
+package tollgate.protocol;
+
+import java.util.List;
+import java.util.Optional;
+import tollgate.codec.Hash;
+import tollgate.crypto.PublicKey;
+import tollgate.kernel.Header;
+import tollgate.kernel.ProgramCodec;
+
+/**
+ * Whether a signature gives only fuel and deposit. The ledger lets a program draw on every purse
+ * that was signed for, so it is the signer who has to look. See journal/bugs/sponsor-pays-bond.md.
+ */
+public final class Sponsorship {
+  private Sponsorship() {}
+
+  /** Whether a key owns the purse that pays the fuel, and the caller does not. */
+  public static boolean isSponsor(Intent intent, PublicKey key) {
+    List<PublicKey> owners = intent.purses().getFirst().policy().keys();
+    return owners.contains(key) && !owners.contains(intent.signers().getFirst());
+  }
+
+  /** What a key's signature would give beyond the fuel and the deposit, if anything. */
+  public static Optional<String> excess(Deployment deployment, PublicKey key) {
+    Intent intent = deployment.intent();
+    List<PublicKey> owners = intent.purses().getFirst().policy().keys();
+    if (!owners.contains(key)) {
+      return Optional.of("this key does not own the purse that pays the fuel");
+    }
+    if (owners.contains(intent.signers().getFirst())) {
+      return Optional.of("the caller owns the paying purse, so it can speak for the sponsor");
+    }
+    Header header =
+        deployment
+            .programBytes()
+            .filter(bytes -> Hash.of(bytes.array()).equals(intent.program()))
+            .map(bytes -> ProgramCodec.decode(bytes.array()).header())
+            .orElse(null);
+    if (header == null || header.purses().size() != intent.purses().size()) {
+      return Optional.of("its program is not attached, so what it draws is unknown");
+    }
+    // A draw that calls itself fuel counts too: the checker lets it be paid out like any stack.
+    return header.draws().stream()
+        .map(Header.Draw::purse)
+        .filter(purse -> intent.purses().get(purse).policy().keys().contains(key))
+        .findFirst()
+        .map(
+            purse ->
+                purse == 0
+                    ? "the program draws on payer, which is the sponsor's purse"
+                    : "a purse that the program draws on is the sponsor's");
+  }
+}

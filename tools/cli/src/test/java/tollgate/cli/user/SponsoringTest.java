@@ -1,0 +1,105 @@
+package tollgate.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.cli.Call;
+import tollgate.client.Draft;
+import tollgate.codec.Bytes;
+import tollgate.crypto.SigningKey;
+import tollgate.launch.Devnet;
+import tollgate.load.workload.Example;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Purse;
+
+/** Whoever pays for another's call gives only fuel and deposit. No validator runs. */
+class SponsoringTest {
+  private static final SigningKey USER = DevelopmentPurses.key(1);
+  private static final SigningKey SPONSOR = DevelopmentPurses.key(2);
+  private static final String FROM_WALLET = "purse wallet deposit(draw(wallet, 9), deployer())";
+  private static final String REFUSED = "sponsor-gives-more";
+
+  @TempDir Path folder;
+  private Desk desk;
+
+  @BeforeEach
+  void createNetwork() throws IOException {
+    desk = new Desk(folder);
+    Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
+    desk.run("purse new main.purse --owner dev:2");
+    desk.run("purse new savings.purse --owner dev:2 --label savings");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "deposit(draw(payer, 9), deployer()); ''",
+        "new it in { {% it!(1) %}[#P] }; ''",
+        FROM_WALLET + "; ' --purse wallet=main.purse'",
+        FROM_WALLET + "; ' --purse wallet=savings.purse'"
+      })
+  void aDrawOnTheSponsorIsSignedOnlyIfAsked(String source, String purses) throws IOException {
+    assertThat(deploy(source, "--key dev:1 --payer dev:2" + purses).errorCode()).isEqualTo(REFUSED);
+    deploy(source, "--key dev:1 --payer main.purse" + purses);
+    assertThat(desk.run("sign out.json --json --key dev:2").errorCode()).isEqualTo(REFUSED);
+    assertThat(desk.run("sign out.json --json --sponsor dev:2").errorCode()).isEqualTo(REFUSED);
+    Deployment asked = written();
+    assertThat(asked.awaitedSigners()).containsExactly(SPONSOR.publicKey());
+    assertThatThrownBy(() -> asked.signedBy(SPONSOR)).hasMessageContaining("draws on");
+    Deployment disguised = asked.withProgram(Bytes.wrap(Example.TRANSFER.program().bytes()));
+    assertThatThrownBy(() -> disguised.signedBy(SPONSOR)).hasMessageContaining("not attached");
+    desk.run("sign out.json --key dev:2 --allow-sponsor-draws");
+    assertThat(written().awaitedSigners()).isEmpty();
+  }
+
+  @Test
+  void fuelAloneIsSponsored() throws IOException {
+    deploy(FROM_WALLET, "--key dev:1 --payer main.purse");
+    assertThat(written().signedBy(SPONSOR).awaitedSigners()).isEmpty();
+    desk.run("sign out.json --sponsor dev:2");
+    assertThat(written().awaitedSigners()).isEmpty();
+  }
+
+  @Test
+  void aSponsorIsNotMadeTheCaller() throws IOException {
+    assertThat(deploy(FROM_WALLET, "--payer dev:2 --signer dev:1").out()).contains("who calls");
+    assertThat(deploy(FROM_WALLET, "--payer dev:2 --purse wallet=dev:1").exitCode()).isEqualTo(2);
+    desk.run("transfer 5 --to dev:3 --from dev:1 --payer dev:2 --out out.json");
+    assertThat(written().intent().signers()).startsWith(USER.publicKey());
+    Files.delete(folder.resolve("out.json"));
+    deploy("Nil", "--signer dev:2 --signer dev:1");
+    assertThat(desk.run("sign out.json --sponsor dev:2").err()).contains("speak for the sponsor");
+  }
+
+  @Test
+  void aDraftKeepsToTheSameRule() {
+    assertThatThrownBy(() -> payment().signedBy(SPONSOR).build()).hasMessageContaining("fundedBy");
+    assertThat(payment().fundedBy(SPONSOR).build().awaitedSigners()).isEmpty();
+  }
+
+  private static Draft payment() {
+    return DraftTest.payment()
+        .argument("to", Purse.of(USER.publicKey()))
+        .purse(Draft.PAYER, Purse.of(SPONSOR.publicKey()))
+        .purse("wallet", Purse.of(SPONSOR.publicKey()));
+  }
+
+  private Call deploy(String source, String options) throws IOException {
+    Files.writeString(folder.resolve("it.rho"), source);
+    return desk.run("deploy it.rho --json --out out.json " + options);
+  }
+
+  private Deployment written() throws IOException {
+    return DeploymentFile.read(folder.resolve("out.json"));
+  }
+}
