@@ -3,7 +3,7 @@ import { Decoder, demand, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
 import type { Deployment, Import, Name, Window } from "./deployment.js";
 import { type News, pathOf, type Subject } from "./events.js";
-import { carry, type Job } from "./failover.js";
+import { carry, delayOf, type Job } from "./failover.js";
 import { Followers, type Following } from "./followers.js";
 import { Histories } from "./histories.js";
 import { type History, PAGE_ITEMS_MAX, Pages } from "./history.js";
@@ -48,15 +48,24 @@ export interface Options extends Following {
   readonly form: ReceiptForm;
 }
 
-const DEFAULTS: Options = {
-  hedgeMs: 1_200,
-  patienceMs: 30_000,
-  streamSilenceMs: 20_000,
-  prefer: [],
-  form: "full",
-  onBehind: ({ message }, cursor) =>
+function withDefaults({
+  hedgeMs = 1_200,
+  patienceMs = 30_000,
+  streamSilenceMs = 20_000,
+  prefer = [],
+  form = "full",
+  onBehind = ({ message }, cursor) =>
     process.emitWarning(`a stream is not current past cursor ${cursor}: ${message}`, "Tollgate"),
-};
+}: Partial<Options>): Options {
+  return {
+    hedgeMs: delayOf("hedgeMs", hedgeMs),
+    patienceMs: delayOf("patienceMs", patienceMs),
+    streamSilenceMs: delayOf("streamSilenceMs", streamSilenceMs),
+    prefer,
+    form,
+    onBehind,
+  };
+}
 
 /** What is known of a deployment when the client stops trying. */
 export type Fate =
@@ -88,7 +97,7 @@ export class Client {
     readonly network: Network,
     options: Partial<Options> = {},
   ) {
-    this.#options = { ...DEFAULTS, ...options };
+    this.#options = withDefaults(options);
     this.#committee = new Committee(network);
     this.#roster = new Roster(this.#committee, this.#options.prefer);
     this.#present = new Present(this.#roster, this.#options);

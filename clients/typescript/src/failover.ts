@@ -1,3 +1,4 @@
+import { demand } from "./codec.js";
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { RegionWaits, Waits } from "./waits.js";
@@ -30,9 +31,21 @@ function pauseMs(setbacks: number): number {
   return doublings < 0 ? 0 : Math.min(PAUSE_MS_MIN * 2 ** doublings, PAUSE_MS_MAX);
 }
 
+/** Nearly 25 days. Node.js turns a longer delay into 1 ms. */
+const DELAY_MS_MAX = 2 ** 31 - 1;
+
+/** An option's time, as a timer can wait it. */
+export function delayOf(option: string, ms: number): number {
+  demand(
+    typeof ms === "number" && ms >= 0,
+    `${option} must be a number of milliseconds, 0 or more`,
+  );
+  return Math.min(Math.ceil(ms), DELAY_MS_MAX);
+}
+
 /** A timer. What has arrived while this process was busy is read before its step. */
 export function afterReading(delayMs: number, step: () => unknown): NodeJS.Timeout {
-  return setTimeout(() => setImmediate(step), Math.max(0, delayMs));
+  return setTimeout(() => setImmediate(step), Math.min(Math.max(0, delayMs), DELAY_MS_MAX));
 }
 
 /** The order in which one job tries the validators. */

@@ -82,7 +82,7 @@ export class Followers {
   }
 
   get #waitMs(): number {
-    const waitMs = Math.min(WAIT_MS_MAX, this.options.streamSilenceMs / 2);
+    const waitMs = Math.min(WAIT_MS_MAX, Math.floor(this.options.streamSilenceMs / 2));
     return this.#unseated.size > 0 ? waitMs / HASTE : waitMs;
   }
 

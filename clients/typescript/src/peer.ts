@@ -1,4 +1,5 @@
 import { Buffer } from "node:buffer";
+import { authorization, baseUrl } from "./base-url.js";
 import { demand } from "./codec.js";
 import { Json } from "./json.js";
 import type { Validator } from "./network.js";
@@ -47,7 +48,12 @@ export class Peer {
   #heardMs = -Infinity;
   #answeredMs = -Infinity;
 
-  constructor(readonly validator: Validator) {}
+  /** Its URL, with no password. */
+  readonly base: string;
+
+  constructor(readonly validator: Validator) {
+    this.base = baseUrl(validator.api);
+  }
 
   get isAvoided(): boolean {
     return performance.now() < Math.max(this.#avoidedUntilMs, this.#silentUntilMs);
@@ -77,7 +83,7 @@ export class Peer {
 
   /** Names what went wrong, and avoids the validator if it is to blame. */
   judge(thrown: unknown): ApiError {
-    const problem = ApiError.of(thrown, this.validator.api);
+    const problem = ApiError.of(thrown, this.base);
     this.isUnreachable = problem.code === "unreachable";
     if (problem.isValidatorsFault)
       this.avoid(problem.code === "false-answer" ? LIAR_MS : SUSPECT_MS);
@@ -121,8 +127,8 @@ export class Peer {
     { path, accept = BINARY, body }: Request,
     signal: AbortSignal,
   ): Promise<AsyncIterable<Uint8Array>> {
-    const response = await fetch(this.validator.api.replace(/\/$/, "") + path, {
-      headers: { accept, "content-type": BINARY },
+    const response = await fetch(this.base + path, {
+      headers: { accept, "content-type": BINARY, ...authorization(this.validator.api) },
       // The network file says where validators are, and a validator does not.
       // With "error", Node.js 20 and 22 lose the signal once the body has begun.
       redirect: "manual",

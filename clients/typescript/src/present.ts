@@ -33,7 +33,7 @@ export async function demandCurrentOrPast(height: number, peer: Peer, signal: Ab
   const status = await (height === Infinity ? peer.lateStatus.get(signal) : peer.status(signal));
   const [phase, own] = [status.get("phase").text(), status.get("height").nat()];
   if (own < height && !(CURRENT_PHASES.includes(phase) && height - own > LAG_HEIGHTS_MAX)) {
-    const message = `${peer.validator.api}: it is ${phase} at height ${own}, so it may lack receipts`;
+    const message = `${peer.base}: it is ${phase} at height ${own}, so it may lack receipts`;
     throw new ApiError("not-ready", message, phase);
   }
 }

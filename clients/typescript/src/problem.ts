@@ -39,7 +39,7 @@ export class ApiError extends Error {
   static of(thrown: unknown, api: string): ApiError {
     if (thrown instanceof ApiError) return thrown;
     const code = thrown instanceof MalformedError ? "false-answer" : "unreachable";
-    return new ApiError(code, `${api}: ${thrown instanceof Error ? thrown.message : "failed"}`);
+    return new ApiError(code, `${api}: ${messageOf(thrown)}`);
   }
 
   static pending(): ApiError {
@@ -55,4 +55,11 @@ export class ApiError extends Error {
   get isValidatorsFault(): boolean {
     return ["unreachable", "not-ready", "internal", "false-answer"].includes(this.code);
   }
+}
+
+/** Node.js says only "fetch failed", and keeps what is wrong, such as a certificate, in the cause. */
+function messageOf(thrown: unknown): string {
+  if (!(thrown instanceof Error)) return "failed";
+  const cause = thrown.cause instanceof Error ? thrown.cause.message : "";
+  return cause ? `${thrown.message}: ${cause}` : thrown.message;
 }

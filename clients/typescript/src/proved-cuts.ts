@@ -42,7 +42,7 @@ export class ProvedCuts {
     if (this.#recent.has(first)) return this.#known(first, limit);
     const { committee, peer, signal, offTheClock } = pages;
     if (!(await peer.cutReads.take(AbortSignal.timeout(TURN_MS_MAX)))) {
-      const message = `too many of this client's reads wait for cuts from ${peer.validator.api}`;
+      const message = `too many of this client's reads wait for cuts from ${peer.base}`;
       throw new ApiError("busy", message);
     }
     try {

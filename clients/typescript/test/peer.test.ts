@@ -12,3 +12,19 @@ test("a final slash of an API's URL changes no path", async (t) => {
     }
   }
 });
+
+test("a URL's password is sent in a header, and is in no message", async (t) => {
+  const api = "http://ops:se%40same@api.invalid/a/";
+  const peer = new Peer({ api, region: "", voteKey: new Uint8Array() });
+  t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
+    Promise.resolve(new Response(`${url} ${new Headers(init.headers).get("authorization") ?? ""}`)),
+  );
+  const asked = await peer.fetch({ path: "/v1/ready" }, new AbortController().signal);
+  const expected = `http://api.invalid/a/v1/ready Basic ${btoa("ops:se@same")}`;
+  assert.equal(new TextDecoder().decode(asked), expected);
+  const failure = new Error("fetch failed", { cause: new Error("certificate has expired") });
+  assert.equal(
+    peer.judge(failure).message,
+    "http://api.invalid/a: fetch failed: certificate has expired",
+  );
+});

@@ -32,6 +32,9 @@ public record Options(
     List<Integer> only,
     long idleMs,
     ReceiptForm form) {
+  /** Nearly 25 days. A longer time counts as this, so that no sum of times overflows. */
+  private static final long TIME_MS_MAX = Integer.MAX_VALUE;
+
   public static final Options DEFAULT =
       new Options(
           700,
@@ -42,6 +45,15 @@ public record Options(
           List.of(),
           Transport.IDLE_MS_MAX,
           ReceiptForm.FULL);
+
+  public Options {
+    if (silenceMs < 0 || hedgeMs < 0 || patienceMs < 0) {
+      throw new IllegalArgumentException("a client's times are 0 ms or more");
+    }
+    silenceMs = Math.min(silenceMs, TIME_MS_MAX);
+    hedgeMs = Math.min(hedgeMs, TIME_MS_MAX);
+    patienceMs = Math.min(patienceMs, TIME_MS_MAX);
+  }
 
   public Options withSilenceMs(long value) {
     return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, form);

@@ -14,6 +14,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
@@ -94,7 +95,8 @@ final class ProvedCuts {
       return CompletableFuture.completedFuture(known);
     }
     if (System.nanoTime() - sinceNanos > TURN_NANOS_MAX) {
-      String message = "too many of this client's reads wait for cuts from " + validator.base();
+      String message =
+          "too many of this client's reads wait for cuts from " + BaseUrl.of(validator.base());
       throw new ApiException(new Problem(ErrorCode.BUSY, message));
     }
     long askedNanos = System.nanoTime();

@@ -51,6 +51,19 @@ class SubmitTest {
   }
 
   @Test
+  void theLongestTimesAreWaited() {
+    long forEver = Long.MAX_VALUE;
+    client.close();
+    client =
+        Client.open(
+            network.file,
+            PATIENT.withPatienceMs(forEver).withHedgeMs(forEver).withSilenceMs(forEver));
+    Deployment paid = deployment();
+    assertThat(receiptOf(client.submit(paid).join()).receipt().id()).isEqualTo(paid.id());
+    assertThat(PATIENT.withPatienceMs(forEver).patienceMs() + NEVER_MS).isPositive();
+  }
+
+  @Test
   void everyDeploymentOfABurstGetsItsOwnReceipt() {
     List<Deployment> burst = Stream.generate(this::deployment).limit(300).toList();
     List<CompletableFuture<Result>> results = burst.stream().map(client::submit).toList();

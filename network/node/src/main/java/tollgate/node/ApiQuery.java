@@ -20,10 +20,12 @@ final class ApiQuery {
   private static final int STATUS_BYTES_MAX = 1 << 20;
 
   private final URI api;
+  private final Optional<String> authorization;
   private final int silenceMsMax;
 
   ApiQuery(URI api, Duration silenceMax) {
     this.api = BaseUrl.of(api);
+    this.authorization = BaseUrl.authorization(api);
     this.silenceMsMax = Math.toIntExact(silenceMax.toMillis());
   }
 
@@ -58,6 +60,7 @@ final class ApiQuery {
     http.setConnectTimeout(silenceMsMax);
     http.setReadTimeout(silenceMsMax);
     http.setRequestProperty("Accept", mediaType);
+    authorization.ifPresent(it -> http.setRequestProperty("Authorization", it));
     return http;
   }
 

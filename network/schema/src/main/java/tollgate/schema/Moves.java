@@ -1,6 +1,5 @@
 package tollgate.schema;
 
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -124,7 +123,8 @@ public record Moves(Map<Seat, Seat> targets) {
   }
 
   private static Seat movedBy(JsonValue entry, Seat from) {
-    return new Seat(from.member(), entry.get("peer").text(), entry.get("api").textAs(URI::create));
+    return new Seat(
+        from.member(), entry.get("peer").text(), entry.get("api").textAs(BaseUrl::parse));
   }
 
   private static boolean isEdited(Seat founder, JsonValue entry) {

@@ -69,10 +69,7 @@ public record NetworkFile(
    */
   public record Seat(Member member, String peer, URI api) {
     public Seat {
-      if (!List.of("http", "https").contains(String.valueOf(api.getScheme()))
-          || api.getHost() == null) {
-        throw new MalformedException(api + " is not an http or https URL");
-      }
+      api = BaseUrl.checked(api);
     }
 
     public static Seat fromJson(JsonValue json) {
@@ -82,7 +79,7 @@ public record NetworkFile(
               json.get("voteKey").hex(),
               json.get("possession").hex(),
               json.get("region").text());
-      return new Seat(member, json.get("peer").text(), json.get("api").textAs(URI::create));
+      return new Seat(member, json.get("peer").text(), json.get("api").textAs(BaseUrl::parse));
     }
 
     public Map<String, @Nullable Object> toJson() {

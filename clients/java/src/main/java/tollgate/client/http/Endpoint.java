@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,8 @@ public final class Endpoint {
 
   private final Transport transport;
   private final URI base;
+  private final String host;
+  private final Optional<String> authorization;
   private final String basePath;
   private final int connectionsMax;
   private final SequencedSet<Link> idle = new LinkedHashSet<>();
@@ -45,6 +48,8 @@ public final class Endpoint {
   Endpoint(Transport transport, URI base, int connectionsMax) {
     this.transport = transport;
     this.base = base;
+    this.host = BaseUrl.of(base).getRawAuthority();
+    this.authorization = BaseUrl.authorization(base);
     this.basePath = BaseUrl.of(base).getRawPath();
     this.connectionsMax = connectionsMax;
   }
@@ -177,7 +182,8 @@ public final class Endpoint {
             hasBody ? HttpMethod.POST : HttpMethod.GET,
             basePath + call.target(),
             Unpooled.wrappedBuffer(call.body().array()));
-    request.headers().set(HttpHeaderNames.HOST, base.getRawAuthority());
+    request.headers().set(HttpHeaderNames.HOST, host);
+    authorization.ifPresent(it -> request.headers().set(HttpHeaderNames.AUTHORIZATION, it));
     request.headers().set(HttpHeaderNames.ACCEPT, call.accepts());
     if (hasBody) {
       request.headers().set(HttpHeaderNames.CONTENT_TYPE, MediaType.BINARY);

@@ -2,6 +2,7 @@ package tollgate.client.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -62,6 +63,21 @@ class EndpointTest {
     over.complete(true);
     transport.close();
     server.stop(0);
+  }
+
+  @Test
+  void aPasswordGoesInItsOwnHeader() {
+    CompletableFuture<Headers> sent = new CompletableFuture<>();
+    server.createContext(
+        "/private",
+        exchange -> {
+          sent.complete(exchange.getRequestHeaders());
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    fetch(endpoint("ops:se%40same@alive.invalid", 1), "/private").join();
+    assertThat(sent.join().getFirst("Authorization")).isEqualTo("Basic b3BzOnNlQHNhbWU=");
+    assertThat(sent.join().getFirst("Host")).startsWith("alive.invalid:");
   }
 
   @Test

@@ -25,20 +25,19 @@ public final class Addresses {
     } catch (URISyntaxException _) {
       // The complaint below says it better.
     }
-    throw new MalformedException("expected host:port, but found \"" + text + "\"");
+    throw new MalformedException(
+        "expected host:port, but found \"" + text + '"' + BaseUrl.adviceOn(text));
   }
 
-  /** Parses the base URL of an API. */
+  /** Parses the base URL of an API that a validator gives to everyone. */
   public static URI parseUrl(String text) {
-    try {
-      URI url = BaseUrl.of(new URI(text));
-      if (url.getHost() != null && text.matches("https?://.*")) {
-        return url;
-      }
-    } catch (URISyntaxException _) {
-      // The complaint below says it better.
+    URI url = BaseUrl.parse(text);
+    if (url.getUserInfo() != null || url.getQuery() != null || url.getFragment() != null) {
+      throw new MalformedException(
+          "a validator's URL is public, and paths are added to it, so it can have no password, query or fragment. Give "
+              + BaseUrl.of(url));
     }
-    throw new MalformedException("expected an http or https URL, but found \"" + text + "\"");
+    return BaseUrl.of(url);
   }
 
   /** The host and port of an http or https URL. */

@@ -9,6 +9,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.launch.Fleet;
 import tollgate.launch.ValidatorProcess;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 
@@ -34,7 +35,7 @@ final class FleetReport {
               "state", state,
               "pid", pid.orElse(NO_PID),
               "region", validator.region(),
-              "api", validator.api(),
+              "api", BaseUrl.of(validator.api()),
               "data", validator.dataFolder(),
               "config", validator.configFile(),
               "log", validator.logFile()));
@@ -45,7 +46,7 @@ final class FleetReport {
               state,
               pid.orElse("-"),
               validator.region(),
-              validator.api(),
+              BaseUrl.of(validator.api()),
               validator.dataFolder()));
     }
     console.result(Map.of("validators", rows), text.toString());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.CommitteeChange.Approval;
@@ -24,6 +25,10 @@ final class ChangeFile {
   private ChangeFile() {}
 
   static Lineup lineupOf(long epoch, List<Seat> seats, List<PublicKey> survivors) {
+    if (seats.stream().anyMatch(seat -> seat.api().getUserInfo() != null)) {
+      throw new MalformedException(
+          "a change is public, and an API's URL here has a password. Use a network file without it");
+    }
     return new Lineup(
         epoch,
         seats.stream()

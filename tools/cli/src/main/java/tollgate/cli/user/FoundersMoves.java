@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import tollgate.cli.Failure;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.Lineup;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
 
@@ -82,7 +83,10 @@ final class FoundersMoves {
     Seat proposed = Objects.requireNonNull(kept.get(index));
     if (!proposed.api().equals(own)) {
       throw moved(
-          index, proposed.api(), own, ", or is only your route to a validator that is down");
+          index,
+          proposed.api(),
+          BaseUrl.of(own),
+          ", or is only your route to a validator that is down");
     }
   }
 

@@ -11,6 +11,7 @@ import tollgate.client.Client;
 import tollgate.client.Options;
 import tollgate.client.ValidatorApi;
 import tollgate.client.http.Call;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
 
@@ -83,6 +84,11 @@ final class OwnAddresses {
     throw Failure.of(
         "listed-elsewhere",
         "this change would move %s from %s and %s, where it listens, to %s and %s. Propose from a network file without routes of your own, or if that is meant, give its card with --add"
-            .formatted(seat.member().identity(), own.peer(), own.api(), seat.peer(), seat.api()));
+            .formatted(
+                seat.member().identity(),
+                own.peer(),
+                BaseUrl.of(own.api()),
+                seat.peer(),
+                BaseUrl.of(seat.api())));
   }
 }

@@ -14,6 +14,7 @@ import picocli.CommandLine.Mixin;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.client.Client;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Status;
@@ -92,7 +93,7 @@ final class StatusCommand implements Action {
   private static CompletableFuture<Row> ask(Client client, int index) {
     NetworkFile.Seat seat = client.network().validators().get(index);
     String region = seat.member().region();
-    String api = seat.api().toString();
+    String api = BaseUrl.of(seat.api()).toString();
     return client
         .validator(index)
         .status()

@@ -1,0 +1,72 @@
+// What the package refuses to sign, and options that must not end a payment.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { base64 } from "@scure/base";
+import { readHeader } from "../src/header.js";
+import { address, Client, Deployment, Purse, SigningKey } from "../src/index.js";
+import { Devnet } from "./devnet.js";
+
+const net = await Devnet.start();
+after(() => net.stop());
+const transfer = await net.build("transfer");
+const [user, sponsor] = [SigningKey.development(1), SigningKey.development(2)];
+const [payer, to] = [Purse.of(sponsor), address(Purse.of(user))];
+const payment = { signers: [user] as const, arguments: { to, amount: 5n } };
+
+test("a sponsor pays a bond only if it says so", async () => {
+  const source = net.write("bond.rho", "deposit(draw(payer, 900), deployer())");
+  const bond = await net.build("bond", source);
+  const both = { signers: [user, sponsor] as const, purses: { payer } };
+  assert.throws(() => bond.call(net.network, both), /draws on payer/);
+  const asked = Deployment.parse(bond.call(net.network, { ...both, signers: [user] }).toText());
+  assert.throws(() => asked.signedBy(sponsor), /draws on payer/);
+  const bare = Deployment.unsigned(asked.intent, new Uint8Array());
+  assert.throws(() => bare.signedBy(sponsor), /not attached/);
+  assert.equal((await net.submit(asked.fundedBy(sponsor))).charge.paid, 900n);
+});
+
+test("a sponsor pays for fuel, but lends no purse and no voice", async () => {
+  const sponsored = transfer.call(net.network, { ...payment, purses: { payer } });
+  assert.equal((await net.submit(sponsored.sponsoredBy(sponsor))).status, "executed");
+  for (const wallet of [payer, new Purse(1, [sponsor], "savings"), new Purse(2, [user, sponsor])]) {
+    const asked = transfer.call(net.network, { ...payment, purses: { payer, wallet } });
+    assert.throws(() => asked.signedBy(sponsor), /is the sponsor's/);
+  }
+  const purses = { wallet: Purse.of(user) };
+  const posing = transfer.call(net.network, { ...payment, signers: [sponsor.publicKey], purses });
+  assert.throws(() => posing.sponsoredBy(sponsor), /speak for the sponsor/);
+});
+
+test("a header's draws are found behind every kind of entry", async () => {
+  const source = `param a: Nat, b: Nat, rows: List
+    purse one, two, three
+    new ask in { publish ask | contract ask(@list: List, ret) = { ret!(list.length()) } |
+      @"open"!(1) | deposit(draw(three, a * b / 7 + sum(rows, 1)), one) | deposit(draw(one, sum(rows, 0)), two) }`;
+  await net.build("all", net.write("all.rho", source));
+  const { program } = JSON.parse(net.read("all.json")) as { program: string };
+  assert.deepEqual(readHeader(base64.decode(program)).draws, [3, 1]);
+});
+
+test("a deadline that has passed, or is in another unit, is not signed", async () => {
+  const escrow = await net.build("escrow");
+  const until = (deadline: bigint) => () =>
+    escrow.call(net.network, {
+      signers: [user],
+      arguments: { shipment: "s", consignee: to, carrier: to, amount: 1_900_000_000n, deadline },
+    });
+  const [nowMs, dayMs] = [BigInt(Date.now()), 86_400_000n];
+  for (const past of [(nowMs + dayMs) / 1_000n, nowMs - dayMs, dayMs])
+    assert.throws(until(past), /deadline is a time, and \d+ has passed/);
+  assert.throws(until(nowMs * 1_000n), /will never come/);
+  for (const meant of [nowMs + dayMs, 0n, 2n ** 50n]) assert.doesNotThrow(until(meant));
+});
+
+test("a time too long for a timer is waited, and one that is no time is refused", async () => {
+  for (const ms of [2 ** 31, Infinity, undefined as unknown as number]) {
+    const client = new Client(net.network, { patienceMs: ms, hedgeMs: ms, streamSilenceMs: ms });
+    assert.equal((await client.submit(transfer.call(net.network, payment))).kind, "final");
+    assert.equal((await client.balance(payer.address)).address, payer.address);
+  }
+  for (const patienceMs of [NaN, -1])
+    assert.throws(() => new Client(net.network, { patienceMs }), /patienceMs must be/);
+});

@@ -1,0 +1,29 @@
+package tollgate.node.config;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AddressComplaintsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "http://ops:sesame@depot:1",
+        "http://ops:sesame#1@depot",
+        "ftp://ops:sesame@depot",
+        "http://depot/?token=sesame"
+      })
+  void aSecretIsNeitherPublishedNorRepeated(String url) {
+    assertThatThrownBy(() -> Addresses.parseUrl(url))
+        .hasMessageContaining("password")
+        .hasMessageNotContaining("sesame");
+  }
+
+  @Test
+  void anUnderscoreIsNamed() {
+    assertThatThrownBy(() -> Addresses.parse("a_1:7400")).hasMessageContaining("underscore");
+    assertThatThrownBy(() -> Addresses.parseUrl("http://a_1")).hasMessageContaining("underscore");
+  }
+}
