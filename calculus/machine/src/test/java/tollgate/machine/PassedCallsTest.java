@@ -19,6 +19,9 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.edition.Edition;
+import tollgate.prover.Proof;
+import tollgate.prover.Prover;
+import tollgate.prover.Unproved;
 
 /**
  * Generated contracts count each member's visits, and a count of 0 stands for a one-time payment.
@@ -27,6 +30,29 @@ import tollgate.machine.edition.Edition;
  */
 class PassedCallsTest {
   private static final int MEMBERS = 6;
+
+  private static final String EMPTY_ENTRY_WITH_NO_TURN =
+      """
+        new visit, spin, rows, out(`rho:io:stdout`) in {
+          publish visit | rows!(1, true) |
+          contract visit(@n: Int, @turns: Nat) = {
+            rows!(n, false) | for (@=n, @isIn: Bool <- rows) { out!(isIn) | if (isIn) { spin!(n, turns) } }
+          } |
+          contract spin(@n, @i) = {
+            if (i > 0) { spin!(n, i - 1) } else { for (@=n, _ <- rows) { rows!(n, true) } }
+          }
+        }""";
+
+  private static final String ONE_GIFT =
+      """
+        new visit, rows, out(`rho:io:stdout`) in {
+          publish visit |
+          contract visit(@key: Int, @turns: Nat) = {
+            for (@=key <- rows) {
+              new spin in { spin!(turns) | contract spin(@i) = { if (i > 0) { spin!(i - 1) } else { rows!(key) } } }
+            } until DEADLINE else { rows!(key) | out!("gift") }
+          }
+        }""";
 
   /** Calls are short on an idle network, and there an empty entry must do as well. */
   enum Strain {
@@ -187,7 +213,7 @@ class PassedCallsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/two-lookups-pay-twice.md",
+      value = "journal/bugs/old-bytes-keep-their-flaws.md",
       withExceptions = AssertionError.class)
   void evenByAnotherSecondLookUp() {
     assertThat(answersWhileAnEntryIsInHand("move!(2, 1)")).containsExactly("1");
@@ -195,21 +221,10 @@ class PassedCallsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/two-lookups-pay-twice.md",
+      value = "journal/bugs/old-bytes-keep-their-flaws.md",
       withExceptions = AssertionError.class)
   void aCallThatPassesALongOneDoesNotTakeItsEmptyEntry() {
-    world.deploy(
-        "owner",
-        """
-        new visit, spin, rows, out(`rho:io:stdout`) in {
-          publish visit | rows!(1, true) |
-          contract visit(@n: Int, @turns: Nat) = {
-            rows!(n, false) | for (@=n, @isIn: Bool <- rows) { out!(isIn) | if (isIn) { spin!(n, turns) } }
-          } |
-          contract spin(@n, @i) = {
-            if (i > 0) { spin!(n, i - 1) } else { for (@=n, _ <- rows) { rows!(n, true) } }
-          }
-        }""");
+    world.deploy("owner", EMPTY_ENTRY_WITH_NO_TURN);
     world.cut();
     world.deploy("ann", "import visit\nvisit!(1, 100000)");
     world.deploy("ann", "import visit\nvisit!(1, 0)");
@@ -227,25 +242,26 @@ class PassedCallsTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/short-timeout-pays-twice.md",
+      value = "journal/bugs/old-bytes-keep-their-flaws.md",
       withExceptions = AssertionError.class)
   void soDoesOneWithAShortTimeout() {
     assertThat(giftsBesideALongCall("now() + 50")).containsExactly("\"gift\"");
   }
 
+  @Test
+  void noNewContractHasThoseFlaws() {
+    assertThat(
+            List.of(
+                bank("rows!(n)").replace("import ask", ""),
+                EMPTY_ENTRY_WITH_NO_TURN,
+                ONE_GIFT.replace("DEADLINE", "now() + 50")))
+        .map(Prover::prove)
+        .allMatch(it -> it instanceof Unproved why && why.code().equals("caller-can-fault"));
+    assertThat(Prover.prove(ONE_GIFT.replace("DEADLINE", "now()"))).isInstanceOf(Proof.class);
+  }
+
   private List<String> giftsBesideALongCall(String deadline) {
-    world.deploy(
-        "owner",
-        """
-        new visit, rows, out(`rho:io:stdout`) in {
-          publish visit |
-          contract visit(@key: Int, @turns: Nat) = {
-            for (@=key <- rows) {
-              new spin in { spin!(turns) | contract spin(@i) = { if (i > 0) { spin!(i - 1) } else { rows!(key) } } }
-            } until %s else { rows!(key) | out!("gift") }
-          }
-        }"""
-            .formatted(deadline));
+    world.deploy("owner", ONE_GIFT.replace("DEADLINE", deadline));
     for (int turns : List.of(0, 1_000_000, 0)) {
       world.cutAt(world.timeMs + 100);
       world.deploy("ann", "import visit\nvisit!(1, %d)".formatted(turns));

@@ -35,7 +35,9 @@ import tollgate.prover.flow.CallerFaults;
 import tollgate.prover.flow.CallerFields;
 import tollgate.prover.flow.CertainFaults;
 import tollgate.prover.flow.Declines;
+import tollgate.prover.flow.Deputies;
 import tollgate.prover.flow.Flow;
+import tollgate.prover.flow.Handovers;
 import tollgate.prover.flow.LostCallers;
 import tollgate.prover.flow.PooledRefunds;
 import tollgate.prover.flow.Publishers;
@@ -112,6 +114,8 @@ final class Search {
       CertainFaults.check(found.flow(), found.routes(), solution::shape, imports);
       CallerFaults.check(found.flow(), found.routes(), solution::shape, imports, publishers);
       Absences.check(found.flow(), found.routes(), publishers);
+      Handovers.check(found.flow(), found.routes(), solution::shape, imports, publishers);
+      Deputies.check(found.flow(), found.routes(), imports, publishers);
       found.routes().strangers().check(solution::shape, solution::cost);
     }
     return found.proof();

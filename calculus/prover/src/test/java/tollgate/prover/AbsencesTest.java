@@ -2,9 +2,10 @@ package tollgate.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import java.util.Collections;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Look-ups that overlapping calls could give a wrong answer are refused. */
 class AbsencesTest {
@@ -36,12 +37,36 @@ class AbsencesTest {
     assertVerdict(source, verdict);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "inc!(n, *ret) | for (@a <- ret) { for (_ <- ret) { out!(a) } | inc!(a, *ret) }",
+        "inc!(n, *ret) | inc!(n, *ret) | for (@a <- ret) { for (_ <- ret) { out!(a) } }",
+        "ret!(n) | for (@=n <- ret) { out!(n) }"
+      })
+  void plainRholangMayUseOneReturnChannelTwice(String body) {
+    assertVerdict(
+        """
+        new inc, twice, ret, out(`rho:io:stdout`) in {
+          contract inc(@n, r) = { r!(n + 1) } | contract twice(@n) = { %s } | twice!(1) }"""
+            .formatted(body),
+        "proves");
+  }
+
+  /** As below, for a source whose imports are all of one program. */
+  static void assertVerdict(String imported, String source, String verdict) {
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> imported));
+    Attempt attempt = Prover.prove(source, options);
+    assertThat(attempt instanceof Unproved why ? why.message() : "proves").contains(verdict);
+    Proof built = Prover.prove(source, options.allowingFaults()).orThrow();
+    var publishers =
+        Collections.nCopies(built.imports().size(), Prover.prove(imported).orThrow().program());
+    assertThat(Inspection.objectionToBuilt(built.program(), publishers).isEmpty())
+        .isEqualTo(attempt instanceof Proof);
+  }
+
   /** The refusal has these words, or it "proves". The built program gets the same answer. */
   static void assertVerdict(String source, String verdict) {
-    Attempt attempt = Prover.prove(source);
-    assertThat(attempt instanceof Unproved why ? why.message() : "proves").contains(verdict);
-    Proof built = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
-    assertThat(Inspection.objectionToBuilt(built.program(), List.of()).isEmpty())
-        .isEqualTo(attempt instanceof Proof);
+    assertVerdict("Nil", source, verdict);
   }
 }

@@ -3,9 +3,8 @@ package tollgate.prover;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An `else` may add an entry, or pay, only if no call can have that entry out of sight. */
+/** A `for` may give up on an entry only if no call can have that entry out of sight. */
 class GapsTest {
   static final String GIFT =
       "for (@p <- pot) { split p at 9 into gift, rest { deposit(gift, me) | pot!(rest) } else { pot!(p) } }";
@@ -39,28 +38,28 @@ class GapsTest {
       delimiter = ';',
       textBlock =
           """
-          ROW { keep!(me) } SOON { PUT | GIFT }; Nil; adds what
-          ROW { keep!(me) } until 5000 else { PUT }; Nil; adds what
-          ROW { for (<- turn) { turn!() | PUT } } SOON { PUT }; Nil; adds what
-          ROW { rows!(me, 1) at now() + 99 } SOON { PUT }; Nil; adds what
-          ROW { PUT } SOON { keep!(me) }; Nil; adds what
-          PEEK { Nil } SOON { for (<- turn) { turn!() | PUT } }; Nil; adds what
-          PEEK { Nil } SOON { let job <- { PUT } in *job }; Nil; adds what
-          PEEK { Nil } SOON { PUT }; ROW { PUT }; adds what
-          for (@=me, _ <<- rows & <<- turn) { Nil } SOON { PUT }; Nil; adds what
-          for (@"a", _ <- rows) { keep!("a") } SOON { rows!("a", 1) }; Nil; adds what
-          for (<- oks) { for (<- turn) { turn!() | oks!() } } SOON { oks!() }; Nil; adds what
-          PEEK { Nil } SOON { GIFT }; ROW { keep!(me) }; `else` pays
-          for (<- turn) { ROW { turn!() | keep!(me) } SOON { PUT | turn!() } }; Nil; adds what
-          ROW { PUT } SOON { PUT | GIFT }; Nil; proves
-          PEEK { Nil } SOON { PUT | GIFT }; ROW { Nil }; proves
+          ROW { keep!(me) } SOON { PUT | GIFT }; Nil; run out
+          ROW { keep!(me) } until 5000 else { PUT }; Nil; run out
+          ROW { for (<- turn) { turn!() | PUT } } SOON { PUT }; Nil; run out
+          ROW { rows!(me, 1) at now() + 99 } SOON { PUT }; Nil; run out
+          ROW { PUT } SOON { keep!(me) }; Nil; run out
+          PEEK { Nil } SOON { for (<- turn) { turn!() | PUT } }; Nil; run out
+          PEEK { Nil } SOON { let job <- { PUT } in *job }; Nil; run out
+          PEEK { Nil } SOON { PUT }; ROW { PUT }; run out
+          for (@=me, _ <<- rows & <<- turn) { Nil } SOON { PUT }; Nil; run out
+          for (@"a", _ <- rows) { keep!("a") } SOON { rows!("a", 1) }; Nil; run out
+          for (<- oks) { for (<- turn) { turn!() | oks!() } } SOON { oks!() }; Nil; run out
+          PEEK { Nil } SOON { GIFT }; ROW { keep!(me) }; run out
+          for (<- turn) { ROW { turn!() | keep!(me) } SOON { PUT | turn!() } }; Nil; run out
+          ROW { PUT } SOON { PUT | GIFT }; Nil; run out
+          PEEK { Nil } SOON { PUT | GIFT }; ROW { Nil }; run out
           ROW { keep!(me) } NOW { PUT | GIFT }; Nil; proves
           ROW { keep!(me) } SOON { ROW { keep!(me) } NOW { PUT | GIFT } }; Nil; proves
-          ROW { keep!(me) } SOON { ret!("busy") }; PUT; proves
+          ROW { keep!(me) } SOON { ret!("busy") }; PUT; run out
           for (@who, _ <- rows) { emit(who) } SOON { keep!(me) }; Nil; proves
-          PEEK { Nil } SOON { GIFT }; ROW { PUT } NOW { PUT }; proves
-          for (@=me, @1 <- rows) { keep!(me) } SOON { rows!(me, 2) }; PUT; proves
-          for (<- turn) { ROW { PUT | turn!() } SOON { for (<<- oks) { PUT | turn!() } } }; oks!(); proves
+          PEEK { Nil } SOON { GIFT }; ROW { PUT } NOW { PUT }; run out
+          for (@=me, @1 <- rows) { keep!(me) } SOON { rows!(me, 2) }; PUT; run out
+          for (<- turn) { ROW { PUT | turn!() } SOON { for (<<- oks) { PUT | turn!() } } }; oks!(); run out
           """)
   void aTimeoutShowsNothingIfACallMayKeepTheEntry(String visit, String other, String verdict) {
     check(visit, other, verdict);
@@ -79,7 +78,7 @@ class GapsTest {
           ROW { new r in { @"oracle"!(*r) | for (<- r) { PUT } } }; missing
           ROW { PUT | new r in { @"oracle"!(*r) | for (<- r) { ROW { PUT } } } }; proves
           ROW { for (<- turn) { turn!() | keep!(me) } }; proves
-          ROW { for (@=me, @n <- oks) { oks!(me, n) | PUT } } | oks!(me, 1); proves
+          ROW { for (@=me, @n <- oks) { oks!(me, n) | PUT } } | oks!(me, 1); missing
           ROW { new r in { r!() | for (<- r) { PUT } } }; proves
           ROW { for (<- oks) { emit(me) } }; proves
           """)
@@ -94,7 +93,7 @@ class GapsTest {
           """
           for (@"a", _ <<- rows) { Nil } NOW { rows!("a", 1) }; for (@"a", @n <- rows) { for (@"b", _ <<- rows) { rows!("a", n) } NOW { rows!("a", n) } }; missing
           for (<<- oks) { Nil } NOW { oks!() }; for (<- oks) { PEEK { oks!() } NOW { oks!() } }; missing
-          PEEK { Nil } NOW { ret!("none") }; ROW { keep!(me) at now() + 99 }; proves
+          PEEK { Nil } NOW { ret!("none") }; ROW { keep!(me) at now() + 99 }; missing
           for (<- turn) { PEEK { turn!() } NOW { PUT | turn!() } }; for (<- turn) { ROW { new t in { t!() at now() + 9 | for (<- t) { PUT | turn!() } } } }; proves
           new r in { blank!(me, *r) | for (<- r) { for (@=me, @n <- rows) { if (n == 0) { PUT } else { ROW { PUT } } } } }; Nil; another call may take
           rows!("a", 0) | for (@"a", @n <- rows) { if (n == 0) { rows!("a", 1) } else { for (@"a", _ <- rows) { rows!("a", 1) } } }; Nil; another call may take
@@ -147,13 +146,13 @@ class GapsTest {
           PUT | for (@=me <- oks) { GIFT }; oks!(to); proves
           PUT | for (@false <<- paused) { GIFT }; for (_ <- paused) { paused!(me == to) }; proves
           for (@no <<- paused) { if (not no) { PUT | GIFT } }; for (_ <- paused) { paused!(me == to) }; proves
-          for (@false <<- paused) { PUT | GIFT }; for (@was <- paused) { paused!(was) }; proves
+          for (@false <<- paused) { PUT | GIFT }; for (@was <- paused) { paused!(was) }; missing
           for (<<- turn) { PUT | GIFT }; for (<- turn) { turn!() | ASK { Nil } } }; proves
           for (<<- turn) { PUT | GIFT }; for (<- turn) { if (me == to) { turn!() } else { retire() } }; proves
-          for (<<- turn) { PUT | GIFT }; for (<- turn) { for (@p <- pot) { pot!(p) | turn!() } }; proves
+          for (<<- turn) { PUT | GIFT }; for (<- turn) { for (@p <- pot) { pot!(p) | turn!() } }; missing
           for (<<- turn) { PUT | GIFT }; for (<- turn) { new a in { a!(9) | contract a(@n) = { if (n > 0) { a!(n - 1) } else { turn!() } } } }; proves
           for (@p <- pot) { PUT | pot!(p) }; for (@p <- pot) { deposit(p, payer) | pot!(()) }; proves
-          new a in { for (<<- turn) { a!() } | for (<- a) { PUT | GIFT } }; Nil; proves
+          new a in { for (<<- turn) { a!() } | for (<- a) { PUT | GIFT } }; Nil; missing
           """)
   void anElseWaitsOnlyForWhatIsSureToBeThere(String otherwise, String other, String verdict) {
     check("PEEK { Nil } NOW { " + otherwise + " }", other, verdict);
@@ -164,14 +163,14 @@ class GapsTest {
       delimiter = ';',
       textBlock =
           """
-          PUT | oks!(me, 0); Nil; proves
+          PUT | oks!(me, 0); Nil; missing
           PUT; oks!(to, 0); missing
           PUT | oks!(to, 0); Nil; missing
           PUT | oks!(me, 0); for (@=to, _ <- oks) { Nil }; missing
           PUT | oks!(me, 0); for (@=to, @n <- oks) { oks!(me, n) }; missing
           PUT | oks!(me, 0); for (@=to, @n <- oks) { ASK { oks!(to, n) } } }; missing
           """)
-  void aSecondEntryIsThereIfItComesAndStaysWithTheFirst(String adds, String other, String verdict) {
+  void aSecondEntryNeedsATurn(String adds, String other, String verdict) {
     check(
         "ROW { for (@=me, @n <- oks) { PUT | oks!(me, 1) } } NOW { GIFT | " + adds + " }",
         other,
@@ -220,19 +219,16 @@ class GapsTest {
   }
 
   @Test
-  void aJoinMayWaitForTwoSettingsWithDifferentNames() {
+  void aLiteralInThePatternMayNotMatch() {
     AbsencesTest.assertVerdict(
         """
         new visit, rows, settings in { publish visit | settings!("low", 1) | settings!("high", 9) |
           contract visit(@n: Int) = { for (@=n <<- rows) { Nil } until now() else {
             for (@"low", @low <<- settings & @"high", @high <<- settings) { rows!(n) | emit(low, high) } } } }""",
-        "proves");
+        "missing");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/two-lookups-pay-twice.md",
-      withExceptions = AssertionError.class)
   void norDoesAnElseWaitForStateThatAMatchByShapeMayDrop() {
     check(
         "PEEK { Nil } NOW { for (_ <<- paused) { PUT | GIFT } }",
@@ -241,9 +237,6 @@ class GapsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/two-lookups-pay-twice.md",
-      withExceptions = AssertionError.class)
   void norForStateThatGoesBackOnASignalWhichMayNotBeSent() {
     check(
         "PEEK { Nil } NOW { for (<<- turn) { PUT | GIFT } }",
@@ -252,13 +245,44 @@ class GapsTest {
   }
 
   @Test
-  void stateThatAnUpgradeWouldKeepIsThereInTheFirstVersion() {
+  void stateThatAnUpgradeWouldKeepMayGoMissing() {
     AbsencesTest.assertVerdict(
         """
         new visit, rows, turn in { publish visit | turn!() |
           upgradable<80> contract visit(@n: Int) keeps rows, turn = {
             for (@=n <- rows) { for (<- turn) { turn!() | rows!(n) } } until now() else { rows!(n) | emit(n) } } }""",
-        "proves");
+        "missing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Nil, proves", "turn!(), another call may take"})
+  void aTurnIsOneMessage(String other, String verdict) {
+    check(
+        "for (<- turn) { rows!(me, 0) | for (@=me, @n <- rows) { if (n == 0) { PUT | turn!() | GIFT } else { ROW { PUT | turn!() } } } }",
+        other,
+        verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          for (<- r) { rows!(n) }; proves
+          for (<- r) { for (<- oks) { rows!(n) } }; missing
+          for (<- oks) { for (<- r) { rows!(n) } }; missing
+          for (<- r & <- oks) { rows!(n) }; missing
+          """)
+  void anEntryStaysInHandThroughAHelperThatSeveralCall(String rest, String verdict) {
+    AbsencesTest.assertVerdict(
+        """
+        new a, b, ok, oks, take, rows in { publish a | publish b | publish ok |
+          contract ok() = { oks!() } |
+          contract take(@n, ret) = { for (@=n <- rows) { ret!() } until now() else { emit(n) | ret!() } } |
+          contract a(@n: Int) = { new r in { take!(n, *r) | for (<- r) { rows!(n) } } } |
+          contract b(@n: Int) = { new r in { take!(n, *r) | %s } } }"""
+            .formatted(rest),
+        verdict);
   }
 
   @Test

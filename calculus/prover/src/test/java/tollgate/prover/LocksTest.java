@@ -91,20 +91,23 @@ class LocksTest {
           """
           n; deposit(pot, caller()) | state!(n + count(pot), open, ()); sum
           n; state!(n + count(pot), open, ()); sum
+          n; if (now() > 9000) { deposit(pot, caller()) | state!(n + count(pot), open, ()) } else KEEP; sum
+          n + count(m); emit(n / 100 * 3) | deposit(pot, caller()) | state!(n, open, ()); deploys
+          n + count(m); emit(count(pot) * 3 / 100) | deposit(pot, caller()) | state!(n, open, ()); deploys
           n + count(m); emit(n * 3 / 100) | deposit(pot, caller()) | state!(n, open, ()); product
           n + count(m); if (count(pot) > 0) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; product
           n + count(m); emit(n * 3) | deposit(pot, caller()) | state!(n - count(pot), open, ()); deploys
           n + count(m); emit(n * 3) | deposit(pot, caller()) | state!(0, open, ()); deploys
           n + count(m); deposit(pot, caller()) | state!(n, open, ()); deploys
           n; deposit(pot, caller()) | if (n < 1000000000000000000) state!(n + count(pot), open, ()) else state!(n, open, ()); deploys
-          n; deposit(pot, deployer()) | state!(n + count(pot), open, ()); deploys
-          n + count(m); if (caller() == deployer()) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; deploys
-          n + count(m); emit(n * 3) | if (count(pot) == 0) state!(n, open, ()) else KEEP; deploys
-          n + count(m); emit(n * 3) | split pot at 10 into due, rest { deposit(due, caller()) | state!(n, open, rest) } else { KEEP }; deploys
-          n + count(m); KEEP | for (@own <- gifts) { emit(n * 3) | deposit(own, caller()) }; deploys
-          n + count(m); emit(n * 3) | deposit(pot, caller()) | retire(); deploys
-          n + count(m); if (now() > 9000) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; deploys
-          n + count(m); if (open) KEEP else { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) }; deploys
+          n; deposit(pot, deployer()) | state!(n + count(pot), open, ()); sum
+          n + count(m); if (caller() == deployer()) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; product
+          n + count(m); emit(n * 3) | if (count(pot) == 0) state!(n, open, ()) else KEEP; product
+          n + count(m); emit(n * 3) | split pot at 10 into due, rest { deposit(due, caller()) | state!(n, open, rest) } else { KEEP }; product
+          n + count(m); KEEP | for (@own <- gifts) { emit(n * 3) | deposit(own, caller()) }; product
+          n + count(m); emit(n * 3) | deposit(pot, caller()) | retire(); product
+          n + count(m); if (now() > 9000) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } else KEEP; product
+          n + count(m); if (open) KEEP else { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) }; product
           """)
   void tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows(
       String onSaving, String onTaking, String verdict) {
@@ -114,33 +117,6 @@ class LocksTest {
           contract save(@m: Stack) = { for (@n, @open, @pot <- state) { state!(%s, open, join(pot, m)) } } |
           contract take() = { for (@n, @open, @pot <- state) { %s } } }"""
             .formatted(onSaving, onTaking.replace("KEEP", "state!(n, open, pot)"));
-    assertThat(verdict(source)).isEqualTo(verdict);
-  }
-
-  @Test
-  void aFlagThatACallBringsOnOneWayRoundALoopIsNoPhase() {
-    String source =
-        """
-        new save, take, force, a, b, state in { publish save | publish take | publish force | state!(0, false, ()) |
-          contract save(@m: Stack) = { for (@n, @open, @pot <- state) { state!(n + count(m), open, join(pot, m)) } } |
-          contract a(@go, @left) = { if (go) { emit(left) } | if (left > 0) { b!(go, left - 1) } } |
-          contract b(@go, @left) = { if (left > 0) { a!(go, left - 1) } else { if (go) {
-            for (@n, @open, @pot <- state) { emit(n * 3) | deposit(pot, caller()) | state!(n, open, ()) } } } } |
-          contract take() = { for (@n, @open, @pot <- state) { state!(n, open, pot) | a!(open, 3) } } |
-          contract force(@go: Bool) = { a!(go, 3) } }""";
-    assertThat(verdict(source)).isEqualTo("product");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"due, deploys", "m, product"})
-  void changeGoesRoundOnlyIfItWasCounted(String counted, String verdict) {
-    String source =
-        """
-        new buy, sweep, state in { publish buy | publish sweep | state!(0, ()) |
-          contract buy(@price: Nat, @m: Stack) = { for (@sold, @till <- state) { split m at price into due, change {
-            deposit(change, caller()) | state!(sold + count(%s), join(till, due)) } else { deposit(m, caller()) | state!(sold, till) } } } |
-          contract sweep() = { for (@sold, @till <- state) { emit(sold * 2 / 100) | deposit(till, deployer()) | state!(sold, ()) } } }"""
-            .formatted(counted);
     assertThat(verdict(source)).isEqualTo(verdict);
   }
 
@@ -269,6 +245,9 @@ class LocksTest {
           let @all <- ["gold", "silver"] in if (n < all.length()) { let @prize <- all.nth(n) in PAY }; proves
           let @prize <- {0: 5, 1: 7}.getOrElse(n, 0) + 1 in PAY; proves
           let @prize <- ["gold", "silver"].nth(pick) in PAY; proves
+          let @prize <- ["gold", "silver"].nth(now() / 1000 + pick) in PAY; out of range
+          let @prize <- log.nth(pick) in PAY; out of range
+          let @prize <- n * pick in PAY; proves
           let @prize <- ["gold", "silver"].nth(n) in emit(prize); proves
           """)
   void soMayAnIndexAKeyOrASize(String claim, String verdict) {
@@ -305,7 +284,7 @@ class LocksTest {
           let @prize <- {0: 5, 1: 7}.getOrElse((now() - start) / period, 0) + 1 in PAY; proves
           let @prize <- [5, 7, 9].nth(now() % 3) in PAY; proves
           for (@all <<- rounds) { let @prize <- [5, 7, 9].nth(all.getOrElse(caller(), 0) % 3) in PAY }; proves
-          for (@all <<- rounds) { let @prize <- all.get(caller()) + 1 in PAY }; proves
+          for (@all <<- rounds) { let @prize <- all.get(caller()) + 1 in PAY }; not in its map
           """)
   void soMayTheTimeOrAPartysOwnEntry(String claim, String verdict) {
     String source =
@@ -339,6 +318,42 @@ class LocksTest {
           contract claim() = { for (@i <- round & @p <- pot) { round!(i + 1) |
             if (%s) { emit([5, 7, 9].nth(%s)) } | deposit(p, caller()) } } }"""
             .formatted(sort, test, index),
+        verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Int, out of range", "Nat, proves"})
+  void norDoesALength(String sort, String verdict) {
+    AbsencesTest.assertVerdict(
+        """
+        param first: %s
+        new claim, round, pot in { publish claim | round!(first) | pot!(draw(payer, 500)) |
+          contract claim() = { for (@i <- round & @p <- pot) { round!(i + 1) | deposit(p, caller()) |
+            let @xs <- [5, 7, i] in if (xs.length() > 0) { emit(xs.nth(i %% xs.length())) } } } }"""
+            .formatted(sort),
+        verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          let @prize <- ["gold", "silver"].nth(n) in PAY; out of range
+          let @prize <- 100 / n in PAY; may be 0
+          let @prize <- n + 1 in PAY; overflow
+          let @prize <- {0: "gold"}.getOrElse(n, "silver") in PAY; proves
+          try { let @prize <- 100 / n in PAY } else { let @prize <- 0 in PAY }; proves
+          """)
+  void anImportsAnswerMayBarTheWayToo(String claim, String verdict) {
+    AbsencesTest.assertVerdict(
+        "new round in { publish round | contract round(ret) = { ret!(height()) } }",
+        """
+        import round from "clock"
+        new claim, pay, pot in { publish claim | pot!(draw(payer, 500)) |
+          contract pay(@prize) = { for (@p <- pot) { deposit(p, payer) } } |
+          contract claim() = { new r in { round!(*r) | for (@n /\\ Int <- r) { %s } } } }"""
+            .formatted(claim.replace("PAY", "pay!(prize)")),
         verdict);
   }
 

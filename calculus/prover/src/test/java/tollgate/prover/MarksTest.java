@@ -1,8 +1,5 @@
 package tollgate.prover;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,7 +23,7 @@ class MarksTest {
           for (@all <- seen & @p <- pot) { if (all.contains(me)) { seen!(all) | pot!(p) } else { try { split p at 9 into gift, rest { deposit(gift, me) | pot!(rest) | seen!(all.set(me, note)) } else { seen!(all) | pot!(p) } } else { seen!(all) | pot!(p) } } }; proves
           for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { GIFT | seen!(all.set(me, note)) } else { GIFT | seen!(all) } } }; skip
           new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(note) | seen!(all.set(me, note)) } else { r!("") | seen!(all) } } } | for (@n <- r) { emit(n) | GIFT } }; skip
-          new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(true) | seen!(all.set(me, note)) } else { r!(false) | seen!(all) } } } | for (@ok <- r) { if (ok) { GIFT } } }; proves
+          new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!(true) | seen!(all.set(me, note)) } else { r!(false) | seen!(all) } } } | for (@ok <- r) { if (ok) { GIFT } } }; skip
           new r in { for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { r!() | seen!(all.set(me, note)) } else { seen!(all) } } } | for (<- r) { GIFT } }; proves
           for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { try { settle!(me, true) | seen!(all.set(me, note)) } else { settle!(me, false) | seen!(all) } } }; skip
           GIFT | try { emit((0, note)) | retire() } else { Nil }; skip
@@ -35,11 +32,13 @@ class MarksTest {
           GIFT | for (@n, @log <- both) { if (n < 9) { try { both!(n + 1, log ++ [note]) } else { both!(n, log) } } else { retire() } }; skip
           GIFT | try { emit((0, note)) | retire() } else { retire() }; proves
           new r in { @"has"!(me, *r) | for (@false <- r) { GIFT | try { @"mark"!(me, (0, note)) } else { Nil } } }; skip
-          GIFT | try { @"log"!((0, note)) } else { Nil }; proves
+          GIFT | try { @"log"!((0, note)) } else { Nil }; skip
+          GIFT | try { emit((0, note)) | for (@=me, _ <- tickets) { Nil } } else { Nil }; skip
+          GIFT | for (@all <- seen) { @"mirror"!(all) | TRY }; skip
           GIFT | retire() | try { emit((0, note)) } else { Nil }; proves
           for (@p <- pot) { try { deposit(p, me) | emit((0, note)) | retire() } else { pot!(p) } }; proves
           GIFT | for (@all <- seen) { TRY }; proves
-          GIFT | for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { TRY } }; proves
+          GIFT | for (@all <- seen) { if (all.contains(me)) { seen!(all) } else { TRY } }; skip
           GIFT | try { rows!(me, (0, note)) } else { Nil }; proves
           for (@n, @log <- both) { if (n < 9) { GIFT | try { both!(n + 1, log ++ [note]) } else { both!(n + 1, log) } } else { both!(n, log) } }; proves
           for (@n, @log <- both) { if (n < 9) { GIFT | try { both!(n + 1, log ++ [note]) } else { both!(n, log) } } else { both!(n, log) } }; skip
@@ -76,42 +75,29 @@ class MarksTest {
       delimiter = ';',
       textBlock =
           """
-          book; has!(me, *r) | for (@false <- r) { GIFT | try { mark!(me, 100 / n) } else { Nil } }; skip
-          book; has!(me, *r) | for (@was <- r) { if (was == false) { GIFT | try { note!(100 / n) } else { Nil } } }; skip
-          book; has!(me, *r) | for (@was <- r) { last!(was) } | for (@false <- last) { GIFT | try { mark!(me, 100 / n) } else { Nil } }; skip
-          relay; has!(me, *r) | for (@false <- r) { GIFT | try { mark!(me, 100 / n) } else { Nil } }; skip
-          log; has!(me, *r) | for (@false <- r) { GIFT | try { mark!(me, 100 / n) } else { Nil } }; proves
-          book; has!(me, *r) | for (@false <- r) { GIFT | try { mark!(me, 100 / n) } else { mark!(me, 0) } }; proves
-          book; has!(me, *r) | for (@false <- r) { GIFT | mark!(me, 0) | try { emit(100 / n) } else { Nil } }; proves
-          book; has!(me, *r) | for (@false <- r) { try { GIFT | mark!(me, 100 / n) } else { Nil } }; proves
-          book; GIFT | try { mark!(me, 100 / n) } else { Nil }; proves
+          GIFT | try { mark!(me, 100 / n) } else { Nil }; skip
+          GIFT | try { note!(100 / n) } else { Nil }; skip
+          GIFT | try { handed!(100 / n) } else { Nil }; skip
+          GIFT | try { mark!(me, 100 / n) } else { mark!(me, 0) }; skip
+          GIFT | mark!(me, 0) | try { emit(100 / n) } else { Nil }; proves
+          GIFT | mark!(me, 0) | try { ret!(100 / n) } else { Nil }; proves
+          try { GIFT | handed!(100 / n) } else { Nil }; proves
           """)
-  void norDoesWhatItTellsAnotherProgram(String marker, String body, String verdict) {
-    String mark = "contract mark(@who: Address, @n: Int) =";
-    Map<String, String> files =
-        Map.of(
-            "book",
-            """
-            new has, mark, seen in { publish has | publish mark | seen!(Set()) |
-              contract has(@who: Address, ret) = { for (@all <<- seen) { ret!(all.contains(who)) } } |
-              %s { for (@all <- seen) { seen!(all.add(who)) } } }"""
-                .formatted(mark),
-            "relay",
-            "import mark from \"book\"\nnew pass in { publish pass as \"mark\" | %s { mark!(who, n) } }"
-                .formatted(mark.replace("mark", "pass")),
-            "log",
-            "new mark in { publish mark | %s { emit(who, n) } }".formatted(mark));
-    String source =
+  void norDoesWhatItTellsAnotherProgram(String body, String verdict) {
+    AbsencesTest.assertVerdict(
+        """
+        new has, mark, seen in { publish has | publish mark | seen!(Set()) |
+          contract has(@who: Address, ret) = { for (@all <<- seen) { new once in { ret!(all.contains(who), *once) |
+            for (@n <- once) { for (@now <- seen) { seen!(now.add(who)) } } } } } |
+          contract mark(@who: Address, @n: Int) = { for (@all <- seen) { seen!(all.add(who)) } } }""",
         """
         import has from "book"
-        import mark from "%s"
-        new claim, last, pot in { publish claim | pot!(draw(payer, 10000)) |
-          contract claim(@n: Int) = { let @me <- caller() in new r, note in {
-            contract note(@k: Int) = { mark!(me, k) } | %s } } }"""
-            .formatted(marker, body.replace("GIFT", GapsTest.GIFT));
-    Attempt attempt =
-        Prover.prove(source, Options.DEFAULT.withImports(Imports.fromSources(files::get)));
-    assertThat(attempt instanceof Unproved why ? why.message() : "proves").contains(verdict);
+        import mark from "book"
+        new claim, pot in { publish claim | pot!(draw(payer, 10000)) |
+          contract claim(@n: Int, ret) = { let @me <- caller() in new r, note in {
+            contract note(@k: Int) = { mark!(me, k) } | has!(me, *r) | for (@false, handed <- r) { %s } } } }"""
+            .formatted(body.replace("GIFT", GapsTest.GIFT)),
+        verdict);
   }
 
   @ParameterizedTest

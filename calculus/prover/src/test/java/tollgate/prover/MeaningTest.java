@@ -38,6 +38,11 @@ class MeaningTest {
             } |
             contract close() = { if (caller() == deployer()) retire() }
           }""",
+          "noted",
+          """
+          new save, pot in { publish save | pot!("", ()) |
+            upgradable<60> contract save(@parts: Nat, @money: Stack) keeps pot = {
+              for (@note: String, @all <- pot) { pot!(note, join(all, money)) } } }""",
           "splits",
           """
           new save in { publish save | contract save(@money: Stack) = {
@@ -159,7 +164,7 @@ class MeaningTest {
         .isEqualTo("proves");
     String upgrade =
         """
-        import save from "first"
+        import save from "noted"
         new payOut in {
           contract payOut(@note: String, @all) = { emit(%s) | deposit(all, deployer()) } |
           upgrade contract save(@parts, @money: Stack) keeps pot = {

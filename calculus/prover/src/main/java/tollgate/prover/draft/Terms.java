@@ -181,6 +181,19 @@ public final class Terms {
         .orElse(-1);
   }
 
+  /** {@code asDeployer(P)} runs {@code P}, and leaves the author's word for it in the bytes. */
+  public static Proc asDeployer(int at, Proc body) {
+    Expr deployer = new Expr.Apply(at, Op.DEPLOYER, List.of());
+    return new Proc.Match(at, deployer, List.of(new Proc.Case(Pattern.WILDCARD, body)));
+  }
+
+  public static boolean isAsDeployer(Proc proc) {
+    return proc instanceof Proc.Match match
+        && match.target() instanceof Expr.Apply target
+        && target.op() == Op.DEPLOYER
+        && patterns(match).equals(List.of(Pattern.WILDCARD));
+  }
+
   public static boolean isCaller(Expr expr) {
     return expr instanceof Expr.Apply apply && apply.op() == Op.CALLER;
   }

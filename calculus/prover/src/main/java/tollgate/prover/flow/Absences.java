@@ -36,12 +36,15 @@ public final class Absences {
     this.waits = new Waits(flow, routes, custody, triggers);
     this.sequels = new Sequels(flow, routes, custody, triggers);
     this.holders = new Holders(flow, routes, custody, sequels);
-    this.gaps = new Gaps(flow, routes, custody, triggers, holders, publishers);
+    this.gaps = new Gaps(flow, routes, custody, sequels, holders, publishers);
   }
 
   public static void check(Flow flow, Routes routes, Publishers publishers) {
+    // Plain Rholang may send and take as it likes: nothing of Tollgate's rests on it.
+    boolean hasStakes = flow.servesCallers() || routes.handleTokens();
     List<Flow.Listener> takers =
         flow.listeners.stream()
+            .filter(_ -> hasStakes)
             .filter(
                 it ->
                     flow.nesting().takers(it.receive()).stream().anyMatch(Proc.Receive::persistent))
@@ -51,13 +54,17 @@ public final class Absences {
     if (!takers.isEmpty() || !askers.isEmpty()) {
       Absences absences = new Absences(flow, routes, publishers);
       takers.forEach(absences::checkStandIn);
-      takers.stream()
-          .filter(it -> isKeyed(it.bind()) && absences.isALookUp(it.receive()))
-          .map(it -> routes.of(it.bind()))
-          .distinct()
-          .forEach(absences::checkLookUps);
+      takers.forEach(absences.gaps::checkKept);
       askers.forEach(absences.gaps::check);
     }
+  }
+
+  static boolean allowsLookUps(Flow flow, Routes routes, Route route) {
+    return route.listeners.isEmpty()
+        ? route.sends.stream().noneMatch(it -> flow.nesting().takers(it).isEmpty())
+        : (route.listeners.stream()
+                .anyMatch(it -> isKeyed(it.bind()) || it.receive().deadline() != null)
+            && !new Absences(flow, routes, Publishers.JUDGED).gaps.existIn(route));
   }
 
   static boolean isKeyed(Proc.Bind bind) {
@@ -83,8 +90,9 @@ public final class Absences {
 
   private void checkStandIn(Flow.Listener taker) {
     Route route = routes.of(taker.bind());
-    if (custody.turnsAt(taker.receive()).isEmpty()
-        && custody.isState(route)
+    if (custody.isState(route)
+        && !custody.isAnswer(route)
+        && holders.turnsAt(taker.receive()).isEmpty()
         && !merges(taker)
         && ((followsItsOwnEntry(taker) && (!joinsALongWait(taker) || !secondsOf(taker).isEmpty()))
             || (dropsASecond(taker) && followsASend(taker)))) {
@@ -168,35 +176,6 @@ public final class Absences {
   private boolean isAnswered(Proc.Bind bind, Proc.Receive wait) {
     Route route = routes.of(bind);
     return route.sends.isEmpty() && custody.at(wait).local().containsAll(route.channels);
-  }
-
-  /** A look-up that finds nothing waits for the next cut, and other calls go on meanwhile. */
-  private void checkLookUps(Route entries) {
-    List<Proc> owing = new ArrayList<>();
-    for (Flow.Listener taker : entries.listeners) {
-      List<Proc> branches = Terms.children(taker.receive());
-      owing.addAll(taker.bind().peek() ? List.of() : branches.subList(0, 1));
-      owing.addAll(isALookUp(taker.receive()) ? branches.subList(1, 2) : List.of());
-    }
-    for (Proc proc : sequels.of(owing, it -> sendsOn(it, entries))) {
-      if (proc instanceof Proc.Receive wait
-          && isALookUp(wait)
-          && sequels.of(wait).stream().anyMatch(it -> sendsAnother(it, entries, wait))) {
-        throw objection(
-            wait,
-            "while this waits, other calls may find an entry of `%s` missing which is in hand, or has yet to be added",
-            entries);
-      }
-    }
-  }
-
-  /** Whether a process sends an entry that is not the one which a wait looks for. */
-  private boolean sendsAnother(Proc proc, Route entries, Proc.Receive wait) {
-    return proc instanceof Proc.Send send
-        && routes.of(send) == entries
-        && wait.binds().stream()
-            .filter(it -> routes.of(it) == entries)
-            .allMatch(it -> custody.differ(it.patterns(), send.arguments(), true));
   }
 
   private boolean sendsOn(Proc proc, Route route) {

@@ -57,6 +57,8 @@ public final class Audit {
     CertainFaults.check(audit.flow, audit.routes, Route::builtShape, audit.parts::type);
     CallerFaults.check(audit.flow, audit.routes, Route::builtShape, audit.parts::type, publishers);
     Absences.check(audit.flow, audit.routes, publishers);
+    Handovers.check(audit.flow, audit.routes, Route::builtShape, audit.parts::type, publishers);
+    Deputies.check(audit.flow, audit.routes, audit.parts::type, publishers);
   }
 
   /** Objects to an upgrade that calls its first version for a stranger, under any import's name. */

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.prover.draft.Objection;
@@ -38,6 +39,7 @@ public final class CallerFaults {
   private final Stakes stakes;
   private final Hazards callers;
   private final Hazards others;
+  private final Hazards answers;
   private final Dealings dealings;
   private final Doubts doubts;
   private final Sizes sizes;
@@ -60,10 +62,11 @@ public final class CallerFaults {
     this.stakes = new Stakes(flow, routes, triggers, chances, custody, payouts);
     this.callers = new Hazards(flow, routes, shapes, entries);
     this.others = new Hazards(flow, routes, shapes, entries, entries::isOthers);
+    this.answers = new Hazards(flow, routes, shapes, entries, entries::isStrangers);
     this.dealings = new Dealings(flow, routes, entries, origins, publishers);
     this.doubts = new Doubts(flow, routes, others, origins);
     this.sizes = new Sizes(flow, entries, others, origins, triggers);
-    this.marks = new Marks(flow, routes, custody, triggers, payouts, publishers);
+    this.marks = new Marks(flow, routes, custody, triggers, payouts, choices);
     this.handlesTokens = routes.handleTokens();
     this.asksOthersToPay = payouts.areAskedFor();
   }
@@ -169,35 +172,30 @@ public final class CallerFaults {
       checkForLocks(proc, () -> dealings.of(proc), Dealings.ADVICE);
     }
     checkForLocks(proc, () -> sizes.of(proc, false).stream(), Sizes.ADVICE);
-    checkForLocks(proc, () -> doubts.of(proc), LOCK_ADVICE);
-    stakes
-        .barredAt(proc)
-        .ifPresent(
-            what ->
-                object(
-                    Stream.concat(
-                        doubts
-                            .ofSigns(proc)
-                            .filter(it -> !choices.choosesMoreThanAKey(it.cause(), proc)),
-                        doubts.of(proc).filter(it -> chances.picksByAnEntry(it.cause(), proc))),
-                    what,
-                    LOCK_ADVICE));
+    checkForLocks(proc, () -> doubts.of(proc).filter(it -> !isLeftToRanges(it, proc)), LOCK_ADVICE);
+    checkForLocks(
+        proc,
+        () -> answers.of(proc).stream().filter(it -> !dealings.picksATrustedName(it, proc)),
+        ADVICE);
+  }
+
+  /** A party's share may be multiplied by the time, if the {@link Ranges} find that it fits. */
+  private boolean isLeftToRanges(Hazards.Hazard doubt, Proc proc) {
+    return doubt.cause() instanceof Expr.Apply product
+        && product.op() == Op.MULTIPLY
+        && product.at() == doubt.at()
+        && choices.bearOn(product, proc);
   }
 
   private void checkForLocks(Proc proc, Supplier<Stream<Hazards.Hazard>> hazards, String advice) {
     stakes
         .barredAt(proc)
         .ifPresent(
-            what -> {
-              boolean isInHand = stakes.lockedAt(proc).isPresent();
-              object(
-                  hazards
-                      .get()
-                      .filter(it -> isInHand || chances.readsStateOrTime(it.cause(), proc))
-                      .filter(it -> chances.comesAgain(it.cause(), proc)),
-                  what,
-                  advice);
-            });
+            what ->
+                object(
+                    hazards.get().filter(it -> chances.comesAgain(it.cause(), proc)),
+                    what,
+                    advice));
   }
 
   private static void object(Stream<Hazards.Hazard> found, String held, String advice) {

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.Function;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Op;
-import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Shape;
 import tollgate.prover.draft.Nesting;
@@ -131,49 +130,11 @@ final class Chances {
 
   /** Whether a fault that a value causes would keep the state's tokens in for ever. */
   boolean comesAgain(Expr cause, Proc proc) {
-    return isOfTheStateAlone(cause, proc)
+    return !choices.canMend(cause, proc)
         || (Sizes.adds(flow, cause)
             && isOfTheStateAlone(((Expr.Apply) cause).operands().getFirst(), proc)
             && !Collections.disjoint(flow.values(cause), filled)
             && paysOutBeside((Expr.Apply) cause, proc));
-  }
-
-  /**
-   * Whether a value is made from the time or the program's own messages. An import may answer
-   * better.
-   */
-  boolean readsStateOrTime(Expr value, Proc proc) {
-    return flow.nesting().mentions(value, it -> isTheTime(it) || isFromOwnMessage(it, proc));
-  }
-
-  private static boolean isTheTime(Expr part) {
-    return part instanceof Expr.Apply it && (it.op() == Op.NOW || it.op() == Op.HEIGHT);
-  }
-
-  /** Whether it reads by an index, or by a fixed map's key, of which a party has just one. */
-  boolean picksByAnEntry(Expr cause, Proc proc) {
-    return flow.nesting().resolve(cause) instanceof Expr.Apply(_, Op op, List<Expr> operands)
-        && (op == Op.NTH || (op == Op.GET && flow.trust.isFixed(operands.getFirst())))
-        && readsStateOrTime(operands.getLast(), proc)
-        && operands.stream().noneMatch(it -> choices.choosesMoreThanAKey(it, proc));
-  }
-
-  private boolean isFromOwnMessage(Expr part, Proc proc) {
-    if (!(part instanceof Expr.Var(int variable))) {
-      return false;
-    }
-    for (Nesting.Step step : flow.nesting().around(proc)) {
-      if (step.around() instanceof Proc.Match match && binds(Terms.patterns(match), variable)) {
-        return !Terms.bound(match).contains(variable) && readsStateOrTime(match.target(), match);
-      }
-    }
-    return flow.nesting().takers(proc).stream()
-        .flatMap(it -> it.binds().stream())
-        .anyMatch(it -> binds(it.patterns(), variable) && !routes.of(it).sends.isEmpty());
-  }
-
-  private static boolean binds(List<Pattern> patterns, int variable) {
-    return patterns.stream().anyMatch(it -> Terms.binders(it).contains(variable));
   }
 
   /** Whether its path pays from the state, and it does more than replace an entry that was read. */

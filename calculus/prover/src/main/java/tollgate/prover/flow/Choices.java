@@ -26,22 +26,7 @@ final class Choices {
   /** Whether each send on a private route fills a field from its call. A loop's turns do. */
   private final SequencedMap<List<Object>, Boolean> passedOn = new LinkedHashMap<>();
 
-  /** Whether what goes round a loop of private calls may count as the call's on a mere guess. */
-  private final boolean keepsGuesses;
-
   Choices(Flow flow, Routes routes, Triggers triggers, Custody custody) {
-    this(flow, routes, triggers, custody, false);
-  }
-
-  /** For a check that is the stricter, the more a call brings. */
-  static Choices erringTowardsTheCall(
-      Flow flow, Routes routes, Triggers triggers, Custody custody) {
-    return new Choices(flow, routes, triggers, custody, true);
-  }
-
-  private Choices(
-      Flow flow, Routes routes, Triggers triggers, Custody custody, boolean keepsGuesses) {
-    this.keepsGuesses = keepsGuesses;
     this.flow = flow;
     this.nesting = flow.nesting();
     this.routes = routes;
@@ -52,6 +37,22 @@ final class Choices {
   /** Whether the call has any bearing on a value. */
   boolean bearOn(Expr value, Proc proc) {
     return bearOn(value, proc, false);
+  }
+
+  /**
+   * Whether another call could get past a fault that a value causes. For an index or a key, it must
+   * be a field as it came, into a collection that is fixed or that the call brings too.
+   */
+  boolean canMend(Expr cause, Proc proc) {
+    if (nesting.resolve(cause) instanceof Expr.Apply read && Part.isRead(read)) {
+      Expr whole = read.operands().getFirst();
+      Expr key = nesting.resolve(read.operands().get(1));
+      return choosesMoreThanAKey(whole, proc)
+          || (flow.trust.isFixed(whole)
+              && (key instanceof Expr.Var || flow.trust.isCaller(key))
+              && choosesMoreThanAKey(key, proc));
+    }
+    return choosesMoreThanAKey(cause, proc);
   }
 
   /** Whether it does more than pick an entry: a party has no other entry to turn to. */
@@ -106,7 +107,7 @@ final class Choices {
           !custody.isState(route)
               && route.sends.stream()
                   .allMatch(it -> bearOn(it.arguments().get(field), it, ignoresKeys));
-      if (!known && !keepsGuesses) {
+      if (!known) {
         // What was found since may rest on the assumption.
         List<List<Object>> since =
             passedOn.sequencedKeySet().reversed().stream()

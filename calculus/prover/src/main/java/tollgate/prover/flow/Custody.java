@@ -82,11 +82,14 @@ final class Custody {
     return state.contains(route);
   }
 
-  /** The state with no key that stays in hand beyond a process, and so keeps other calls out. */
-  List<Route> turnsAt(Proc proc) {
-    return at(proc).stillHeld().stream()
-        .filter(it -> isState(it) && it.binds().stream().noneMatch(Absences::isKeyed))
-        .toList();
+  /** Whether each receive is on a name of its own call's. One helper may answer on several. */
+  boolean isAnswer(Route route) {
+    return route.listeners.stream()
+        .allMatch(
+            it ->
+                at(it.receive()).local().containsAll(flow.values(it.bind().channel()))
+                    && flow.nesting().takers(it.receive()).stream()
+                        .anyMatch(Proc.Receive::persistent));
   }
 
   /** State does, and so does what is only peeked at. */

@@ -75,18 +75,6 @@ final class Doubts {
                         : Stream.empty()));
   }
 
-  /** Those of them that a number is negative, or a divisor 0. */
-  Stream<Hazard> ofSigns(Proc proc) {
-    return Stream.concat(
-        hazards.needsOf(proc).stream().flatMap(it -> ofItsSign(it, proc).stream()),
-        Terms.parts(proc).stream()
-            .flatMap(
-                it ->
-                    it instanceof Expr.Apply apply && divides(apply)
-                        ? of(apply, new Site(it, proc)).stream()
-                        : Stream.empty()));
-  }
-
   /** Only then does one operand alone decide whether it faults. */
   private static boolean divides(Expr.Apply apply) {
     return apply.op() == Op.DIVIDE || apply.op() == Op.REMAINDER;
@@ -354,11 +342,9 @@ final class Doubts {
       return !mayBeMissing(sequence);
     }
     Expr length = lengthOf(sequence.expr());
-    return numbers.isNatural(index)
+    return numbers.isNaturalForAllArguments(index)
         && (isMadeBelow(index.expr(), length)
-            || (isBelowAKnownLength(sequence, index)
-                && !mayBeMissing(sequence)
-                && numbers.isNaturalForAllArguments(index))
+            || (isBelowAKnownLength(sequence, index) && !mayBeMissing(sequence))
             || isPastAFirstItem(sequence.expr(), index.expr())
             || numbers.isBelow(index, it -> nesting.isSame(it, length), false));
   }

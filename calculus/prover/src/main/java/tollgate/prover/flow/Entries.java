@@ -68,6 +68,16 @@ final class Entries {
             && !(origin.field() == 0 && isUpgrades(origin)));
   }
 
+  /** The same, but for the state that its own versions share. */
+  boolean isStrangers(Value value) {
+    Flow.Listener taker = flow.listenerOf(value);
+    boolean mayBeKept =
+        taker == null
+            ? routes.all().stream().anyMatch(flow.successions()::isKept)
+            : flow.successions().isKept(routes.of(taker.bind()));
+    return isOthers(value) && !mayBeKept;
+  }
+
   boolean isCallers(Value value) {
     return isChosenEntry(value)
         || (value instanceof Value.Foreign(_, Value.Origin origin, _)

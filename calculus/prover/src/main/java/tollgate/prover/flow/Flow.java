@@ -343,6 +343,11 @@ public final class Flow {
         && published.contains(new Value.Name(variable));
   }
 
+  /** Whether it publishes a name, or takes over the calls on one. */
+  boolean servesCallers() {
+    return !published.isEmpty() || !successions().upgraded.isEmpty();
+  }
+
   boolean isImport(int variable) {
     return draft.imports().stream().anyMatch(it -> it.variable() == variable);
   }

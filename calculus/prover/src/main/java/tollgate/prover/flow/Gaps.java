@@ -1,132 +1,202 @@
 package tollgate.prover.flow;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.Stream;
+import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
+import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Holders.Holder;
 
 /**
- * Objects to an {@code else} that takes its message not to exist, and so adds it or pays, if it may
- * run in a gap: while a call has that message in hand, or has yet to add it.
+ * Objects to an {@code else} that may run in a gap: while a call has its message in hand, or has
+ * yet to add it. What the {@code else} does makes no difference, since even an answer would be
+ * wrong.
  *
  * <p>The machine holds the {@code else} of {@code until now()} for a call that is at work, but not
- * for one that waits. It holds a later deadline only for the first body of a receive whose own
- * {@code else} at once sends on its name. A gap does no harm if both sides hold one turn.
+ * for one that waits. A later deadline is held for neither.
  */
 final class Gaps {
   private static final String TIMEOUT_ADVICE =
-      "A timeout does not show that a message is missing. Write `until now()`, or keep the timeout and ask again with `until now()` in its `else`. To accept the risk, add --allow-faults.";
-
+      "A timeout does not show that a message is missing. Write `until now()`, or keep the timeout and let its `else` do nothing but ask again with `until now()`.";
   private static final String WAIT_ADVICE =
-      "Put the message back, or add it, before this wait, and take it again afterwards: a field can mark it as busy. Or wait only for state that is always there: have only variables in the pattern, and have each branch of all code that takes it put it back before any wait, or retire. An empty pot is `pot!(())`. A call that needs two entries takes a turn first, as all that use them must, and learns that one is missing as examples/large/registry.rho does. To accept the risk, add --allow-faults.";
+      "Put the message back, or add it, before this wait, and take it again afterwards: a field can mark it as busy. Or wait only for state that is never missing: it is sent where its name is made, each body that takes it puts it back or retires on every path, and the pattern has only variables. An empty pot is `pot!(())`. A call that needs two entries takes a turn first, as all that use them must: see examples/large/registry.rho.";
+  private static final String KEPT_ADVICE =
+      "Take a turn, and learn that an entry is missing by sending an empty one, as examples/large/registry.rho does. For a timeout, set a timer.";
 
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
   private final Sequels sequels;
-  private final Payouts payouts;
+  private final Publishers publishers;
   private final Holders holders;
-  private final Stalls stalls;
 
   Gaps(
       Flow flow,
       Routes routes,
       Custody custody,
-      Triggers triggers,
+      Sequels sequels,
       Holders holders,
       Publishers publishers) {
+    this.publishers = publishers;
+    this.sequels = sequels;
     this.flow = flow;
     this.routes = routes;
     this.custody = custody;
-    this.sequels = new Sequels(flow, routes, custody, triggers);
-    this.payouts = new Payouts(flow, routes, custody, triggers, publishers);
     this.holders = holders;
-    this.stalls = new Stalls(flow, routes, custody, triggers, sequels);
   }
 
   /** Checks one bind of a receive that has a deadline. */
   void check(Flow.Listener asker) {
     Route route = routes.of(asker.bind());
-    List<Proc> otherwise =
-        sequels.of(
-            Terms.children(asker.receive()).subList(1, 2), it -> holders.asksAgain(it, asker));
-    boolean adds = otherwise.stream().anyMatch(it -> adds(it, asker));
-    if (!custody.outlastsACall(route) || !(adds || otherwise.stream().anyMatch(this::pays))) {
+    int at = asker.receive().at();
+    boolean isKept = flow.successions().isKept(route);
+    if (!isKept && (!custody.outlastsACall(route) || custody.isAnswer(route))) {
       return;
     }
-    List<Holder> all = holders.of(route);
-    List<Holder> lenders =
-        all.stream().filter(it -> it.hasTaken() && leadsTo(it.owing(), asker)).toList();
+    if (firstVersionMay(false, route)) {
+      throw objection(
+          at,
+          "this `else` may run while another version waits with the message of `%s` in hand",
+          route,
+          KEPT_ADVICE);
+    }
     // A message that is used up by whoever finds it stands for nothing that lasts.
-    if (lenders.isEmpty() && route.binds().stream().noneMatch(Proc.Bind::peek)) {
-      return;
-    }
+    boolean lasts =
+        isKept || owing(asker).stream().anyMatch(it -> it.hasTaken() || isPeeked(route));
     if (Absences.isALookUp(flow, asker.receive())) {
-      all.forEach(it -> checkWaits(it, asker));
-    } else if ((adds ? all : lenders).stream().anyMatch(it -> outlasts(it, asker, adds))
-        || (adds && (asker.receive().binds().size() > 1 || !routes.isClosed(route)))) {
-      throw new Objection(
-          "caller-can-fault",
-          asker.receive().at(),
-          "this `else` %s, but its time may run out while another call has the message of `%s` in hand, or has yet to add it"
-              .formatted(adds ? "adds what its `for` waits for" : "pays", route.name()),
+      checkWaits(asker);
+    } else if (lasts && !holders.asksAgain(Terms.children(asker.receive()).getLast(), asker)) {
+      throw objection(
+          at,
+          "this time may run out while another call has the message of `%s` in hand, or has yet to add it",
+          route,
           TIMEOUT_ADVICE);
     }
   }
 
-  /** Whether a holder may keep the message past a later deadline. */
-  private boolean outlasts(Holder holder, Flow.Listener asker, boolean countsItsFirstBody) {
-    Route route = routes.of(asker.bind());
-    boolean isAwaited = fillsAtOnce(asker) && fillsAtOnce(holder.listener());
-    for (Proc proc : holder.owing()) {
-      Custody.Place place = custody.at(proc);
-      boolean isAGap =
-          holders.returns(proc, route)
-              ? countsItsFirstBody && !isAwaited && !sharesATurn(place.held(), asker)
-              : (proc instanceof Proc.Receive
-                      || proc instanceof Proc.Send
-                      || proc instanceof Proc.Eval)
-                  && !sharesATurn(place.stillHeld(), asker);
-      if (isAGap && leadsTo(holders.restOf(holder, proc), asker)) {
+  /** Checks a bind of an upgrade against the look-ups of its first version. */
+  void checkKept(Flow.Listener taker) {
+    if (firstVersionMay(true, routes.of(taker.bind()))) {
+      checkWaits(taker);
+    }
+  }
+
+  /** All versions must agree on whether a kept name may be looked up, so the first settles it. */
+  private boolean firstVersionMay(boolean lookUp, Route route) {
+    for (Value name : route.channels) {
+      Integer keeper = flow.successions().keeperOf(name);
+      if (keeper != null
+          && name instanceof Value.Foreign kept
+          && publishers.mayBe(
+              keeper, it -> it.allowsLookUps(kept.origin().field(), route.arity()) == lookUp)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean fillsAtOnce(Flow.Listener listener) {
-    List<Proc> first = new ArrayList<>();
-    Proc.Deadline deadline = listener.receive().deadline();
-    if (deadline != null && listener.receive().binds().size() == 1) {
-      Terms.forEachInActivation(deadline.otherwise(), first::add);
-    }
-    return leadsTo(first, listener);
+  private List<Holder> owing(Flow.Listener asker) {
+    return holders.of(routes.of(asker.bind())).stream()
+        .filter(it -> leadsTo(it.owing(), asker))
+        .toList();
   }
 
-  private void checkWaits(Holder holder, Flow.Listener asker) {
-    for (Proc proc : holder.owing()) {
-      if (mayStall(proc, holder)
-          && !sharesATurn(custody.at(proc).stillHeld(), asker)
-          && holders.restOf(holder, proc).stream().anyMatch(it -> isOwed(it, proc, asker))) {
-        throw new Objection(
-            "caller-can-fault",
-            proc instanceof Proc.Send timer ? timer.at() : ((Proc.Receive) proc).at(),
-            "while this waits, an `until now()` may find a message of `%s` missing which is in hand, or has yet to be added"
-                .formatted(routes.of(asker.bind()).name()),
-            WAIT_ADVICE);
+  private static boolean isPeeked(Route route) {
+    return route.binds().stream().anyMatch(Proc.Bind::peek);
+  }
+
+  boolean existIn(Route route) {
+    return route.listeners.stream().anyMatch(it -> firstGap(it).isPresent());
+  }
+
+  private void checkWaits(Flow.Listener asker) {
+    Proc wait = firstGap(asker).orElse(null);
+    if (wait != null) {
+      throw objection(
+          wait instanceof Proc.Send send ? send.at() : ((Proc.Receive) wait).at(),
+          "while this waits, an `until now()` may find a message of `%s` missing which is in hand, or has yet to be added",
+          routes.of(asker.bind()),
+          WAIT_ADVICE);
+    }
+  }
+
+  private Optional<Proc> firstGap(Flow.Listener asker) {
+    for (Holder holder : owing(asker)) {
+      for (Proc proc : holder.owing()) {
+        if (mayWait(proc)
+            && !sharesATurn(proc, asker)
+            && holders.restOf(holder, proc).stream().anyMatch(it -> isOwed(it, proc, asker))) {
+          return Optional.of(proc);
+        }
       }
     }
+    return Optional.empty();
   }
 
-  private boolean mayStall(Proc proc, Holder holder) {
-    Proc.Bind held = holder.listener().bind();
-    return stalls.mayStall(proc)
-        || (proc instanceof Proc.Receive wait
-            && stalls.dependsOnAnotherCall(wait, key -> holders.isAKeyOf(held, key, wait)));
+  private boolean mayWait(Proc proc) {
+    return switch (proc) {
+      case Proc.Receive wait ->
+          wait.deadline() != null
+              || wait.binds().stream().map(routes::of).distinct().count() < wait.binds().size()
+              || !wait.binds().stream().allMatch(this::isNeverMissing);
+      case Proc.Send send ->
+          send.timeMs() != null
+              || (sequels.setsOff(routes.of(send))
+                  && !isPeeked(routes.of(send))
+                  && !routes.of(send).receives().stream().allMatch(this::isReady));
+      default -> false;
+    };
+  }
+
+  /** Whether it needs one message, and listens from the moment that its name is made. */
+  private boolean isReady(Proc.Receive receive) {
+    return receive.binds().size() == 1
+        && flow.nesting().around(receive).stream()
+            .takeWhile(it -> !makes(it.around(), receive.binds().getFirst().channel()))
+            .noneMatch(Nesting.Step::leavesTheActivation);
+  }
+
+  private static boolean makes(Proc proc, Expr name) {
+    return proc instanceof Proc.New fresh && name.equals(new Expr.Var(fresh.slot()));
+  }
+
+  /** A direct debit's allowance and a stack in a collection are such state too. */
+  private boolean isNeverMissing(Proc.Bind bind) {
+    Route route = routes.of(bind);
+    return bind.patterns().stream().allMatch(Terms::matchesAll)
+        // In a built program a map's stack may also be a missing key's Nil.
+        && Flow.present(route.channels).stream().allMatch(it -> isFilledAtOnce(it, route))
+        && (isOneAnswer(bind)
+            || route.listeners.stream()
+                .allMatch(it -> it.bind().peek() || refills(it.receive().body().proc(), route)));
+  }
+
+  private boolean isOneAnswer(Proc.Bind bind) {
+    Route route = routes.of(bind);
+    return custody.isAnswer(route)
+        && route.binds().stream().filter(it -> it.channel().equals(bind.channel())).count() == 1;
+  }
+
+  private boolean isFilledAtOnce(Value name, Route route) {
+    return name instanceof Value.Name(int variable)
+        && !flow.isShared(name)
+        && flow.procs.stream()
+            .anyMatch(it -> makes(it, new Expr.Var(variable)) && refills(it, route));
+  }
+
+  /** Whether each path sends on a route or retires, by private calls at most, and with no wait. */
+  private boolean refills(Proc from, Route route) {
+    return sequels.isSure(
+        from,
+        it ->
+            it instanceof Proc.Retire
+                || (it instanceof Proc.Send send
+                    && routes.of(send) == route
+                    && send.timeMs() == null),
+        it -> it instanceof Proc.Receive || mayWait(it));
   }
 
   /** Whether a process sends the asker's message, other than one that a wait itself looks for. */
@@ -139,27 +209,24 @@ final class Gaps {
                 .anyMatch(it -> !custody.differ(it.patterns(), send.arguments(), true)));
   }
 
-  private boolean sharesATurn(Set<Route> held, Flow.Listener asker) {
-    return custody.turnsAt(asker.receive()).stream()
-        .anyMatch(it -> it != routes.of(asker.bind()) && held.contains(it));
-  }
-
-  /** Whether it sends the awaited message, and does not just put back another that is in hand. */
-  private boolean adds(Proc proc, Flow.Listener asker) {
-    return proc instanceof Proc.Send send
-        && holders.isFor(send, asker)
-        && !(custody.at(send).held().contains(routes.of(send))
-            && custody.differ(asker.bind().patterns(), send.arguments(), true));
-  }
-
-  private boolean pays(Proc proc) {
-    return payouts.asksForOne(proc)
-        || (payouts.givesAway(proc) && custody.at(proc).held().stream().anyMatch(custody::isState));
+  private boolean sharesATurn(Proc wait, Flow.Listener asker) {
+    return !flow.successions().isKept(routes.of(asker.bind()))
+        && holders.turnsAt(asker.receive()).stream()
+            .anyMatch(it -> it != routes.of(asker.bind()) && holders.turnsAt(wait).contains(it));
   }
 
   private boolean leadsTo(List<Proc> procs, Flow.Listener asker) {
     return procs.stream()
         .flatMap(it -> it instanceof Proc.Send send ? Stream.of(send) : custody.sentBy(it).stream())
         .anyMatch(it -> holders.isFor(it, asker));
+  }
+
+  private static Objection objection(int at, String how, Route route, String advice) {
+    return new Objection(
+        "caller-can-fault",
+        at,
+        how.replace("%s", route.name()),
+        advice
+            + " A service's tables need none of this: see docs/services.md. To accept the risk, add --allow-faults.");
   }
 }

@@ -9,8 +9,9 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
-import tollgate.kernel.Limits;
 import tollgate.kernel.Linear;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
@@ -18,6 +19,7 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.draft.Disassembly;
 import tollgate.prover.draft.Draft;
+import tollgate.prover.draft.Terms;
 
 /**
  * What passes between a finished program and others, besides the messages in its published types:
@@ -53,7 +55,9 @@ public final class Handouts {
 
   final boolean handlesTokens;
 
-  private final VerifiedProgram program;
+  private final Disassembly parts;
+  private final Flow flow;
+  private final Routes routes;
 
   /** Whether it may answer with another deployment's value, or let another answer for it. */
   boolean passesOn;
@@ -65,10 +69,9 @@ public final class Handouts {
   private final Supplier<Set<KeptField>> singleStacks;
 
   public Handouts(VerifiedProgram program) {
-    this.program = program;
-    Disassembly parts = new Disassembly(program);
-    Flow flow = Flow.of(parts.draft());
-    Routes routes = Routes.ofBuilt(flow);
+    parts = new Disassembly(program);
+    flow = Flow.of(parts.draft());
+    routes = Routes.ofBuilt(flow);
     hasPools =
         flow.uses(Op.STACK_JOIN) && flow.procs.stream().anyMatch(Proc.Split.class::isInstance);
     handlesTokens = routes.handleTokens();
@@ -125,12 +128,8 @@ public final class Handouts {
   private static Set<KeptField> singleStacks(Flow flow, Routes routes) {
     Homes homes = new Homes(flow, routes, Publishers.JUDGED);
     Set<KeptField> found = new HashSet<>();
-    for (Proc.Send send : flow.sends) {
-      boolean handsOver =
-          flow.values(send.channel()).stream()
-              .map(flow::listenerOf)
-              .anyMatch(it -> it != null && it.bind().patterns().size() == Limits.ARITY_MAX);
-      for (int i = 0; handsOver && i < send.arguments().size(); i++) {
+    for (Proc.Send send : flow.successions().handovers) {
+      for (int i = 0; i < send.arguments().size(); i++) {
         int name = i;
         for (Value kept : flow.values(send.arguments().get(i))) {
           for (Route route : routes.on(kept)) {
@@ -144,17 +143,65 @@ public final class Handouts {
     return found;
   }
 
+  /** The variables that stand in one place after {@code keeps}, in any of its contracts. */
+  private List<Integer> keptAt(int place) {
+    return flow.successions().handovers.stream()
+        .filter(it -> place < it.arguments().size())
+        .flatMap(it -> flow.values(it.arguments().get(place)).stream())
+        .flatMap(it -> it instanceof Value.Name(int name) ? Stream.of(name) : Stream.empty())
+        .toList();
+  }
+
+  /** Whether a kept name can bring such a message, which the upgrade may be the first to send. */
+  boolean keeps(int place, Shape taken, boolean isNew) {
+    Shape fields = new Shape(taken.fields(), Linear.ZERO);
+    return keptAt(place).isEmpty()
+        || keptAt(place).stream()
+            .filter(it -> parts.type(it).shape(taken.arity()).allowsReceive(fields))
+            .anyMatch(
+                name ->
+                    isNew
+                        || routes.onName(name).stream()
+                            .anyMatch(it -> it.arity() == taken.arity()));
+  }
+
+  /** Whether the messages of one length on a kept name are entries, with which it never waits. */
+  boolean allowsLookUps(int place, int arity) {
+    return keptAt(place).stream()
+        .flatMap(it -> routes.onName(it).stream())
+        .filter(it -> it.arity() == arity)
+        .allMatch(it -> Absences.allowsLookUps(flow, routes, it));
+  }
+
   boolean keepsSingleStacks(KeptField field) {
     return singleStacks.get().contains(field);
   }
 
-  /** Whether what one of two programs is told may bear on what the other answers. */
-  boolean mayShareState(Handouts other) {
-    return program.equals(other.program) || hasImports() || other.hasImports();
+  /**
+   * Whether a call on a published name of this type may come to {@code caller()}. A built program
+   * does not hold its imports' labels, so the type must tell the name.
+   */
+  boolean asksWhoCalls(ChannelType type) {
+    Sequels sequels =
+        new Sequels(
+            flow, routes, new Custody(flow, routes), new Triggers(flow, routes, _ -> false));
+    List<Proc> reached = new ArrayList<>();
+    receivesOn(type).forEach(it -> Terms.forEachProc(it, reached::add));
+    return sequels.of(reached, _ -> false).stream()
+        .flatMap(it -> Terms.parts(it).stream())
+        .anyMatch(Terms::isCaller);
   }
 
-  private boolean hasImports() {
-    return !program.program().header().imports().isEmpty();
+  /** Those on the published names of a type, or on all if none has just that type. */
+  private List<Proc.Receive> receivesOn(ChannelType type) {
+    List<Integer> all =
+        flow.draft.publications().stream().map(Draft.Publication::variable).toList();
+    List<Integer> typed = all.stream().filter(it -> parts.type(it).equals(type)).toList();
+    return (typed.isEmpty() ? all : typed)
+        .stream()
+            .flatMap(it -> routes.onName(it).stream())
+            .flatMap(it -> it.receives().stream())
+            .toList();
   }
 
   public boolean relays() {

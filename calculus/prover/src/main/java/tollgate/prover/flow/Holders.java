@@ -1,7 +1,10 @@
 package tollgate.prover.flow;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 import tollgate.prover.draft.Terms;
@@ -35,12 +38,36 @@ final class Holders {
       for (int i = it.bind().peek() ? 1 : 0; i < branches.size(); i++) {
         List<Proc> owing =
             sequels.of(
-                branches.subList(i, i + 1), next -> asksAgain(next, it) || returns(next, route));
+                branches.subList(i, i + 1),
+                next -> asksAgain(next, it) || returns(next, it.bind()));
         holders.add(
             new Holder(it, i == 0, owing.stream().filter(each -> !asksAgain(each, it)).toList()));
       }
     }
     return holders;
+  }
+
+  /** The single messages with no key that stay in hand beyond a process, and keep calls out. */
+  List<Route> turnsAt(Proc proc) {
+    return custody.at(proc).stillHeld().stream()
+        .filter(it -> custody.isState(it) && it.binds().stream().noneMatch(Absences::isKeyed))
+        .filter(it -> !custody.isAnswer(it) && isOneMessage(it))
+        .toList();
+  }
+
+  /** Whether all its sends follow a taking, but for one that runs once for each such name. */
+  private boolean isOneMessage(Route route) {
+    Set<Proc> after = Collections.newSetFromMap(new IdentityHashMap<>());
+    after.addAll(
+        sequels.of(route.receives().stream().map(it -> it.body().proc()).toList(), _ -> false));
+    List<Proc.Send> first = route.sends.stream().filter(it -> !after.contains(it)).toList();
+    return first.isEmpty() || (first.size() == 1 && runsOnce(first.getFirst()));
+  }
+
+  private boolean runsOnce(Proc.Send send) {
+    return !send.persistent()
+        && (custody.at(send).local().containsAll(flow.values(send.channel()))
+            || flow.nesting().takers(send).stream().noneMatch(Proc.Receive::persistent));
   }
 
   /** What follows a process, up to where the holder takes the message anew. */
@@ -74,10 +101,11 @@ final class Holders {
             one -> made.stream().anyMatch(it -> flow.nesting().isSame(one.expr(), it.expr())));
   }
 
-  /** Whether a process at once sends a route's message, and by no timer. */
-  boolean returns(Proc proc, Route route) {
+  /** Whether a process at once sends a bind's message, under its key and by no timer. */
+  private boolean returns(Proc proc, Proc.Bind bind) {
     return custody.sentBy(proc).stream()
-        .anyMatch(it -> routes.of(it) == route && it.timeMs() == null);
+        .filter(it -> routes.of(it) == routes.of(bind) && it.timeMs() == null)
+        .anyMatch(it -> !custody.differ(bind.patterns(), it.arguments(), false));
   }
 
   boolean isFor(Proc.Send send, Flow.Listener asker) {

@@ -95,7 +95,7 @@ public final class LostCallers {
     flow.procs.forEach(this::checkTest);
     paths.needed.forEach(this::checkWorker);
     paths.carrying.stream().flatMap(it -> it.sends.stream()).forEach(this::checkQuoted);
-    Triggers unchecked = new Triggers(flow, paths.routes, flow.trust::checksItsCaller);
+    Triggers unchecked = new Triggers(flow, paths.routes, flow.trust::speaksForTheDeployer);
     for (Proc.Send send : Stream.concat(paths.ownCalls.stream(), callsOnPredecessor()).toList()) {
       if (!paths.isRecursion(send) && unchecked.isForOthers(send)) {
         throw new Objection(

@@ -1,35 +1,36 @@
 package tollgate.prover.flow;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
+import tollgate.kernel.Op;
 import tollgate.kernel.Pattern;
 import tollgate.kernel.Proc;
 import tollgate.kernel.Sort;
 import tollgate.prover.draft.Objection;
+import tollgate.prover.draft.Terms;
 
 /**
  * Objects to a {@code try} that can skip the mark of a payment: its call pays whichever branch
- * runs, the two leave different state, here or in another program, and that difference has a say in
- * a payment. A log has none. A retirement has a say in all.
+ * runs, and the two do not send the same. Any message is taken for a mark, but for a reply to the
+ * caller and a log.
  */
 final class Marks {
   private static final String ADVICE =
-      "Pay and record in one activation, by a join, with the payment inside the `try`. Keep a log that may be skipped in a field of its own, which no test before a payment reads. Put `retire()`, or a call that records the payment elsewhere, outside the `try`, with values that cannot make it fault. To accept the risk, add --allow-faults.";
+      "Pay and record in one activation, by a join, with the payment inside the `try`. Or put the record outside the `try`, with values that cannot make it fault. What may be skipped is an `emit`, a reply to the caller, or a log in a private field that the program only adds to or emits. A service's call takes effect whole: see docs/services.md. To accept the risk, add --allow-faults.";
 
   private final Flow flow;
   private final Routes routes;
   private final Custody custody;
   private final Sequels sequels;
   private final Payouts payouts;
-  private final Publishers publishers;
-  private final IdentityHashMap<Proc, Boolean> credits = new IdentityHashMap<>();
+  private final Choices choices;
 
   Marks(
       Flow flow,
@@ -37,8 +38,8 @@ final class Marks {
       Custody custody,
       Triggers triggers,
       Payouts payouts,
-      Publishers publishers) {
-    this.publishers = publishers;
+      Choices choices) {
+    this.choices = choices;
     this.sequels = new Sequels(flow, routes, custody, triggers);
     this.payouts = payouts;
     this.flow = flow;
@@ -47,110 +48,110 @@ final class Marks {
   }
 
   void check(Proc.Try choice) {
-    List<Proc> tried = sequels.of(choice.attempt());
-    List<Proc> instead = sequels.of(choice.otherwise());
-    if (!paysBeside(choice, tried, instead) && !paysInBoth(choice, tried)) {
-      return;
-    }
-    Influence skipped = new Influence(flow, routes, custody);
-    for (Proc.Send send : sendsIn(tried)) {
-      List<Proc.Send> twins = twinsOf(send, instead);
-      changedBy(send)
-          .filter(i -> twins.stream().noneMatch(it -> agree(send, it, i)))
-          .forEach(i -> skipped.add(routes.of(send), i));
-    }
-    if (skipsARetirement(choice, tried)
-        || Stream.of(skipped.tests(), receivesOfOneOnly(tried, instead), questions(tried, instead))
-            .flatMap(it -> it)
-            .flatMap(test -> sequels.of(test).stream())
-            .anyMatch(it -> it instanceof Proc.Retire || pays(it))) {
+    if (!isANotice(choice.attempt())
+        && (doesMore(choice.attempt(), choice.otherwise())
+            || doesMore(choice.otherwise(), choice.attempt()))
+        && (paysBeside(choice) || paysInBoth(choice))) {
       throw new Objection(
           "caller-can-fault",
           choice.at(),
-          "a caller can have this `try` skip a change to the state, while the call's payment stands, and be paid again: a payment depends on that state",
+          "a caller can have this `try` skip a message or `retire()` while the call's payment stands, and so be paid again",
           ADVICE);
     }
   }
 
-  private boolean skipsARetirement(Proc.Try choice, List<Proc> tried) {
-    return tried.stream().anyMatch(Proc.Retire.class::isInstance)
-        && !sequels.isSure(choice.otherwise(), Proc.Retire.class::isInstance);
+  /** A lone send of stacks and fixed values can be failed only by the program that gets it. */
+  private boolean isANotice(Proc attempt) {
+    if (attempt instanceof Proc.Par par && par.parts().size() == 1) {
+      return isANotice(par.parts().getFirst());
+    }
+    return attempt instanceof Proc.Send send
+        && !choices.bearOn(send.channel(), send)
+        && Proc.operandsOf(send).stream().skip(1).allMatch(this::isFixedOrAStack);
   }
 
-  /** The calls to a program that only the attempt tells something, and what its answers decide. */
-  private Stream<Proc> questions(List<Proc> tried, List<Proc> instead) {
-    List<Proc.Send> told =
-        sendsIn(tried).stream()
-            .filter(it -> callsOut(it) && twinsOf(it, instead).isEmpty())
-            .toList();
-    return flow.sends.stream()
-        .filter(it -> callsOut(it) && told.stream().anyMatch(mark -> mayLearnOf(mark, it)))
-        .flatMap(it -> Stream.concat(Stream.of(it), decidedByTheAnswerTo(it)));
+  private boolean isFixedOrAStack(Expr value) {
+    return flow.trust.isFixed(value)
+        || (value instanceof Expr.Var(int variable) && routes.isStack(variable))
+        || (value instanceof Expr.Apply empty && empty.op() == Op.STACK_EMPTY);
   }
 
-  /** On an import or an open name. */
-  private boolean callsOut(Proc.Send send) {
-    return importOf(send) != null || flow.trust.isFixed(send.channel());
+  private boolean doesMore(Proc branch, Proc other) {
+    List<Proc> all = new ArrayList<>();
+    Terms.forEachProc(branch, all::add);
+    return all.stream()
+        .anyMatch(
+            proc ->
+                switch (proc) {
+                  case Proc.Send send ->
+                      mayMark(send) && !sequels.isSure(other, it -> agree(send, it));
+                  case Proc.Retire _ -> !sequels.isSure(other, Proc.Retire.class::isInstance);
+                  case Proc.Receive wait -> !wait.binds().stream().allMatch(Proc.Bind::peek);
+                  case Proc.Eval _ -> true;
+                  default -> false;
+                });
   }
 
-  private @Nullable Integer importOf(Proc.Send send) {
-    return flow.values(send.channel()).stream()
-        .flatMap(it -> it instanceof Value.Name(int name) ? Stream.of(name) : Stream.empty())
-        .filter(flow::isImport)
-        .findFirst()
-        .orElse(null);
+  private boolean mayMark(Proc.Send send) {
+    Route route = routes.of(send);
+    if (route.listeners.isEmpty()) {
+      return !routes.isClosed(route) && !choices.choosesMoreThanAKey(send.channel(), send);
+    }
+    // Tokens that are only put by pay no more than themselves.
+    return !routes.isClosed(route)
+        || !route.sorts.equals(List.of(Sort.Basic.STACK))
+        || !custody.at(send).held().contains(route);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-  private boolean mayLearnOf(Proc.Send mark, Proc.Send question) {
-    Integer told = importOf(mark);
-    Integer asked = importOf(question);
-    return mark != question
-        && (told == null
-            || asked == null
-            || publishers.mayBe(told, one -> publishers.mayBe(asked, one::mayShareState)));
+  private boolean agree(Proc.Send one, Proc proc) {
+    Route route = routes.of(one);
+    return proc instanceof Proc.Send other
+        && routes.of(other) == route
+        && IntStream.range(0, route.arity())
+            .allMatch(
+                i ->
+                    decidesNothing(route, i)
+                        || isAlike(one.arguments().get(i), other.arguments().get(i)));
   }
 
-  private Stream<Proc> decidedByTheAnswerTo(Proc.Send question) {
-    List<Route> answers =
-        flow.within(question.arguments()).stream().flatMap(it -> routes.on(it).stream()).toList();
-    Influence answered = new Influence(flow, routes, custody);
-    answers.forEach(it -> IntStream.range(0, it.arity()).forEach(i -> answered.add(it, i)));
-    return Stream.concat(answers.stream().flatMap(it -> it.receives().stream()), answered.tests());
+  private boolean decidesNothing(Route route, int field) {
+    return route.sort(field) == Sort.Basic.STACK || isALog(route, field, new HashSet<>());
   }
 
-  /** Those of the entries that one branch sends, and the other does not. */
-  private Stream<Proc> receivesOfOneOnly(List<Proc> tried, List<Proc> instead) {
-    return Stream.concat(
-            sendsIn(tried).stream().filter(it -> twinsOf(it, instead).isEmpty()),
-            sendsIn(instead).stream().filter(it -> twinsOf(it, tried).isEmpty()))
-        .filter(payouts::isARecord)
-        .map(routes::of)
-        .flatMap(
-            route ->
-                // An entry with tokens pays only those, and once. That it is missing may pay more.
-                route.receives().stream()
-                    .filter(
-                        it -> it.deadline() != null || !route.sorts.contains(Sort.Basic.STACK)));
+  /** Whether a private field is read only to be emitted, or to be put in such a field again. */
+  private boolean isALog(Route route, int field, Set<Pattern> seen) {
+    return routes.isClosed(route)
+        && route.binds().stream().allMatch(it -> isALog(it.patterns().get(field), seen));
   }
 
-  private static List<Proc.Send> sendsIn(List<Proc> procs) {
-    return procs.stream().filter(Proc.Send.class::isInstance).map(Proc.Send.class::cast).toList();
+  private boolean isALog(Pattern pattern, Set<Pattern> seen) {
+    if (!(pattern instanceof Pattern.Bind(int variable)) || !seen.add(pattern)) {
+      return Terms.matchesAll(pattern);
+    }
+    return flow.procs.stream()
+        .filter(it -> Terms.uses(it).contains(variable))
+        .allMatch(it -> onlyLogs(it, new Expr.Var(variable), seen));
   }
 
-  private List<Proc.Send> twinsOf(Proc.Send send, List<Proc> procs) {
-    return sendsIn(procs).stream().filter(it -> routes.of(it) == routes.of(send)).toList();
-  }
-
-  private boolean agree(Proc.Send one, Proc.Send other, int field) {
-    return isAlike(one.arguments().get(field), other.arguments().get(field));
+  private boolean onlyLogs(Proc proc, Expr log, Set<Pattern> seen) {
+    Predicate<Expr> reads = it -> flow.nesting().mentions(it, log::equals);
+    return switch (proc) {
+      case Proc.Emit _ -> true;
+      case Proc.Match let -> Terms.patterns(let).stream().allMatch(it -> isALog(it, seen));
+      case Proc.Send send ->
+          send.timeMs() == null
+              && !reads.test(send.channel())
+              && IntStream.range(0, send.arguments().size())
+                  .filter(i -> reads.test(send.arguments().get(i)))
+                  .allMatch(i -> isALog(routes.of(send), i, seen));
+      default -> false;
+    };
   }
 
   /** A payment that only a branch can set off is that branch's. */
-  private boolean paysBeside(Proc.Try choice, List<Proc> tried, List<Proc> instead) {
+  private boolean paysBeside(Proc.Try choice) {
     Set<Proc> inside = Collections.newSetFromMap(new IdentityHashMap<>());
-    inside.addAll(tried);
-    inside.addAll(instead);
+    inside.addAll(sequels.of(choice));
     Predicate<Route> isItsSignal =
         it -> !custody.outlastsACall(it) && !it.sends.isEmpty() && inside.containsAll(it.sends);
     Predicate<Proc> awaitsIt =
@@ -158,27 +159,17 @@ final class Marks {
             it instanceof Proc.Receive wait
                 && wait.deadline() == null
                 && wait.binds().stream().map(routes::of).anyMatch(isItsSignal);
-    return sequels.beside(choice, awaitsIt).stream().anyMatch(this::pays);
+    List<Proc> beside = sequels.beside(choice, awaitsIt);
+    return beside.stream().anyMatch(it -> payouts.givesAway(it) || payouts.asksForOne(it))
+        || (beside.stream().anyMatch(this::mayCredit)
+            && flow.procs.stream().anyMatch(payouts::givesAway));
   }
 
-  /** The {@code else} may pay the same party, unless it tells a private contract otherwise. */
-  private boolean paysInBoth(Proc.Try choice, List<Proc> tried) {
-    return sequels
-        .of(
-            List.of(choice.otherwise()),
-            it -> it instanceof Proc.Send send && tellsOtherwise(send, twinsOf(send, tried)))
-        .stream()
+  private boolean paysInBoth(Proc.Try choice) {
+    List<Proc> tried = sequels.of(choice.attempt());
+    return sequels.of(choice.otherwise()).stream()
         .filter(it -> payouts.isOne(it) && payouts.givesAway(it))
         .anyMatch(one -> tried.stream().anyMatch(it -> haveOnePayee(one, it)));
-  }
-
-  /** Whether a send differs from its twins in a field that its receiver tests before a payout. */
-  private boolean tellsOtherwise(Proc.Send send, List<Proc.Send> twins) {
-    Influence told = new Influence(flow, routes, custody);
-    changedBy(send)
-        .filter(i -> twins.stream().noneMatch(it -> agree(send, it, i)))
-        .forEach(i -> told.addAsStored(routes.of(send), i));
-    return told.tests().anyMatch(it -> sequels.of(it).stream().anyMatch(this::paysOut));
   }
 
   private boolean haveOnePayee(Proc one, Proc other) {
@@ -202,11 +193,15 @@ final class Marks {
         && IntStream.range(0, some.size()).allMatch(i -> isAlike(some.get(i), others.get(i)));
   }
 
-  /** The fields that are no stack, and are not put back as they were taken. */
-  private IntStream changedBy(Proc.Send send) {
+  /** Whether it changes the state, or makes a new entry of the program's tokens. */
+  private boolean mayCredit(Proc proc) {
+    if (!(proc instanceof Proc.Send send) || !payouts.isARecord(send)) {
+      return false;
+    }
     Route route = routes.of(send);
-    return IntStream.range(0, route.arity())
-        .filter(i -> route.sort(i) != Sort.Basic.STACK && !isPutBack(send, i));
+    return (!custody.at(send).held().contains(route) && payouts.movesOthers(send))
+        || IntStream.range(0, route.arity())
+            .anyMatch(i -> !isPutBack(send, i) && !decidesNothing(route, i));
   }
 
   private boolean isPutBack(Proc.Send send, int field) {
@@ -215,23 +210,5 @@ final class Marks {
     return routes.of(send).binds().stream()
         .filter(it -> !(it.patterns().get(field) instanceof Pattern.Literal))
         .anyMatch(it -> custody.isAsTaken(sent, it, field));
-  }
-
-  private boolean paysOut(Proc proc) {
-    return payouts.givesAway(proc) || payouts.asksForOne(proc);
-  }
-
-  private boolean pays(Proc proc) {
-    return paysOut(proc)
-        || (payouts.isARecord(proc)
-            && credits.computeIfAbsent(proc, _ -> isACredit((Proc.Send) proc)));
-  }
-
-  /** Whether it makes a new entry of the program's tokens, or writes what decides a payment. */
-  private boolean isACredit(Proc.Send send) {
-    Influence written = new Influence(flow, routes, custody);
-    changedBy(send).forEach(i -> written.add(routes.of(send), i));
-    return (!custody.at(send).held().contains(routes.of(send)) && payouts.movesOthers(send))
-        || written.tests().flatMap(it -> sequels.of(it).stream()).anyMatch(payouts::givesAway);
   }
 }

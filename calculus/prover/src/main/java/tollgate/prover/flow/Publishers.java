@@ -9,4 +9,9 @@ public interface Publishers {
 
   /** Whether the publisher of an import's variable may pass a test. */
   boolean mayBe(int imported, Predicate<Handouts> test);
+
+  /** Whether it is known, and passes. */
+  default boolean is(int imported, Predicate<Handouts> test) {
+    return mayBe(imported, test) && !mayBe(imported, test.negate());
+  }
 }

@@ -10,12 +10,12 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Hazards.Hazard;
@@ -58,9 +58,8 @@ final class Ranges {
 
   private final IdentityHashMap<Expr, Boolean> naturals = new IdentityHashMap<>();
 
-  private final IdentityHashMap<Expr, BigInteger> turnovers = new IdentityHashMap<>();
-
-  private @Nullable Turnover turnover;
+  /** The terms of the totals that nothing lowers or starts afresh. */
+  private final Set<Expr> growing = Collections.newSetFromMap(new IdentityHashMap<>());
 
   Ranges(Flow flow, Routes routes, long supply, long nowMs) {
     this.flow = flow;
@@ -101,7 +100,16 @@ final class Ranges {
 
   /** The most tokens that pass a total's term. */
   BigInteger turnover(Site total) {
-    return turnovers.getOrDefault(total.expr(), supply());
+    boolean takesPayments =
+        routes.all().stream()
+            .anyMatch(
+                it ->
+                    it.sorts.contains(Sort.Basic.STACK)
+                        && !it.listeners.isEmpty()
+                        && !routes.isClosed(it));
+    return takesPayments && growing.contains(total.expr())
+        ? supply().multiply(Increments.CALLS_MAX)
+        : supply();
   }
 
   /**
@@ -119,12 +127,7 @@ final class Ranges {
                 .allMatch(
                     it -> terms.contains(it.expr()) || flow.nesting().takers(it.proc()).isEmpty());
     if (onlyGrows) {
-      turnover = turnover == null ? new Turnover(flow, routes, triggers, origins) : turnover;
-      BigInteger all =
-          turnover.waysOutPast(cycle).stream()
-              .map(it -> tokensIn(it).high().multiply(Increments.CALLS_MAX))
-              .reduce(supply(), BigInteger::add);
-      terms.forEach(it -> turnovers.put(it, all));
+      growing.addAll(terms);
     }
   }
 

@@ -51,13 +51,18 @@ final class Sequels {
 
   /** Whether each way through a process comes to one that passes a test, once its waits end. */
   boolean isSure(Proc from, Predicate<Proc> test) {
-    List<Proc> open = new ArrayList<>(of(List.of(from), test.or(Sequels::repeats)).reversed());
+    return isSure(from, test, Sequels::repeats);
+  }
+
+  /** The same, by no way that leads through a barred process. */
+  boolean isSure(Proc from, Predicate<Proc> test, Predicate<Proc> isBarred) {
+    List<Proc> open = new ArrayList<>(of(List.of(from), test.or(isBarred)).reversed());
     // A loop is taken to end, so it is sure if each way out of it is.
     Set<Proc> unsure = Collections.newSetFromMap(new IdentityHashMap<>());
     open.removeIf(it -> test.test(it) || Terms.isUnreachable(it));
     for (int before = -1; before < unsure.size(); ) {
       before = unsure.size();
-      open.stream().filter(it -> isUnsure(it, unsure)).forEach(unsure::add);
+      open.stream().filter(it -> isBarred.test(it) || isUnsure(it, unsure)).forEach(unsure::add);
     }
     return !unsure.contains(from);
   }
@@ -70,13 +75,10 @@ final class Sequels {
     List<Proc> next = next(proc);
     return switch (proc) {
       case Proc.Par _ -> unsure.containsAll(next);
-      case Proc.Receive _ when repeats(proc) -> true;
       case Proc.Send send
           when custody.outlastsACall(routes.of(send)) && !triggers.isCall(routes.of(send)) ->
           true;
-      case Proc.Match match
-          when Waits.asksForAValue(Terms.patterns(match)) && Terms.mayFindNoCase(match) ->
-          true;
+      case Proc.Match match when Terms.mayFindNoCase(match) -> true;
       default -> next.isEmpty() || next.stream().anyMatch(unsure::contains);
     };
   }
@@ -103,7 +105,7 @@ final class Sequels {
   }
 
   /** The processes that lead straight to a step's inner one, in the same call. */
-  List<Proc> before(Nesting.Step step) {
+  private List<Proc> before(Nesting.Step step) {
     if (step.quote() != null) {
       return flow.procs.stream()
           .filter(it -> it instanceof Proc.Eval eval && runs(eval, step.quote()))
@@ -134,7 +136,7 @@ final class Sequels {
     };
   }
 
-  private boolean setsOff(Route route) {
-    return !custody.isState(route) || triggers.isCall(route);
+  boolean setsOff(Route route) {
+    return !custody.isState(route) || custody.isAnswer(route) || triggers.isCall(route);
   }
 }

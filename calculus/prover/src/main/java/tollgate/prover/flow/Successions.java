@@ -2,10 +2,12 @@ package tollgate.prover.flow;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
@@ -19,6 +21,11 @@ import tollgate.prover.draft.Terms;
  * offers in the widest message to an import, and gets each call with the caller as a first field.
  */
 final class Successions {
+  /** The send by which it asks to succeed an import's contract. */
+  record Request(Proc.Send send, int imported) {}
+
+  final List<Request> requests = new ArrayList<>();
+
   /** The imports that are upgraded. */
   final List<Draft.Import> upgraded = new ArrayList<>();
 
@@ -29,11 +36,23 @@ final class Successions {
   /** The names that are handed over, with the import that each is kept by. */
   private final Map<Value, Integer> kept = new HashMap<>();
 
+  /** The sends by which its own upgradable contracts hand their names over. */
+  final List<Proc.Send> handovers = new ArrayList<>();
+
+  private final Set<Value> offered = new HashSet<>();
+
   Successions(Flow flow) {
     for (Proc.Send send : flow.sends) {
+      if (flow.values(send.channel()).stream()
+          .map(flow::listenerOf)
+          .anyMatch(it -> it != null && it.bind().patterns().size() == Limits.ARITY_MAX)) {
+        handovers.add(send);
+        offered.addAll(flow.within(send.arguments()));
+      }
       for (Draft.Import each : flow.draft.imports()) {
         if (send.arguments().size() == Limits.ARITY_MAX
             && send.channel().equals(new Expr.Var(each.variable()))) {
+          requests.add(new Request(send, each.variable()));
           flow.listeners.stream()
               .filter(it -> it.bind().channel().equals(send.arguments().getFirst()))
               .forEach(it -> note(it, each));
@@ -61,6 +80,11 @@ final class Successions {
   /** The variable that holds a successor's caller, if the receive is one. */
   @Nullable Integer callerOf(Proc.Receive receive) {
     return callers.get(receive);
+  }
+
+  /** Whether its name stands after `keeps`, in a first version or in an upgrade. */
+  boolean isKept(Route route) {
+    return route.channels.stream().anyMatch(it -> kept.containsKey(it) || offered.contains(it));
   }
 
   /** The import whose publisher handed over a route's name, if one did. */

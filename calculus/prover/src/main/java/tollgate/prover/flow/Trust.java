@@ -48,6 +48,11 @@ final class Trust {
     };
   }
 
+  /** Whether the source lets the code in a branch act in the deployer's name. */
+  boolean speaksForTheDeployer(Nesting.Step step) {
+    return Terms.isAsDeployer(step.around()) || checksItsCaller(step);
+  }
+
   /** Whether a branch is taken only for a caller whom the deployment itself has named. */
   boolean checksItsCaller(Nesting.Step step) {
     for (Nesting.Fact fact : flow.nesting().facts(step)) {

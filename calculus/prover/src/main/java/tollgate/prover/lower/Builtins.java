@@ -28,7 +28,7 @@ import tollgate.syntax.Proc.Split;
 
 /** Lowers what Tollgate adds to Rholang: its calls, stacks and signed terms. */
 final class Builtins {
-  private static final Set<String> EFFECTS = Set.of("deposit", "emit", "retire");
+  private static final Set<String> EFFECTS = Set.of("asDeployer", "deposit", "emit", "retire");
 
   private static final Map<String, Op> FACTS =
       Map.of(
@@ -64,6 +64,10 @@ final class Builtins {
     if (call.name().equals("retire")) {
       arguments(call, 0);
       return new Proc.Retire(at(call));
+    }
+    if (call.name().equals("asDeployer")) {
+      return Terms.asDeployer(
+          at(call), lowering.processes.lower(arguments(call, 1).getFirst(), scope));
     }
     if (call.name().equals("deposit")) {
       Expr stack = stack(arguments(call, 2).get(0), scope);

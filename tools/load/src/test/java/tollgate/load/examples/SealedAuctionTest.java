@@ -10,6 +10,8 @@ import static tollgate.load.examples.Exchange.wallet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.load.workload.Example;
 import tollgate.protocol.Receipt;
@@ -21,11 +23,14 @@ class SealedAuctionTest {
   private static final int CAT = 3;
 
   private final Exchange exchange = new Exchange();
-  private final Receipt auction =
-      exchange.run(
-          by(SELLER, Example.SEALED_AUCTION)
-              .arguments(
-                  "7", wallet(SELLER).address(), exchange.inMs(5_000), exchange.inMs(10_000)));
+  private final Receipt auction = open("7", 65_000);
+
+  private Receipt open(String lot, long closeInMs) {
+    return exchange.run(
+        by(SELLER, Example.SEALED_AUCTION)
+            .arguments(
+                lot, wallet(SELLER).address(), exchange.inMs(5_000), exchange.inMs(closeInMs)));
+  }
 
   @Test
   void theHighestOpenedBidPaysAndOneThatIsNotOpenedForfeitsATenth() {
@@ -36,10 +41,25 @@ class SealedAuctionTest {
     assertThat(reveal(ANN, 300)).containsExactly("(\"revealed\", \"7\", 300)");
     assertThat(reveal(BOB, 400)).containsExactly("(\"revealed\", \"7\", 400)");
 
-    assertThat(output(exchange.after(5_000))).containsExactly("(\"sold\", \"7\", 400)");
+    assertThat(output(exchange.after(60_000))).containsExactly("(\"sold\", \"7\", 400)");
     assertThat(IntStream.of(SELLER, ANN, BOB, CAT).mapToObj(exchange::gain))
         .containsExactly(490L, 0L, -400L, -90L);
     exchange.assertNothingLeftOf(auction);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, 5_000, 5_001, 64_999})
+  void anAuctionWithNoTimeToOpenABidTakesNone(long closeInMs) {
+    Receipt hasty = open("8", closeInMs);
+    assertThat(
+            exchange.outputOf(
+                by(ANN, Example.COMMIT)
+                    .arguments("8", digest(ANN, 300), 1_000L)
+                    .purse(wallet(ANN))
+                    .importing(nameOf(hasty, "commit/8"))))
+        .containsExactly("(\"this auction leaves no time to open a bid\", \"8\")");
+    exchange.after(70_000);
+    assertThat(IntStream.of(SELLER, ANN).mapToObj(exchange::gain)).containsOnly(0L);
   }
 
   @Test
@@ -63,7 +83,7 @@ class SealedAuctionTest {
     assertThat(output(exchange.after(1))).containsExactly("(\"no such bid\", \"7\")");
     assertThat(reveal(CAT, 900)).containsExactly("(\"not covered\", \"7\")");
 
-    assertThat(output(exchange.after(5_000))).containsExactly("(\"unsold\", \"7\")");
+    assertThat(output(exchange.after(60_000))).containsExactly("(\"unsold\", \"7\")");
     assertThat(IntStream.of(SELLER, ANN, BOB, CAT).mapToObj(exchange::gain))
         .containsExactly(194L, -100L, -5L, -89L);
     exchange.assertNothingLeftOf(auction);
@@ -78,7 +98,7 @@ class SealedAuctionTest {
     exchange.after(5_000);
     assertThat(reveal(ANN, 300)).containsExactly("(\"revealed\", \"7\", 300)");
     for (int cut = 0; cut < 10; cut++) {
-      exchange.after(5_000);
+      exchange.after(60_000);
     }
     assertThat(IntStream.of(SELLER, ANN, BOB).mapToObj(exchange::gain))
         .containsExactly(300L, -300L, 0L);
