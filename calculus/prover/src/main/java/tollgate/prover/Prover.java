@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import java.util.List;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Places;
 import tollgate.syntax.Parser;
@@ -26,6 +27,13 @@ public final class Prover {
               ? marked(proof, source, options)
               : attempt;
         });
+  }
+
+  /** The names of the parameters of a source that parses, which a look-up of its imports needs. */
+  public static List<String> parameterNames(String source) {
+    return ServiceParser.recognizes(source)
+        ? ServiceParser.parse(source).parameterNames()
+        : Parser.parse(source).parameters().stream().map(Source.Parameter::name).toList();
   }
 
   /** Proves the source again without the ledger's tolls, to see what they have added. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tollgate.compiler.Compilation;
 import tollgate.compiler.Diagnostic;
 import tollgate.compiler.ServiceCompiler;
@@ -89,10 +90,11 @@ final class ServiceProver {
   /** A file has the columns' names. The merge holds the service that is pinned to what it says. */
   private ServiceInterface resolve(ServiceImport wanted) throws ServiceImport.NotFoundException {
     String file = wanted.file();
-    if (file == null) {
+    String text = file == null ? null : read(file);
+    if (file == null || text == null) {
       return inLedger(wanted);
     }
-    return switch (compile(file)) {
+    return switch (compile(file, text)) {
       case Compilation.Failed failed ->
           throw new ServiceImport.NotFoundException(
               "the service has an error: " + file + ":" + unproved(failed.errors()), "");
@@ -115,16 +117,23 @@ final class ServiceProver {
     Optional<VerifiedProgram> found =
         reading.isEmpty() ? options.imports().publishers().apply(spec(wanted)) : Optional.empty();
     return found
-        .map(it -> it.program().service())
-        .map(ServiceInterface::of)
+        .map(VerifiedProgram::program)
+        .flatMap(
+            it ->
+                Optional.ofNullable(it.service())
+                    .map(service -> ServiceInterface.of(service, it.source())))
         .orElseThrow(
             () ->
-                new ServiceImport.NotFoundException(
-                    "no service is known to be published as \"" + wanted.label() + "\"",
-                    "Deploy it first, or name its source: `from \"file.rho\"`."));
+                wanted.file() != null
+                    ? new ServiceImport.NotFoundException(
+                        "cannot read a service in " + wanted.file(),
+                        "Its path starts from the importing file's folder.")
+                    : new ServiceImport.NotFoundException(
+                        "no service is known to be published as \"" + wanted.label() + "\"",
+                        "Deploy it first, or name its source: `from \"file.rho\"`."));
   }
 
-  private Compilation compile(String file) throws ServiceImport.NotFoundException {
+  private Compilation compile(String file, String text) throws ServiceImport.NotFoundException {
     if (reading.contains(file) || reading.size() == ServiceLimits.FOOTPRINT_MAX) {
       throw new ServiceImport.NotFoundException(
           "the imports go round in a circle, or too deep: " + reading,
@@ -132,7 +141,6 @@ final class ServiceProver {
     }
     Compilation known = files.get(file);
     if (known == null) {
-      String text = read(file);
       reading.add(file);
       known = ServiceCompiler.compile(text, this::resolve);
       reading.removeLast();
@@ -141,20 +149,11 @@ final class ServiceProver {
     return known;
   }
 
-  private String read(String file) throws ServiceImport.NotFoundException {
-    var unreadable =
-        new ServiceImport.NotFoundException(
-            "cannot read a service in " + file,
-            "Its path starts from the importing file's folder.");
+  private @Nullable String read(String file) {
     try {
-      return options
-          .imports()
-          .sources()
-          .apply(file)
-          .filter(ServiceParser::recognizes)
-          .orElseThrow(() -> unreadable);
+      return options.imports().sources().apply(file).filter(ServiceParser::recognizes).orElse(null);
     } catch (UncheckedIOException _) {
-      throw unreadable;
+      return null;
     }
   }
 }

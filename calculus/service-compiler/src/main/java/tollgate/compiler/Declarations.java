@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
+import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Limits;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
@@ -55,6 +56,12 @@ final class Declarations {
           parameter.type().at(),
           "an argument cannot hold tokens",
           "Declare `param amount: Nat` and `purse wallet`, and write `draw(wallet, amount)`.");
+    }
+    if (type.is(Kind.NAT) && LedgerParameter.isNamed(parameter.name().text())) {
+      throw Rejected.invalid(
+          parameter.name().at(),
+          "clients pass 0 for a parameter of this name if it is left out",
+          "Choose another name.");
     }
     boolean isInt = type.is(Kind.NAT) || type.is(Kind.INT);
     globals.parameters.put(parameter.name().text(), type);

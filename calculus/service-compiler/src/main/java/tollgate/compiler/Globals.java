@@ -30,6 +30,10 @@ final class Globals {
 
   boolean isService;
   boolean hasEnd;
+  boolean collects;
+
+  /** Where the service pays itself, or makes itself a home. */
+  final List<Position> ownPayments = new ArrayList<>();
 
   private final Map<String, Position> declared = new HashMap<>();
 

@@ -126,6 +126,18 @@ final class Lifecycle {
     return time.flatMap(latest -> heir.map(it -> new Service.Ending(latest, it, onEnd)));
   }
 
+  /** No key spends a service's address. Only `collect` and the end take what is paid there. */
+  void requireWayOut() {
+    for (Position at :
+        globals.hasEnd || globals.collects ? List.<Position>of() : globals.ownPayments) {
+      errors.report(
+          Rejected.stack(
+              at,
+              "tokens that go to `self()` would be locked, since this service neither ends nor collects",
+              "Name a person, such as the owner. Or take them back in some method: `pot = join(pot, collect(), self())`."));
+    }
+  }
+
   private Term.Given given(Node node, SourceType type) {
     Value value = new Body(globals, null, 0).expressions.value(node, type);
     Expressions.requireMatch(value.type(), type, node.at());

@@ -18,6 +18,12 @@ record MethodType(Signature signature, List<SourceType> parameters, SourceType r
     return signature.name();
   }
 
+  MethodType namedLike(MethodType other) {
+    return other.signature.withCost(signature.cost()).equals(signature)
+        ? new MethodType(signature, other.parameters, other.result)
+        : this;
+  }
+
   /** As another program assumes it. */
   MethodType exported() {
     List<SourceType> types = parameters.stream().map(SourceType::exported).toList();

@@ -39,17 +39,31 @@ public final class ServiceCompiler {
     return new ServiceCompiler(ServiceParser.parse(text), resolver).compile();
   }
 
+  /** The types of a source's methods, without their costs. They do not depend on its imports. */
+  static ServiceInterface declaredIn(String text) {
+    ServiceCompiler compiler =
+        new ServiceCompiler(ServiceParser.parse(text), _ -> new ServiceInterface(List.of()));
+    compiler.errors.passes(compiler::code);
+    return compiler.declared();
+  }
+
+  private ServiceInterface declared() {
+    return new ServiceInterface(
+        globals.methods.compiled.values().stream().map(Methods.Compiled::type).toList());
+  }
+
   private Compilation compile() {
     Optional<Direct> code = errors.attempt(this::code);
     if (errors.rejections() > 0) {
       return new Compilation.Failed(errors.inOrder());
     }
     try {
+      Program priced = Checker.price(new Program(header(), code.orElseThrow(), ""));
+      Service service = priced.service();
       return new Compilation.Compiled(
-          Checker.price(new Program(header(), code.orElseThrow(), "")),
+          priced,
           globals.imports.values().stream().map(ImportedService::source).toList(),
-          new ServiceInterface(
-              globals.methods.compiled.values().stream().map(Methods.Compiled::type).toList()));
+          service == null ? declared() : ServiceInterface.of(service, declared()));
     } catch (Refused refused) {
       return new Compilation.Failed(List.of(explained(refused.refusal())));
     }
@@ -95,6 +109,8 @@ public final class ServiceCompiler {
                     ChannelType.PLAIN)));
     globals.methods.compileAll();
     Service.Ending ending = lifecycle.ending(service).orElse(null);
+    Routine start = lifecycle.start(service);
+    lifecycle.requireWayOut();
     return direct(
         new Service(
             List.of(),
@@ -107,7 +123,7 @@ public final class ServiceCompiler {
             globals.methods.compiled.values().stream().map(Methods.Compiled::routine).toList(),
             ending,
             null),
-        lifecycle.start(service));
+        start);
   }
 
   private Declaration main() {

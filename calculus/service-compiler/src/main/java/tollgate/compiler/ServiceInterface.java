@@ -15,8 +15,16 @@ public final class ServiceInterface {
         .forEach(it -> methods.put(it.name(), it.exported()));
   }
 
-  /** From a program's bytes, where columns have no names. */
-  public static ServiceInterface of(Service service) {
-    return new ServiceInterface(service.published().stream().map(MethodType::of).toList());
+  /** From a program's bytes. Columns have the names in its source, where that has their types. */
+  public static ServiceInterface of(Service service, String source) {
+    return of(service, ServiceCompiler.declaredIn(source));
+  }
+
+  static ServiceInterface of(Service service, ServiceInterface written) {
+    ServiceInterface offers =
+        new ServiceInterface(service.published().stream().map(MethodType::of).toList());
+    offers.methods.replaceAll(
+        (name, method) -> method.namedLike(written.methods.getOrDefault(name, method)));
+    return offers;
   }
 }

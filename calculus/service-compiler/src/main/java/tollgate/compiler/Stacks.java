@@ -110,17 +110,25 @@ final class Stacks {
     Variable.Single first = place(0);
     Variable.Single second = place(1);
     SourceType type = Expressions.union(first.type(), second.type(), arguments.get(1).at());
-    Term home = body.expect(arguments.getLast(), SourceType.ADDRESS);
+    Term home = recipient();
     return unlessFrozen(
         first, type, apply(Primitive.JOIN, moved(first, 0), moved(second, 1), home));
   }
 
   private Value handOver() {
     Variable.Single stack = place(0);
-    Term address = body.expect(arguments.getLast(), SourceType.ADDRESS);
+    Term address = recipient();
     return call.name().equals("deposit")
         ? unlessFrozen(stack, SourceType.UNIT, apply(Primitive.DEPOSIT, moved(stack, 0), address))
         : unlessFrozen(stack, stack.type(), apply(Primitive.REHOME, moved(stack, 0), address));
+  }
+
+  private Term recipient() {
+    Term address = body.expect(arguments.getLast(), SourceType.ADDRESS);
+    if (address instanceof Term.Apply it && it.op() == Primitive.SELF) {
+      body.globals.ownPayments.add(arguments.getLast().at());
+    }
+    return address;
   }
 
   /** No one can freeze the token, so paying it never fails. */
@@ -164,6 +172,11 @@ final class Stacks {
   }
 
   private Value collect() {
+    if (!body.globals.isService) {
+      throw Rejected.invalid(
+          call.at(), "only a service has `collect`", "In a block, `draw` on a purse.");
+    }
+    body.globals.collects = true;
     Value asset = call.asset() == null ? Value.TOKEN : body.globals.types.asset(call.asset());
     return new Value(
         Terms.apply(call, Primitive.COLLECT, asset.term()), body.globals.types.stack(call.asset()));

@@ -10,4 +10,11 @@ import tollgate.syntax.SyntaxException;
  * @param skippedNames the names in text that did not parse, which may have declared them
  */
 public record ServiceSource(
-    List<Declaration> declarations, List<SyntaxException> errors, Set<String> skippedNames) {}
+    List<Declaration> declarations, List<SyntaxException> errors, Set<String> skippedNames) {
+  public List<String> parameterNames() {
+    return declarations.stream()
+        .filter(Declaration.Parameter.class::isInstance)
+        .map(it -> ((Declaration.Parameter) it).name().text())
+        .toList();
+  }
+}

@@ -12,6 +12,7 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Notation;
+import tollgate.kernel.Program;
 import tollgate.kernel.Sort;
 import tollgate.prover.Literals;
 
@@ -28,25 +29,52 @@ public final class Arguments {
   private Arguments() {}
 
   /** One value for each parameter. Names that the program does not have are left to the caller. */
-  public static List<Data> parse(Header header, Map<String, String> given, Addresses addresses)
+  public static List<Data> parse(Program program, Map<String, String> given, Addresses addresses)
       throws IOException {
     List<Data> values = new ArrayList<>();
-    for (Header.Parameter parameter : header.parameters()) {
+    for (Header.Parameter parameter : program.header().parameters()) {
       String text = given.get(parameter.name());
       if (text != null) {
-        values.add(parse(parameter, text, addresses));
+        values.add(parse(program, values.size(), text, addresses));
       } else if (LedgerParameter.is(parameter)) {
         values.add(LedgerParameter.LEFT_OUT);
       } else {
         throw Failure.usage(
             "the program needs --arg %s=<%s>"
-                .formatted(parameter.name(), Notation.of(parameter.sort())));
+                .formatted(parameter.name(), typeOf(program, values.size())));
       }
     }
     return values;
   }
 
-  static Data parse(Header.Parameter parameter, String text, Addresses addresses)
+  /** A parameter's sort, or its type in a service or a block. */
+  public static String typeOf(Program program, int parameter) {
+    return program.direct() == null
+        ? Notation.of(program.header().parameters().get(parameter).sort())
+        : program.direct().parameters().get(parameter).toString();
+  }
+
+  /** The parts of an argument that the program could take for an address. */
+  public static List<Data> payable(Program program, int parameter, Data value) {
+    return program.direct() == null
+        ? List.of(value)
+        : TypedArguments.addressesIn(value, program.direct().parameters().get(parameter)).toList();
+  }
+
+  static Data parse(Program program, int index, String text, Addresses addresses)
+      throws IOException {
+    Header.Parameter parameter = program.header().parameters().get(index);
+    try {
+      return program.direct() == null
+          ? parse(parameter, text, addresses)
+          : TypedArguments.parse(
+              parameter.name(), program.direct().parameters().get(index), text, addresses);
+    } catch (MalformedException e) {
+      throw Failure.of("bad-argument", "--arg " + parameter.name() + ": " + e.getMessage());
+    }
+  }
+
+  private static Data parse(Header.Parameter parameter, String text, Addresses addresses)
       throws IOException {
     if (parameter.sort() == Sort.Basic.TEXT) {
       return new Data.Text(text);
@@ -54,16 +82,12 @@ public final class Arguments {
     if (parameter.sort() == Sort.Basic.ADDRESS) {
       return new Data.Blob(Bytes.wrap(addresses.of(text.strip()).toBytes()));
     }
-    try {
-      Data value = Literals.parse(text);
-      if (parameter.sort().admits(value)) {
-        return value;
-      }
-      throw Failure.of(
-          "bad-argument",
-          "--arg " + parameter.name() + " must be of sort " + Notation.of(parameter.sort()));
-    } catch (MalformedException e) {
-      throw Failure.of("bad-argument", "--arg " + parameter.name() + ": " + e.getMessage());
+    Data value = Literals.parse(text);
+    if (parameter.sort().admits(value)) {
+      return value;
     }
+    throw Failure.of(
+        "bad-argument",
+        "--arg " + parameter.name() + " must be of sort " + Notation.of(parameter.sort()));
   }
 }

@@ -18,7 +18,7 @@ import tollgate.protocol.Purse;
 
 /** Who owns the purses of one deployment of {@code run}: development users, who all sign. */
 final class Cast {
-  private static final Pattern DEVELOPER = Pattern.compile("dev:(\\d{1,4})");
+  private static final Pattern DEVELOPER = Pattern.compile("dev:(\\d{1,5})");
 
   /** Users for purses that the command line does not assign start here. */
   private static final int FIRST_EXTRA_USER = 10_000;
@@ -45,7 +45,7 @@ final class Cast {
   private static int user(String reference) {
     Matcher matcher = DEVELOPER.matcher(reference);
     if (!matcher.matches()) {
-      throw Failure.usage("expected dev:N with N up to 9999, but found \"" + reference + "\"");
+      throw Failure.usage("expected dev:N with N up to 99999, but found \"" + reference + "\"");
     }
     return Integer.parseInt(matcher.group(1));
   }
@@ -66,6 +66,10 @@ final class Cast {
     }
     users.add(user);
     return DevelopmentPurses.key(user).publicKey();
+  }
+
+  List<String> references() {
+    return users.stream().map(it -> "dev:" + it).toList();
   }
 
   /** The payer first. */

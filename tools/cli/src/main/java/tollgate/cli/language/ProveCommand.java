@@ -22,6 +22,7 @@ import tollgate.cli.Failure;
 import tollgate.cli.Pairs;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Notation;
@@ -72,9 +73,13 @@ final class ProveCommand implements Action {
             : Inspection.lockups(instance);
     String fuel = Notation.of(program.fuel(), header);
     Map<String, String> parameters = new LinkedHashMap<>();
-    header.parameters().forEach(it -> parameters.put(it.name(), Notation.of(it.sort())));
+    header
+        .parameters()
+        .forEach(it -> parameters.put(it.name(), Arguments.typeOf(program, parameters.size())));
     Map<String, String> publishes = new LinkedHashMap<>();
-    header.publications().forEach(it -> publishes.put(label(it, header), Notation.of(it.type())));
+    header
+        .publications()
+        .forEach(it -> publishes.put(label(it, header), typeOf(it.type(), program)));
 
     List<String> lines = new ArrayList<>(explains ? explain(source, proof) : List.of());
     boolean isLeast = given.size() < parameters.size() && !program.fuel().terms().isEmpty();
@@ -85,9 +90,11 @@ final class ProveCommand implements Action {
     lines.add(row("purses", String.join(", ", header.purses())));
     header
         .imports()
-        .forEach(it -> lines.add(row("imports", it.name() + " " + Notation.of(it.type()))));
+        .forEach(it -> lines.add(row("imports", it.name() + " " + typeOf(it.type(), program))));
     publishes.forEach((label, type) -> lines.add(row("publishes", label + " " + type)));
     lines.addAll(Cautions.of(verified, lockups));
+    ServiceTerms terms = new ServiceTerms(program, null);
+    lines.addAll(terms.rows(name -> name));
 
     Map<String, @Nullable Object> json =
         Json.object(
@@ -113,8 +120,13 @@ final class ProveCommand implements Action {
             Inspection.upgradableImports(verified),
             "explanation",
             explains ? proof.explanation() : null);
+    json.putAll(terms.toJson());
     console.result(json, String.join("\n", lines));
     return OK;
+  }
+
+  private static String typeOf(ChannelType name, Program program) {
+    return program.direct() == null ? Notation.of(name) : "service";
   }
 
   private static String label(Header.Publication publication, Header header) {
@@ -133,7 +145,9 @@ final class ProveCommand implements Action {
       String text = unused.remove(parameter.name());
       // Every address weighs the same, and a bound cannot depend on which it is.
       values.add(
-          text == null ? empty(parameter) : Arguments.parse(parameter, text, _ -> Hash.ZERO));
+          text == null
+              ? empty(program.program(), values.size())
+              : Arguments.parse(program.program(), values.size(), text, _ -> Hash.ZERO));
     }
     if (!unused.isEmpty()) {
       throw Failure.usage(file + " has no parameter named " + unused.keySet());
@@ -148,8 +162,11 @@ final class ProveCommand implements Action {
     };
   }
 
-  private static Data empty(Header.Parameter parameter) {
-    Sort.Basic sort = parameter.sort();
+  private static Data empty(Program program, int parameter) {
+    if (program.direct() != null) {
+      return TypedArguments.blank(program.direct().parameters().get(parameter));
+    }
+    Sort.Basic sort = program.header().parameters().get(parameter).sort();
     return switch (sort) {
       case NAT, INT -> new Data.Int(0);
       case BOOL -> new Data.Bool(false);
@@ -173,6 +190,11 @@ final class ProveCommand implements Action {
         lines.add(String.format(Locale.ROOT, "%5d | %.120s", shown, text.get(shown - 1)));
       }
       lines.add("      |     = " + entry.what() + " " + entry.tokens());
+    }
+    if (proof.program().program().direct() != null) {
+      lines.add(
+          "Steps bound the fuel, room the deposit in units of 256 bytes, and work the ticks.\n");
+      return lines;
     }
     lines.add(
         "Steps are spent where they stand; tolls and reserves are spent by what they set off.");

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -68,11 +69,20 @@ final class RunCommand implements Action {
       description = "The time of the first cut (default 0). Each takes 50 ms.")
   long startMs;
 
+  @Option(
+      names = "--at",
+      paramLabel = "N=MS",
+      description = "Wait until this time before the Nth file. Timers that come due fire first.")
+  Map<Integer, Long> timesMs = new LinkedHashMap<>();
+
   @Mixin ProofOptions options;
   @Mixin TariffOptions storage;
 
   /** The purses of the genesis. */
   private final List<Hash> funded = new ArrayList<>(List.of(Cast.address("dev:0")));
+
+  /** The development users who have been named, by address. */
+  private final Map<Hash, String> users = new LinkedHashMap<>();
 
   private final Foresight foresight = new Foresight();
   private final List<String> extraUsers = new ArrayList<>();
@@ -83,6 +93,11 @@ final class RunCommand implements Action {
     if (startMs < 0 || startMs > Long.MAX_VALUE / 2) {
       throw Failure.usage("--start-ms is a time in milliseconds since 1970");
     }
+    timesMs.forEach(
+        (number, timeMs) -> {
+          Failure.checkRange("the file in --at", number, 1, files.size());
+          Failure.checkRange("the time in --at", timeMs, 0, Long.MAX_VALUE / 2);
+        });
     List<SourceFile> sources = new ArrayList<>();
     for (Path file : files) {
       sources.add(SourceFile.read(file));
@@ -102,7 +117,7 @@ final class RunCommand implements Action {
     }
     requireUsed("--arg ", arguments);
     requireUsed("--purse ", owners);
-    boolean isFinished = sandbox.fireTimers();
+    boolean isFinished = sandbox.fireTimers(Long.MAX_VALUE / 2);
     report(console, runs, sandbox, isFinished);
     boolean isClean =
         runs.stream().allMatch(it -> it.last().status() == Receipt.Status.EXECUTED)
@@ -144,6 +159,7 @@ final class RunCommand implements Action {
     Cast cast = new Cast(forFile("--purse ", owners, number, header.purses()), extraUsers);
     List<Purse> purses =
         header.purses().stream().map(it -> cast.purse(it, proof.program().hash())).toList();
+    cast.references().forEach(this::named);
     List<Hash> unfunded =
         purses.stream().map(Purse::address).filter(it -> !funded.contains(it)).distinct().toList();
     if (funded.addAll(unfunded)) {
@@ -151,7 +167,9 @@ final class RunCommand implements Action {
     }
     List<String> names = header.parameters().stream().map(Header.Parameter::name).toList();
     List<Data> values =
-        Arguments.parse(header, forFile("--arg ", arguments, number, names), Cast::address);
+        Arguments.parse(
+            proof.program().program(), forFile("--arg ", arguments, number, names), this::named);
+    waitFor(number, sandbox);
     Intent.Builder intent = sandbox.intent(proof.program()).arguments(values);
     cast.signers().forEach(key -> intent.signer(key.publicKey()));
     purses.forEach(intent::purse);
@@ -167,6 +185,36 @@ final class RunCommand implements Action {
               .pinned());
     }
     return Optional.of(sandbox.deploy(intent.build(), cast.signers(), proof.program()));
+  }
+
+  private Hash named(String reference) {
+    Hash address = Cast.address(reference);
+    users.putIfAbsent(address, reference);
+    return address;
+  }
+
+  private void waitFor(int number, Sandbox sandbox) {
+    Long timeMs = timesMs.get(number);
+    if (timeMs != null && !sandbox.waitUntil(timeMs)) {
+      throw Failure.usage(
+          "--at "
+              + number
+              + "="
+              + timeMs
+              + " cannot be kept: the clock is at "
+              + sandbox.timeMs()
+              + ". Each cut takes 50 ms");
+    }
+  }
+
+  /** What each user has gained or lost, with fuel and deposits. */
+  private Map<String, Long> changes(Sandbox sandbox) {
+    Map<String, Long> changes = new LinkedHashMap<>();
+    users.forEach(
+        (address, user) ->
+            changes.put(
+                user, sandbox.balance(address) - (funded.contains(address) ? Sandbox.BALANCE : 0)));
+    return changes;
   }
 
   private static boolean fits(ImportSpec spec, String label) {
@@ -217,6 +265,12 @@ final class RunCommand implements Action {
     if (!isFinished) {
       lines.add("stopped with timers left, after " + count(Sandbox.TIMERS_MAX) + " rounds of them");
     }
+    Map<String, Long> changes = changes(sandbox);
+    if (changes.size() > 1) {
+      changes.forEach(
+          (user, change) ->
+              lines.add(String.format(Locale.ROOT, "change %+,d for %s", change, user)));
+    }
     Supply supply = sandbox.checkpoint().supply();
     lines.add("state " + sandbox.checkpoint().stateRoot());
     lines.add(
@@ -228,11 +282,18 @@ final class RunCommand implements Action {
                 count(supply.spent())));
     console.result(
         Json.object(
-            "receipts", runs.stream().map(Shapes::of).toList(),
-            "followUps", sandbox.followUps().stream().map(Shapes::of).toList(),
-            "finished", isFinished,
-            "stateHash", sandbox.checkpoint().stateRoot(),
-            "supply", supply),
+            "receipts",
+            runs.stream().map(Shapes::of).toList(),
+            "followUps",
+            sandbox.followUps().stream().map(Shapes::of).toList(),
+            "finished",
+            isFinished,
+            "changes",
+            changes,
+            "stateHash",
+            sandbox.checkpoint().stateRoot(),
+            "supply",
+            supply),
         String.join("\n", lines));
   }
 }

@@ -100,13 +100,13 @@ final class Sandbox {
    *
    * @return false if it gave up with timers left
    */
-  boolean fireTimers() {
+  boolean fireTimers(long untilMs) {
     for (int i = 0; i <= TIMERS_MAX; i++) {
       while (hasCarriedWork) {
         cut(List.of());
       }
       OptionalLong dueMs = ledger.nextTimerMs();
-      if (dueMs.isEmpty() || dueMs.getAsLong() > Long.MAX_VALUE / 2) {
+      if (dueMs.isEmpty() || dueMs.getAsLong() > untilMs) {
         return true;
       }
       if (i < TIMERS_MAX) {
@@ -115,6 +115,23 @@ final class Sandbox {
       }
     }
     return false;
+  }
+
+  /** Makes that the time of the next cut, or soon after if timers fire. False if it cannot be. */
+  boolean waitUntil(long untilMs) {
+    if (untilMs < timeMs || !fireTimers(untilMs - 1)) {
+      return false;
+    }
+    timeMs = Math.max(timeMs, untilMs);
+    return true;
+  }
+
+  long timeMs() {
+    return timeMs;
+  }
+
+  long balance(Hash address) {
+    return ledger.balance(address);
   }
 
   /** Applies a cut, and returns the final receipt in it, if any. */

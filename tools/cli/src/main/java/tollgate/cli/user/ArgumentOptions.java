@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
@@ -15,7 +16,7 @@ import tollgate.client.Draft;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
-import tollgate.kernel.Notation;
+import tollgate.kernel.Program;
 import tollgate.kernel.Sort;
 import tollgate.schema.TextFile;
 
@@ -46,12 +47,13 @@ final class ArgumentOptions {
     return text;
   }
 
-  void addTo(Draft draft, Header header, Recipients recipients) throws IOException {
+  void addTo(Draft draft, Program program, Recipients recipients) throws IOException {
+    Header header = program.header();
     Map<String, String> given = given();
     List<String> declared = header.parameters().stream().map(Header.Parameter::name).toList();
     for (String name : given.keySet()) {
       if (!declared.contains(name) && !LedgerParameter.isNamed(name)) {
-        throw Failure.usage("there is no parameter " + name + ". " + list(header));
+        throw Failure.usage("there is no parameter " + name + ". " + list(program));
       }
     }
     List<String> missing =
@@ -60,27 +62,33 @@ final class ArgumentOptions {
             .map(it -> "--arg " + it.name() + "=VALUE")
             .toList();
     if (!missing.isEmpty()) {
-      throw Failure.usage("give " + String.join(" ", missing) + ". " + list(header));
+      throw Failure.usage("give " + String.join(" ", missing) + ". " + list(program));
     }
-    List<Data> values = Arguments.parse(header, given, recipients::address);
+    List<Data> values = Arguments.parse(program, given, recipients::address);
     for (int i = 0; i < values.size(); i++) {
       draft.argument(declared.get(i), values.get(i));
     }
   }
 
   /** An Address has been looked at already, as it was read. */
-  void showTo(PayableHex hex, Header header, List<Data> values) throws IOException {
+  void showTo(PayableHex hex, Program program, List<Data> values) throws IOException {
+    Header header = program.header();
     for (int i = 0; i < header.parameters().size(); i++) {
       Header.Parameter parameter = header.parameters().get(i);
       if (parameter.sort() != Sort.Basic.ADDRESS) {
-        hex.lookInArgument(values.get(i), given().getOrDefault(parameter.name(), ""));
+        hex.lookInArgument(
+            Arguments.payable(program, i, values.get(i)),
+            given().getOrDefault(parameter.name(), ""));
       }
     }
   }
 
-  static String list(Header header) {
+  static String list(Program program) {
+    List<Header.Parameter> parameters = program.header().parameters();
     List<String> each =
-        header.parameters().stream().map(it -> it.name() + ": " + Notation.of(it.sort())).toList();
+        IntStream.range(0, parameters.size())
+            .mapToObj(i -> parameters.get(i).name() + ": " + Arguments.typeOf(program, i))
+            .toList();
     return "The program takes " + (each.isEmpty() ? "no arguments" : String.join(", ", each));
   }
 

@@ -54,7 +54,7 @@ final class BuildCommand implements Action {
           json,
           String.join(
               "\n",
-              "Wrote " + out + ". " + ArgumentOptions.list(built.header()) + ".",
+              "Wrote " + out + ". " + ArgumentOptions.list(built.program().program()) + ".",
               row("program", built.program().hash()),
               row("purses", String.join(", ", built.header().purses())),
               row("fuel", json.get("fuel") + ", and the unwrapping")));

@@ -16,6 +16,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.Pairs;
 import tollgate.cli.language.Cautions;
+import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
@@ -71,6 +72,7 @@ final class DeployCommand implements Action {
           TollProbe.check(deployment, built.program(), target.session());
         }
         Cautions.of(call.program(), Inspection.lockups(call.instance())).forEach(console::progress);
+        ServiceTerms.of(call.instance()).rows(Shown::name).forEach(console::progress);
       }
       return signing.finish(deployment, party, console);
     }

@@ -8,10 +8,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tollgate.cli.Console;
 import tollgate.cli.language.Cautions;
+import tollgate.cli.language.ServiceTerms;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Data;
@@ -89,7 +92,7 @@ final class DeploymentFile {
     Intent intent = deployment.intent();
     List<PublicKey> awaited = deployment.awaitedSigners();
     List<Lockup> lockups = Inspection.lockups(call.instance());
-    Object json =
+    Map<String, @Nullable Object> json =
         Json.object(
             "id",
             deployment.id(),
@@ -117,6 +120,7 @@ final class DeploymentFile {
             intent.signers(),
             "awaited",
             awaited);
+    json.putAll(ServiceTerms.of(call.instance()).toJson());
     String next =
         awaited.isEmpty()
             ? "All have signed. Next: tollgate submit " + file
@@ -176,6 +180,7 @@ final class DeploymentFile {
           row("", "That is the file's word. To ask the network: tollgate submit FILE --dry-run"));
     }
     lines.addAll(Cautions.of(call.program(), lockups));
+    lines.addAll(ServiceTerms.of(call.instance()).rows(Shown::name));
     intent
         .signers()
         .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));

@@ -29,9 +29,8 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
+import tollgate.prover.Prover;
 import tollgate.schema.TextFile;
-import tollgate.syntax.Parser;
-import tollgate.syntax.Source;
 
 /** Proves a program against the names that are on a network, and pins the ones that it imports. */
 final class Linking {
@@ -75,7 +74,7 @@ final class Linking {
         throw Failure.of("bad-arguments", "the program has no import " + name);
       }
     }
-    arguments.addTo(draft, built.header(), recipients);
+    arguments.addTo(draft, built.program().program(), recipients);
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
       String[] given = publishers.getOrDefault(label.name(), "").split(BEFORE_PIN, 2);
@@ -101,7 +100,7 @@ final class Linking {
     boolean isLeftOut =
         program.source().isEmpty() && !file.toString().endsWith(BuiltProgram.EXTENSION);
     hex.lookInProgram(isLeftOut ? TextFile.read(file) : program.source());
-    arguments.showTo(hex, program.header(), call.instance().arguments());
+    arguments.showTo(hex, program, call.instance().arguments());
     return hex.found();
   }
 
@@ -130,10 +129,7 @@ final class Linking {
     if (spec.file() != null) {
       return Optional.empty();
     }
-    List<String> parameters =
-        Parser.parse(TextFile.read(file)).parameters().stream()
-            .map(Source.Parameter::name)
-            .toList();
+    List<String> parameters = Prover.parameterNames(TextFile.read(file));
     Name name = nameOf(BuiltProgram.Label.of(spec, parameters), caller);
     return Optional.of(published(name, target));
   }

@@ -36,7 +36,8 @@ final class PayableHex {
     List<Program> callees = imported.stream().flatMap(Optional::stream).toList();
     List<Outlets> all = Stream.concat(Stream.of(own), callees.stream().map(Outlets::of)).toList();
     boolean isOpenEnded =
-        callees.size() < imported.size()
+        program.direct() != null
+            || callees.size() < imported.size()
             || callees.stream().anyMatch(callee -> !callee.header().imports().isEmpty())
             || all.stream().anyMatch(Outlets::meetsStrangers);
     paysBytes = isOpenEnded || all.stream().anyMatch(Outlets::pays);
@@ -52,8 +53,8 @@ final class PayableHex {
     look(own.constants(), source.isEmpty() ? _ -> true : runsIn(source)::contains);
   }
 
-  void lookInArgument(Data value, String typed) {
-    look(List.of(value), runsIn(typed)::contains);
+  void lookInArgument(List<Data> parts, String typed) {
+    look(parts, runsIn(typed)::contains);
   }
 
   private void look(Collection<Data> values, Predicate<Hash> wasHex) {

@@ -1,0 +1,120 @@
+package tollgate.cli.language;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tollgate.cli.ReceiptText;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.compiler.Invocation;
+import tollgate.kernel.Data;
+import tollgate.kernel.Notation;
+import tollgate.kernel.Program;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Term;
+import tollgate.schema.Json;
+
+/** Tells a signer whom a block speaks for and to whom, and when a service ends. */
+public final class ServiceTerms {
+  private final Program program;
+  private final @Nullable Instance instance;
+
+  /** With no instance, parameters and purses are shown by name. */
+  ServiceTerms(Program program, @Nullable Instance instance) {
+    this.program = program;
+    this.instance = instance;
+  }
+
+  public static ServiceTerms of(Instance instance) {
+    return new ServiceTerms(instance.program().program(), instance);
+  }
+
+  /** {@code shown} makes a name from the program's bytes safe to show. */
+  public List<String> rows(UnaryOperator<String> shown) {
+    List<String> rows = new ArrayList<>();
+    for (Invocation call : invocations()) {
+      rows.add(
+          ReceiptText.row(
+              "speaks for",
+              "%s, to %s.%s"
+                  .formatted(
+                      shown.apply(purse(call)),
+                      shown.apply(service(call)),
+                      shown.apply(call.method()))));
+    }
+    Service service = program.service();
+    if (service != null) {
+      rows.add(ReceiptText.row("ends", end(service.ending(), shown)));
+    }
+    return rows;
+  }
+
+  private String end(Service.@Nullable Ending ending, UnaryOperator<String> shown) {
+    if (ending == null) {
+      return "never: tokens that no method pays out are held for good";
+    }
+    Object latest = given(ending.latestMs(), shown);
+    return "by %s, when its stacks go home. Its heir is %s"
+        .formatted(
+            latest instanceof Long timeMs ? Instant.ofEpochMilli(timeMs) : latest,
+            given(ending.heir(), shown));
+  }
+
+  /** The fields that a command's answer gains. A plain program has none. */
+  public Map<String, @Nullable Object> toJson() {
+    Service service = program.service();
+    if (service != null) {
+      Service.Ending end = service.ending();
+      return Json.object(
+          "ends",
+          end == null
+              ? "never"
+              : Json.object(
+                  "byMs", given(end.latestMs(), it -> it), "heir", given(end.heir(), it -> it)));
+    }
+    return program.direct() == null
+        ? Json.object()
+        : Json.object(
+            "speaksFor",
+            invocations().stream()
+                .map(
+                    it ->
+                        Json.object(
+                            "purse", purse(it), "import", service(it), "method", it.method()))
+                .toList());
+  }
+
+  private List<Invocation> invocations() {
+    return program.direct() == null ? List.of() : Invocation.in(program.direct());
+  }
+
+  private String purse(Invocation call) {
+    return program.header().purses().get(call.purse());
+  }
+
+  private String service(Invocation call) {
+    return program.header().imports().get(call.service()).name();
+  }
+
+  private Object given(Term.Given given, UnaryOperator<String> shown) {
+    if (instance != null) {
+      return value(instance.valueOf(given));
+    }
+    return switch (given) {
+      case Term.Literal it -> value(it.value());
+      case Term.Input it -> shown.apply(Notation.input(program.header(), it.index()));
+      case Term.Purse it -> shown.apply(program.header().purses().get(it.index()));
+    };
+  }
+
+  private static Object value(Data data) {
+    return data instanceof Data.Blob(Bytes address)
+        ? TextForm.ADDRESS.format(Hash.read(address.array(), 0))
+        : (Object) ((Data.Int) data).value();
+  }
+}

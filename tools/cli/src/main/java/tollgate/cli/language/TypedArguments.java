@@ -1,0 +1,103 @@
+package tollgate.cli.language;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tollgate.cli.Failure;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
+import tollgate.kernel.Data;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.kernel.service.Type;
+import tollgate.kernel.service.Type.Kind;
+import tollgate.prover.Literals;
+
+/** The arguments of a service or a block, whose types say more than a sort does. */
+final class TypedArguments {
+  private static final Pattern HEX = Pattern.compile("(?:\\p{XDigit}{2})*+");
+  private static final Pattern LONG_NUMBER = Pattern.compile("-?[1-9]\\d{18,76}");
+
+  /** A development user, unless it is in a text. */
+  private static final Pattern USER =
+      Pattern.compile("(?s)\"(?:[^\"\\\\]++|\\\\.)*+\"|(\\bdev:\\d+)");
+
+  private TypedArguments() {}
+
+  static Data parse(String name, Type type, String text, Arguments.Addresses addresses)
+      throws IOException {
+    Data value =
+        type.kind() == Kind.TEXT ? new Data.Text(text) : read(type, text.strip(), addresses);
+    if (!type.admits(value)) {
+      throw Failure.of("bad-argument", "--arg " + name + " does not fit its type, " + type);
+    }
+    return value;
+  }
+
+  private static Data read(Type type, String text, Arguments.Addresses addresses)
+      throws IOException {
+    Kind kind = type.kind();
+    if (kind == Kind.ADDRESS) {
+      return blob(addresses.of(text));
+    } else if (kind == Kind.ASSET && text.equals("token")) {
+      return blob(Hash.ZERO);
+    } else if (type.family() == Kind.BYTES && HEX.matcher(text).matches()) {
+      return new Data.Blob(Bytes.fromHex(text));
+    } else if (kind == Kind.WIDE && LONG_NUMBER.matcher(text).matches()) {
+      return wide(new BigInteger(text));
+    }
+    StringBuilder literal = new StringBuilder();
+    Matcher matcher = USER.matcher(text);
+    while (matcher.find()) {
+      String user = matcher.group(1);
+      matcher.appendReplacement(
+          literal, user == null ? "$0" : TextForm.ADDRESS.format(addresses.of(user)));
+    }
+    return Literals.parse(matcher.appendTail(literal).toString());
+  }
+
+  private static Data wide(BigInteger number) {
+    if (number.bitLength() >= ServiceLimits.NUMBER_BITS) {
+      throw new MalformedException("this number does not fit 256 bits");
+    }
+    BigInteger complement = number.mod(BigInteger.ONE.shiftLeft(ServiceLimits.NUMBER_BITS));
+    return number.bitLength() < Long.SIZE
+        ? new Data.Int(number.longValue())
+        : new Data.Blob(Bytes.fromHex("%064x".formatted(complement)));
+  }
+
+  static Data blank(Type type) {
+    return switch (type.kind()) {
+      case INT, NAT, WIDE -> new Data.Int(0);
+      case BOOL -> new Data.Bool(false);
+      case ADDRESS, ASSET -> blob(Hash.ZERO);
+      case TEXT -> new Data.Text("");
+      case BYTES -> new Data.Blob(Bytes.EMPTY);
+      case LIST -> new Data.ListOf(List.of());
+      case TUPLE -> new Data.Tuple(type.parts().stream().map(TypedArguments::blank).toList());
+      case STACK -> Data.NIL;
+    };
+  }
+
+  /** Compiled code can pay only what has the type of an address. */
+  static Stream<Data> addressesIn(Data value, Type type) {
+    return switch (type.kind()) {
+      case ADDRESS -> Stream.of(value);
+      case LIST -> value.children().stream().flatMap(it -> addressesIn(it, type.item()));
+      case TUPLE ->
+          IntStream.range(0, type.parts().size())
+              .boxed()
+              .flatMap(i -> addressesIn(((Data.Tuple) value).items().get(i), type.parts().get(i)));
+      default -> Stream.empty();
+    };
+  }
+
+  private static Data blob(Hash hash) {
+    return new Data.Blob(Bytes.wrap(hash.toBytes()));
+  }
+}

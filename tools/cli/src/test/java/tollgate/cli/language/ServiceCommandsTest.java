@@ -1,0 +1,61 @@
+package tollgate.cli.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.schema.JsonValue;
+
+class ServiceCommandsTest {
+  private static final Path EXAMPLES =
+      Path.of(System.getProperty("tollgate.root"), "examples/services");
+
+  @TempDir Path folder;
+
+  private Path file(String text) throws IOException {
+    return Files.writeString(folder.resolve("source.rho"), text);
+  }
+
+  @Test
+  void aWrongSourceGetsAllItsErrors() throws IOException {
+    Path source = file("service \"s\" ends never {\n  cell a: String\n  method m() { b = 1 }\n}");
+    assertThat(Call.of("prove", source).err())
+        .contains("source.rho:2:11: error:", "source.rho:3:16: error:", "String<64>");
+    JsonValue error = Call.of("prove", source, "--json").json().get("error");
+    assertThat(error.get("line").nat()).isEqualTo(2);
+    assertThat(error.get("errors").list(it -> it.get("code").text()))
+        .containsExactly("type-mismatch", "unbound-variable");
+  }
+
+  @Test
+  void proveShowsWhoIsSpokenForAndTheEnd() {
+    assertThat(Call.of("prove", EXAMPLES.resolve("register.rho")).out())
+        .contains("wallet, to carriers.register")
+        .doesNotContain("lookUp");
+    assertThat(Call.of("prove", EXAMPLES.resolve("auction.rho")).out())
+        .contains("by closeAt", "heir is seller", "lot: String<64>");
+    assertThat(
+            Call.of("prove", EXAMPLES.resolve("registry.rho"), "--json").json().get("ends").text())
+        .isEqualTo("never");
+  }
+
+  @Test
+  void argumentsAreReadByTheirTypes() throws IOException {
+    Path source =
+        file("param w: Wide, b: Bytes<2>, a: Asset, s: String<3>, t: (Address, Nat)\natomic { }");
+    for (String good :
+        List.of("w=-" + "9".repeat(70), "b=00ff", "a=token", "s=abc", "t=(dev:1, 5)")) {
+      assertThat(Call.of("prove", source, "--arg", good).exitCode()).as(good).isZero();
+    }
+    for (String bad : List.of("w=" + "9".repeat(77), "b=00ff00", "s=abé", "t=(dev:1, -5)")) {
+      assertThat(Call.of("prove", source, "--arg", bad, "--json").errorCode())
+          .as(bad)
+          .isEqualTo("bad-argument");
+    }
+  }
+}
