@@ -7,27 +7,24 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
-import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 
 /**
  * What a {@link World} gave its machine, and a digest of each cut's outcome. {@code
- * tools/record-rules4} compiles this file into release 0.4.0's tests, so it must use nothing newer.
+ * tools/record-tapes} compiles this file into the tests of each release from 0.4.0 on, so it must
+ * use nothing newer. {@link TapeReader} reads it.
  */
 final class Tape {
-  private static final int MANY = Integer.MAX_VALUE;
-
-  record Cut(long timeMs, List<Accepted> accepted, Hash digest) {}
+  /** Begins a tape that names its rules, tariff and companies. No budget begins with it. */
+  static final int HAS_SETTINGS = 0;
 
   private final Path file;
   private final Map<Hash, Integer> programs = new HashMap<>();
@@ -36,6 +33,7 @@ final class Tape {
     file = Path.of(System.getProperty("tollgate.tapes"), UUID.randomUUID() + ".machine");
     append(
         new Encoder()
+            .nat(HAS_SETTINGS)
             .nat(budget.sliceWorkMin())
             .nat(budget.sliceWorkMax())
             .nat(budget.sharedWork())
@@ -45,26 +43,30 @@ final class Tape {
             .nat(budget.refillMs()));
   }
 
-  static Budget readBudget(Decoder in) {
-    int[] n = new int[7];
-    for (int i = 0; i < n.length; i++) {
-      n[i] = in.natUpTo(MANY);
-    }
-    return new Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6]);
-  }
-
   /** Records a cut, given the keys of all who have published anything. */
-  Outcome run(Machine machine, long height, long timeMs, List<Accepted> cut, Iterable<Hash> users) {
-    Encoder out = new Encoder().nat(timeMs).nat(cut.size());
+  Outcome run(
+      Machine machine,
+      int rules,
+      long height,
+      long timeMs,
+      List<Accepted> cut,
+      Iterable<Hash> users) {
+    Encoder out = new Encoder().nat(rules);
+    out.nat(machine.tariff().tokensPerUnit()).nat(machine.tariff().capacityBytes());
+    out.nat(timeMs).nat(cut.size());
     cut.forEach(each -> write(each, machine, users, out));
+    cut.forEach(Tape::useImports);
     Outcome outcome = machine.run(height, timeMs, cut, World.PURSES);
     append(out.hash(digestOf(outcome)));
     return outcome;
   }
 
-  /** The next cut, whose imports are those that the machine has now. */
-  static Cut readCut(Decoder in, Machine machine, List<VerifiedProgram> seen) {
-    return new Cut(in.nat(), in.list(MANY, _ -> read(in, machine, seen)), in.hash());
+  /**
+   * A world looks up imports before the cut, and proving against one uses its program, whose load
+   * the cut then does not count. So a tape's imports are always used, when written and when read.
+   */
+  static void useImports(Accepted accepted) {
+    accepted.imports().forEach(Publication::type);
   }
 
   static Hash digestOf(Outcome outcome) {
@@ -98,30 +100,10 @@ final class Tape {
       }
     }
     out.hash(accepted.signers().getFirst()).bool(!accepted.deposit().equals(Deposit.NONE));
-  }
-
-  private static Accepted read(Decoder in, Machine machine, List<VerifiedProgram> seen) {
-    Hash id = in.hash();
-    int index = in.natUpTo(seen.size());
-    if (index == seen.size()) {
-      seen.add((VerifiedProgram) Checker.check(in.bytes(MANY)));
+    out.bool(accepted.company() != null);
+    if (accepted.company() != null) {
+      out.hash(accepted.company());
     }
-    VerifiedProgram program = seen.get(index);
-    Instance instance =
-        program
-            .instantiate(in.list(MANY, Data::read), in.list(MANY, Decoder::hash))
-            .instanceOrThrow();
-    List<Publication> imports = new ArrayList<>();
-    for (var wanted : program.program().header().imports()) {
-      imports.add(machine.published(in.hash(), wanted.name()).orElseThrow());
-    }
-    List<Hash> signers = List.of(in.hash());
-    var growths = imports.stream().map(Publication::growth).toList();
-    Deposit deposit =
-        in.bool()
-            ? machine.needOf(instance).deposit(machine.tariff(), growths, _ -> false)
-            : Deposit.NONE;
-    return new Accepted(id, instance, imports, signers, deposit);
   }
 
   private void append(Encoder out) {

@@ -25,14 +25,21 @@ import tollgate.protocol.Genesis;
 import tollgate.rules3.machine.Budget;
 import tollgate.state.CheckedCut;
 import tollgate.state.GatedRules;
+import tollgate.state.Rulebook;
 import tollgate.state.Rules;
 
 /**
  * Cuts that a release ran, with the hash of the checkpoint that it made of each. The files in
- * {@code vectors/rules3} and {@code vectors/rules4} must never be written again.
+ * {@code vectors/rules3}, {@code rules4} and {@code rules5} must never be written again.
+ *
+ * @param switchHeight that of the first cut under the next rules, or 0
  */
 record ReleasedHistory(
-    Rules rules, Genesis genesis, List<CheckedCut> cuts, List<String> checkpoints) {
+    Rules rules,
+    Genesis genesis,
+    List<CheckedCut> cuts,
+    List<String> checkpoints,
+    long switchHeight) {
   static Stream<String> names() {
     return Stream.of("freight", "crowded", "starved", "language", "lodgings");
   }
@@ -51,6 +58,7 @@ record ReleasedHistory(
     List<CheckedCut> cuts = new ArrayList<>();
     List<String> checkpoints = new ArrayList<>();
     Map<Integer, CheckedCut.Lane> lanes = new TreeMap<>();
+    long switchHeight = 0;
     for (String[] words : lines.subList(1, lines.size())) {
       switch (words[0]) {
         case "purse" -> balances.add(new Amount(Hash.fromHex(words[1]), Long.parseLong(words[2])));
@@ -66,11 +74,31 @@ record ReleasedHistory(
           cuts.add(
               new CheckedCut(height, hash, Long.parseLong(words[1]), List.copyOf(lanes.values())));
           checkpoints.add(words[2]);
+          switchHeight = words[0].equals("switch") ? height : switchHeight;
           lanes.clear();
         }
       }
     }
-    return new ReleasedHistory(rules(lines.getFirst()), Genesis.of(balances), cuts, checkpoints);
+    return new ReleasedHistory(
+        rules(lines.getFirst()), Genesis.of(balances), cuts, checkpoints, switchHeight);
+  }
+
+  /** The tapes in a folder, or below it. */
+  static List<Path> tapesIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(file -> file.toString().endsWith(".txt.gz")).sorted().toList();
+    }
+  }
+
+  /** Its first rules, and for those from rules 4 on all later ones. */
+  Rulebook rulebook() {
+    return rules instanceof GatedRules first
+        ? new Rulebook(
+            Stream.of(Edition.values())
+                .filter(it -> it.version() >= first.version())
+                .<Rules>map(it -> new GatedRules(it, first.budget(), first.tariff()))
+                .toList())
+        : Rulebook.of(rules);
   }
 
   private static String text(Path file) {
@@ -83,12 +111,12 @@ record ReleasedHistory(
 
   private static Rules rules(String[] words) {
     int[] n = Stream.of(words).skip(1).limit(8).mapToInt(Integer::parseInt).toArray();
-    return words[0].equals("rules4")
-        ? new GatedRules(
-            Edition.RULES_4,
+    return !words[0].matches("rules[4-9]")
+        ? new Rules3(new Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6], n[7]), 0)
+        : new GatedRules(
+            Edition.valueOf(words[0].replace("rules", "RULES_")),
             new tollgate.machine.Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6]),
-            new Tariff(n[7], Long.parseLong(words[9])))
-        : new Rules3(new Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6], n[7]), 0);
+            new Tariff(n[7], Long.parseLong(words[9])));
   }
 
   private static CheckedCut.Entry entry(byte[] bytes) {

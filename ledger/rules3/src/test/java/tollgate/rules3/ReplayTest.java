@@ -7,11 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Workers;
 import tollgate.kernel.Tariff;
+import tollgate.state.Applied;
 import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.LedgerView;
@@ -20,8 +20,8 @@ import tollgate.state.Rulebook;
 
 /**
  * A failure here means that a result of released rules has changed, and that this release would
- * leave a network that runs them. Keep the old behaviour: for rules 3 in this module, and for rules
- * 4 behind a gate.
+ * leave a network that runs them. Keep the old behaviour: for rules 3 in this module, and for later
+ * ones behind a gate.
  */
 class ReplayTest {
   private static final int CUTS_BETWEEN_SNAPSHOTS = 7;
@@ -34,16 +34,15 @@ class ReplayTest {
 
   /** {@code -Dtollgate.tapes=FOLDER} replays others than those committed. */
   static List<Path> tapes() throws IOException {
-    String folder =
-        System.getProperty("tollgate.tapes", ReleasedHistory.vectors("rules4").toString());
-    try (Stream<Path> files = Files.list(Path.of(folder))) {
-      return files.filter(file -> file.toString().endsWith(".txt.gz")).sorted().toList();
-    }
+    String folder = System.getProperty("tollgate.tapes", ReleasedHistory.vectors("").toString());
+    return ReleasedHistory.tapesIn(Path.of(folder)).stream()
+        .filter(tape -> !tape.getParent().endsWith("rules3"))
+        .toList();
   }
 
   @ParameterizedTest(name = "{0}")
   @MethodSource("tapes")
-  void soIsEveryOneOfRules4(Path tape) {
+  void soIsEveryOneOfLaterRules(Path tape) {
     replay(ReleasedHistory.read(tape));
   }
 
@@ -70,13 +69,17 @@ class ReplayTest {
   }
 
   private static Ledger replay(ReleasedHistory history) {
-    Rulebook rulebook = Rulebook.of(history.rules());
+    Rulebook rulebook = history.rulebook();
     Ledger ledger = Ledger.create(history.genesis(), rulebook);
     for (CheckedCut cut : history.cuts()) {
       if (cut.height() % CUTS_BETWEEN_SNAPSHOTS == 0) {
         ledger = restored(ledger, rulebook);
       }
-      assertThat(ledger.apply(cut).checkpoint().hash().toString())
+      Applied applied =
+          cut.height() == history.switchHeight()
+              ? ledger.switchRulesAndApply(cut, Workers.NONE)
+              : ledger.apply(cut);
+      assertThat(applied.checkpoint().hash().toString())
           .as("the checkpoint at height %d", cut.height())
           .isEqualTo(history.checkpoints().get((int) cut.height() - 1));
     }

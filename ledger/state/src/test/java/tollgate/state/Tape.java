@@ -16,16 +16,21 @@ import tollgate.protocol.Amount;
 
 /**
  * Writes an {@link Exchange}'s history for {@code ReleasedHistory} to read. {@code
- * tools/record-rules4} compiles this file into release 0.4.0's tests, so it must use nothing newer.
+ * tools/record-tapes} compiles this file into the tests of each release from 0.4.0 on, so it must
+ * use nothing newer.
  */
 final class Tape {
   private final Path file =
       Path.of(System.getProperty("tollgate.tapes"), UUID.randomUUID() + ".txt");
 
-  Tape(Budget budget, Tariff tariff, List<Amount> balances) {
+  private int rules;
+
+  Tape(int rules, Budget budget, Tariff tariff, List<Amount> balances) {
+    this.rules = rules;
     append(
-        "rules4 %d %d %d %d %d %d %d %d %d\n"
+        "rules%d %d %d %d %d %d %d %d %d %d\n"
             .formatted(
+                rules,
                 budget.sliceWorkMin(),
                 budget.sliceWorkMax(),
                 budget.sharedWork(),
@@ -46,7 +51,9 @@ final class Tape {
         text.append("entry %d %s\n".formatted(lane.index(), hex));
       }
     }
-    append(text + "cut %d %s\n".formatted(cut.timeMs(), applied.checkpoint().hash()));
+    String kind = applied.checkpoint().rules() == rules ? "cut" : "switch";
+    rules = applied.checkpoint().rules();
+    append(text + "%s %d %s\n".formatted(kind, cut.timeMs(), applied.checkpoint().hash()));
     return applied;
   }
 
