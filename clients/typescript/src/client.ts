@@ -25,6 +25,7 @@ import { Roster } from "./roster.js";
 import { follows, hasEarlier, type Run, runOf } from "./run.js";
 import { type ContractState, queryText, readState, type StateQuery } from "./state.js";
 import { Agreement, type Tally } from "./tally.js";
+import { gistOfTerms, readTerms, type Terms } from "./terms.js";
 import { Testimony } from "./testimony.js";
 import { toAddress } from "./text.js";
 import { Waits } from "./waits.js";
@@ -248,6 +249,26 @@ export class Client {
       new Agreement<Hash>(() => this.#roster.witnessesMin, String),
     );
     return { publisher: toAddress(name.publisher), label: name.label, pin };
+  }
+
+  /**
+   * A running contract's terms, by its id or a name that it publishes. They hash to its id, and over
+   * a third of the committee say that it runs.
+   */
+  async terms(contract: Hash | Name, minHeight = 0): Promise<Terms> {
+    const isId = typeof contract === "string";
+    const path = isId ? `${pathOf({ deployment: contract })}/terms` : pathOf(contract);
+    const request = { path: `${path}?minHeight=${minHeight}`, accept: "application/json" };
+    await this.#present.recent();
+    return this.#read(
+      async (peer, signal) => {
+        const json = parseJson(await peer.fetch(request, signal));
+        const terms = readTerms(json, isId ? contract : json.get("deployment").hash());
+        demand(!isId || terms.intent !== undefined, "the terms lack what was signed");
+        return terms;
+      },
+      new Agreement(() => this.#roster.witnessesMin, gistOfTerms),
+    );
   }
 
   /** A page of the state of the contract that publishes a name, as two or three validators give it. */

@@ -230,7 +230,7 @@ function encodeIntent(intent: Intent, out: Encoder): Encoder {
     .list(intent.imports, (name) => out.hash(name.publisher).text(name.label).hash(name.pin));
 }
 
-function decodeIntent(from: Decoder): Intent {
+export function decodeIntent(from: Decoder): Intent {
   from.version(VERSION, "the deployment");
   const start = { networkId: from.hash(), epoch: from.nat(), fromMs: from.nat() };
   const call = {

@@ -23,6 +23,7 @@ export {
 } from "./proofs.js";
 export { hasEarlier, type Run } from "./run.js";
 export type { ContractState, Field, StateQuery } from "./state.js";
+export type { Terms } from "./terms.js";
 export { type Owner, Purse } from "./purse.js";
 export {
   type Amount,

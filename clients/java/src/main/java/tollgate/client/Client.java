@@ -12,6 +12,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import tollgate.client.http.Transport;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
@@ -21,6 +22,7 @@ import tollgate.protocol.Receipt;
 import tollgate.schema.ContractState;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Terms;
 
 /** A connection to a whole network. Any thread may use it, and one is enough for a process. */
 public final class Client implements AutoCloseable {
@@ -185,6 +187,19 @@ public final class Client implements AutoCloseable {
                 dispatch.witnessesAtHand() == dispatch.roster().witnessesMin()
                     ? CompletableFuture.completedFuture(published)
                     : receipt(published.deployment(), 0).thenApply(_ -> published));
+  }
+
+  /**
+   * A running contract's terms, which hash to its id. Over a third of the committee say that they
+   * keep them. The problem is {@code unknown} if it has ended, or began before rules 6.
+   */
+  public CompletableFuture<Terms> terms(Hash id, long minHeight) {
+    return agreed(validator -> validator.terms(id, minHeight), Terms::id);
+  }
+
+  /** The program that a receipt names, if any validator still has it. */
+  public CompletableFuture<VerifiedProgram> program(Hash hash) {
+    return read(validator -> validator.program(hash));
   }
 
   /**

@@ -1,11 +1,14 @@
 package tollgate.client;
 
+import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Intent;
+import tollgate.schema.Terms;
 
 /**
  * A published name. It has no proof, and a false one could bind the caller to another of the same
@@ -15,8 +18,22 @@ import tollgate.kernel.check.VerifiedProgram;
  * @param type what a proof assumes
  * @param code the publisher's program, which tells a prover what the names that it hands back cost.
  *     Empty if the validator does not say
+ * @param signers the addresses of those who signed that deployment
+ * @param intent what they signed, which hashes to its id. Empty if it began before rules 6
+ * @param upgrade the deployment whose code now answers in place of {@code code}, if any does
  */
-public record Published(Hash deployment, ChannelType type, Bytes code) {
+public record Published(
+    Hash deployment,
+    ChannelType type,
+    Bytes code,
+    List<Hash> signers,
+    Optional<Intent> intent,
+    Optional<Hash> upgrade) {
+  /** Empty if it began before rules 6. */
+  public Optional<Terms> terms() {
+    return intent.flatMap(signed -> program().map(program -> new Terms(signed, program)));
+  }
+
   /** The publisher's program, if it was given and checks. */
   public Optional<VerifiedProgram> program() {
     return Checker.check(code.array()) instanceof VerifiedProgram program

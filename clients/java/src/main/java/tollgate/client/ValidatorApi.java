@@ -17,6 +17,8 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -24,6 +26,7 @@ import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.schema.Balances;
@@ -34,6 +37,7 @@ import tollgate.schema.History;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Problem;
 import tollgate.schema.Status;
+import tollgate.schema.Terms;
 
 /**
  * Reads from one validator, with no failover. Whatever is certified has been verified, and checked
@@ -271,13 +275,51 @@ public final class ValidatorApi {
 
   /** By this validator's word. See {@link Client#published}. */
   public CompletableFuture<Published> published(Name name) {
-    return json(Call.get(Subject.name(name).path()))
-        .thenApply(
-            json ->
-                new Published(
-                    json.get("deployment").hash(),
-                    typeOf(json.get("type")),
-                    json.find("code").map(it -> Bytes.wrap(it.base64())).orElse(Bytes.EMPTY)));
+    return json(Call.get(Subject.name(name).path())).thenApplyAsync(this::publishedIn, desk);
+  }
+
+  /** Reads this validator's answer for a name, and checks any terms in it against their id. */
+  public Published publishedIn(JsonValue json) {
+    Hash id = json.get("deployment").hash();
+    return new Published(
+        id,
+        typeOf(json.get("type")),
+        json.find("code").map(it -> Bytes.wrap(it.base64())).orElse(Bytes.EMPTY),
+        json.find("signers").map(it -> it.list(JsonValue::hash)).orElse(List.of()),
+        json.find("intent").map(_ -> intentIn(json, id)),
+        json.find("upgrade").map(JsonValue::hash));
+  }
+
+  /** They hash to the id. That the contract runs is this validator's word. */
+  public CompletableFuture<Terms> terms(Hash id, long minHeight) {
+    return json(Call.get("/v1/deployments/" + id + "/terms?minHeight=" + minHeight))
+        .thenApplyAsync(
+            json -> {
+              Intent intent = intentIn(json, id);
+              return new Terms(intent, programIn(json, intent.program()));
+            },
+            desk);
+  }
+
+  /** The program with a hash, if a running contract has it or this validator has run it lately. */
+  public CompletableFuture<VerifiedProgram> program(Hash hash) {
+    return json(Call.get("/v1/programs/" + hash))
+        .thenApplyAsync(json -> programIn(json, hash), desk);
+  }
+
+  private Intent intentIn(JsonValue json, Hash id) {
+    Intent intent = Decoder.whole(json.get("intent").base64(), Intent::decode);
+    return believe(
+        intent,
+        intent.id().equals(id) && intent.program().equals(Hash.of(json.get("code").base64())));
+  }
+
+  private VerifiedProgram programIn(JsonValue json, Hash hash) {
+    byte[] code = json.get("code").base64();
+    if (Hash.of(code).equals(hash) && Checker.check(code) instanceof VerifiedProgram program) {
+      return program;
+    }
+    throw falseAnswer();
   }
 
   /** A page of a contract's state, by this validator's word. */

@@ -125,6 +125,22 @@ class ContentsTest {
         "new mark, go in { publish mark | go!() | for (<- go) { new paid, due in { %s } } }");
   }
 
+  @Test
+  void soIsOneThatAnothersCallMakes() {
+    CheckedCut.Entry desk =
+        exchange.deploy(
+            2,
+            """
+            new open, post in {
+              publish open | publish post |
+              for (<- open) { new loads in { loads!(1) | contract post() = { loads!(2) } } }
+            }""");
+    exchange.cut(desk);
+    exchange.cut(exchange.callOf(3, "import open\nopen!()", desk, "open"));
+
+    assertThat(channelsIn(2, "open", Optional.of("loads"))).containsExactly("loads");
+  }
+
   private void checkKeptNames(String aroundContract) {
     String head = "contract mark(@id) // it keeps due, x =\n keeps due, /* late, */ paid = ";
     CheckedCut.Entry first =

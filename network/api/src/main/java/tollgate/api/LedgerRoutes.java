@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.LedgerReads.Cost;
 import tollgate.api.http.Exchange;
@@ -13,13 +12,11 @@ import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
 import tollgate.codec.Decoder;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
 import tollgate.protocol.BalanceProof;
@@ -33,10 +30,8 @@ import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Shapes;
 import tollgate.state.Ledger;
-import tollgate.state.PublishedName;
-import tollgate.validator.answer.Reading;
 
-/** Balances, names, programs and contracts' state. */
+/** Balances, the types of names, and contracts' state. */
 final class LedgerRoutes {
   private static final int HOLDINGS_MAX = 100;
   private static final long LOOKUP_MICROS = 10;
@@ -44,10 +39,7 @@ final class LedgerRoutes {
   private static final long HOLDING_BYTES = 200;
   private static final long DECODED_BYTES_PER_MICRO = 10;
 
-  /** Of a program as the checker keeps it. */
-  private static final long PROGRAM_BYTES_PER_BYTE = 8;
-
-  private static final Cost LOOKUP = new Cost(LOOKUP_MICROS, 16 << 10);
+  static final Cost LOOKUP = new Cost(LOOKUP_MICROS, 16 << 10);
   private static final Cost STATE = new Cost(500, 512 << 10);
 
   private record Purse(BalanceProof proof, long held, List<Holding> holdings) {}
@@ -66,11 +58,9 @@ final class LedgerRoutes {
     router
         .get("/v1/purses/{address}", this::purse)
         .post("/v1/balances", this::balances)
-        .get("/v1/names/{publisher}/{label}", this::published)
         .get("/v1/names/{publisher}/{label}/state", this::state)
         .post("/v1/open-names", (in, out) -> typeOf(in, out, LedgerRoutes::openType))
-        .post("/v1/registry", (in, out) -> typeOf(in, out, LedgerRoutes::registeredType))
-        .get("/v1/programs/{hash}", this::program);
+        .post("/v1/registry", (in, out) -> typeOf(in, out, LedgerRoutes::registeredType));
   }
 
   private void purse(Request request, Exchange exchange) {
@@ -129,42 +119,6 @@ final class LedgerRoutes {
     return addresses;
   }
 
-  private void published(Request request, Exchange exchange) {
-    Name name = name(request);
-    reads.read(
-        request,
-        exchange,
-        LOOKUP,
-        () -> ledger -> ledger.published(name),
-        reading ->
-            reading
-                .value()
-                .ifPresentOrElse(
-                    found ->
-                        replyWith(found.program(), exchange, () -> toJson(name, found, reading)),
-                    () -> exchange.fail(ErrorCode.UNKNOWN, notPublished(name))));
-  }
-
-  private static Object toJson(Name name, PublishedName found, Reading<?> reading) {
-    return Json.object(
-        "publisher",
-        name.publisher(),
-        "label",
-        name.label(),
-        "height",
-        reading.certified().checkpoint().height(),
-        "deployment",
-        found.deployment(),
-        "messages",
-        Interfaces.of(found.type()),
-        "type",
-        base64(found.type()),
-        "program",
-        Interfaces.of(found.program()),
-        "code",
-        Shapes.base64(found.program().bytes()));
-  }
-
   private void state(Request request, Exchange exchange) {
     Name name = name(request);
     reads.read(
@@ -194,7 +148,7 @@ final class LedgerRoutes {
         });
   }
 
-  private static String notPublished(Name name) {
+  static String notPublished(Name name) {
     return "\"%s\" is not published under %s, or has been retired"
         .formatted(name.label(), TextForm.ADDRESS.format(name.publisher()));
   }
@@ -213,7 +167,7 @@ final class LedgerRoutes {
           return ledger -> lookUp.apply(ledger, name);
         },
         reading -> {
-          long bytes = reading.value().map(LedgerRoutes::encode).map(it -> it.length).orElse(0);
+          long bytes = reading.value().map(Interfaces::encode).map(it -> it.length).orElse(0);
           exchange.reply(
               Replies.json(
                   Weight.of(
@@ -238,36 +192,6 @@ final class LedgerRoutes {
   }
 
   private static String base64(ChannelType type) {
-    return Shapes.base64(encode(type));
-  }
-
-  private static byte[] encode(ChannelType type) {
-    Encoder out = new Encoder();
-    type.write(out);
-    return out.toArray();
-  }
-
-  private void program(Request request, Exchange exchange) {
-    Hash hash = request.hash("hash");
-    reads.read(
-        request,
-        exchange,
-        LOOKUP,
-        () -> ledger -> ledger.program(hash),
-        reading ->
-            reading
-                .value()
-                .ifPresentOrElse(
-                    found -> replyWith(found, exchange, () -> Interfaces.of(found)),
-                    () -> exchange.fail(ErrorCode.UNKNOWN, "no such program has run lately")));
-  }
-
-  private static void replyWith(VerifiedProgram program, Exchange exchange, Supplier<Object> json) {
-    long bytes = program.bytes().length;
-    exchange.reply(
-        Replies.json(
-            Weight.of(
-                program, PROGRAM_BYTES_PER_BYTE * bytes, Weights.DECODED_BYTES_PER_BYTE * bytes),
-            json));
+    return Shapes.base64(Interfaces.encode(type));
   }
 }

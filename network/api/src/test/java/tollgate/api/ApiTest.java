@@ -7,6 +7,8 @@ import static tollgate.api.Calls.body;
 import static tollgate.api.Calls.purse;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -102,6 +104,38 @@ class ApiTest {
         .isEqualTo(DevelopmentPurses.BALANCE - proof.receipt().charge().spent());
     assertThat(Decoder.whole(purse.get("proof").base64(), CertifiedBalance::decode))
         .matches(balance -> balance.isValid(committee));
+  }
+
+  @Test
+  void termsHashToTheirIdByNameAndById() throws Exception {
+    Deployment deployment = call(31, PUBLISH, "terms");
+    Deployment brief = call(31, PRINT, "brief");
+    api.post(SUBMIT, body(deployment));
+    api.post(SUBMIT, body(brief));
+
+    for (String path :
+        List.of(
+            "deployments/" + deployment.id() + "/terms", "names/" + purse(31) + "/bid%2Fterms")) {
+      JsonValue terms = api.get("/v1/" + path).json();
+      assertThat(new Encoder().u8('D').raw(terms.get("intent").base64()).digest())
+          .isEqualTo(deployment.id());
+      assertThat(Hash.of(terms.get("code").base64())).isEqualTo(deployment.programHash());
+      assertThat(terms.get("arguments").list(JsonValue::text)).containsExactly("terms");
+      assertThat(terms.get("signers").list(JsonValue::hash)).containsExactly(purse(31));
+    }
+    assertThat(api.get("/v1/deployments/" + brief.id() + "/terms").error())
+        .isEqualTo("404 unknown");
+  }
+
+  @Test
+  void noAnswerMayBeCached() throws Exception {
+    for (String path :
+        List.of("status", "checkpoints/1", "deployments/" + Hash.ZERO, "live", "nothing")) {
+      URI uri = URI.create("http://127.0.0.1:" + validator.port() + "/v1/" + path);
+      var answer = (HttpURLConnection) uri.toURL().openConnection();
+      assertThat(answer.getHeaderField("cache-control")).as(path).isEqualTo("no-store");
+      answer.disconnect();
+    }
   }
 
   @Test

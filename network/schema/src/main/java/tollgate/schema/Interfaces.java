@@ -2,13 +2,17 @@ package tollgate.schema;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Name;
 
 /** What a caller needs to know of a program or a published name, in the language's own words. */
 public final class Interfaces {
@@ -31,6 +35,23 @@ public final class Interfaces {
   /** The messages that a name takes. A toll calls their fields {@code #1}, {@code #2} and so on. */
   public static List<Object> of(ChannelType type) {
     return type.shapes().stream().map(Interfaces::of).toList();
+  }
+
+  /** A published name, without its contract's {@link Terms}. */
+  public static Map<String, @Nullable Object> of(
+      Name name, ChannelType type, Optional<Hash> upgrade) {
+    return Json.object(
+        "publisher", name.publisher(),
+        "label", name.label(),
+        "messages", of(type),
+        "type", Shapes.base64(encode(type)),
+        "upgrade", upgrade);
+  }
+
+  public static byte[] encode(ChannelType type) {
+    Encoder out = new Encoder();
+    type.write(out);
+    return out.toArray();
   }
 
   private static Object of(Header.Parameter parameter) {

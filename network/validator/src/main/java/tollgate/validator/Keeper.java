@@ -11,6 +11,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Certificate;
 import tollgate.host.Host;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Checkpoint;
 import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Executed;
@@ -75,7 +76,7 @@ final class Keeper {
     return phase == Phase.READY ? Phase.FILLING : Phase.CATCHING_UP;
   }
 
-  void keep(Certified certified) {
+  void keep(Certified certified, List<VerifiedProgram> programs) {
     List<CutRecord> records = new ArrayList<>();
     Checkpoint below = certified.cuts().getFirst().previous();
     if (below.height() == 0) {
@@ -96,7 +97,7 @@ final class Keeper {
         writer.write(source, pin.purpose() == Pin.Purpose.OFFER);
       }
     }
-    history.extend(records);
+    history.extend(records, programs);
   }
 
   /** Those on a shorter branch can see the fork only by our certificate of a height of theirs. */

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tollgate.codec.Hash;
 import tollgate.host.Loop;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Receipt;
@@ -96,6 +97,11 @@ public final class Receipts {
   /** Consecutive heights from one, or from the lowest kept. There may be fewer than the limit. */
   public void cuts(long fromHeight, int limit, Consumer<Answer<List<CutRecord>>> answer) {
     inquiries.cuts(fromHeight, limit, answer);
+  }
+
+  /** A program that this validator has run, unless many others have run since. */
+  public void program(Hash hash, Consumer<Answer<Optional<VerifiedProgram>>> answer) {
+    history.program(hash, answer);
   }
 
   /** The receipts past a cursor that concern a subject. */

@@ -399,7 +399,8 @@ public final class Validator implements Network.Receiver {
     forkWatch.onCertified(certified);
     freshness.onCertified(certified.proofOf(certified.cuts().size() - 1));
     // This only queues a write. It comes first so that whoever hears of a receipt can find it.
-    keeper.keep(certified);
+    keeper.keep(
+        certified, certified.programs(hash -> executor.ledger().flatMap(it -> it.program(hash))));
     publisher.publish(certified);
     succession.onCertified(certified);
     lane.onCertified(certified.votes().ballot().number());

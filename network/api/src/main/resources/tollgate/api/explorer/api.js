@@ -34,7 +34,8 @@
  * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], imports: unknown[], fuel: string, source: string}} Program
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
  * @typedef {{address: string, balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
- * @typedef {{deployment: string, messages: {fields: string[], toll: string}[], program: Program}} Published
+ * @typedef {import("./terms.js").Terms} Terms
+ * @typedef {Terms & {messages: {fields: string[], toll: string}[]}} Published
  * @typedef {{receipts: Receipt[], cursor: string, more: boolean, retainedFromHeight: number}} History
  * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint
  * @typedef {{cuts: {checkpoint: Checkpoint, receipts: Receipt[]}[]}} Cuts
@@ -81,7 +82,11 @@ export function parse(text) {
  * @returns {Promise<unknown>}
  */
 async function get(path) {
-  const response = await fetch(`/v1/${path}`, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  // A browser may hold a 410 that an earlier release let it keep.
+  const response = await fetch(`/v1/${path}`, {
+    cache: "no-store",
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
   const body = parse(await response.text());
   // A validator that is not ready still describes itself.
   if (response.ok || path === STATUS) return body;
@@ -95,6 +100,8 @@ export const api = {
   status: () => /** @type {Promise<Status>} */ (get(STATUS)),
   /** @param {string} id */
   receipt: (id) => /** @type {Promise<Receipt>} */ (get(pathOf("deployments", id))),
+  /** @param {string} id */
+  terms: (id) => /** @type {Promise<Terms>} */ (get(pathOf("deployments", id, "terms"))),
   /** @param {string} hash */
   program: (hash) => /** @type {Promise<Program>} */ (get(pathOf("programs", hash))),
   /** @param {string} address */

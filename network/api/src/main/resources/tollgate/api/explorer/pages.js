@@ -13,6 +13,7 @@ import {
   refusalCard,
   sourceCard,
 } from "./receipts.js";
+import { termsCard } from "./terms.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -35,7 +36,12 @@ function columns(left, right) {
 
 /** @param {string} id */
 export async function deploymentPage(id) {
-  const receipt = await api.receipt(id);
+  const terms = await ifCurrent(ifKnown(api.terms(id)));
+  const receipt = terms ? await ifKnown(api.receipt(id)) : await api.receipt(id);
+  if (!receipt) {
+    const note = el("p.note", "It is a running contract, whose receipt is no longer kept here.");
+    return [heading("Deployment", id), note, terms && termsCard(terms), sourceCard(terms?.program)];
+  }
   const program = isProgram(receipt.program)
     ? await ifCurrent(ifKnown(api.program(receipt.program)))
     : undefined;
@@ -55,6 +61,7 @@ export async function deploymentPage(id) {
         `It ran over ${receipt.wholeRun.earlier.length + 1} cuts, which are added up here.`,
       ),
     receipt.refusal && refusalCard(receipt.refusal),
+    terms && termsCard(terms),
     columns([sourceCard(program, receipt.faults)], [chargeCard(receipt), ...effectCards(receipt)]),
     isPart &&
       el("p.note", "Those are only the last cut's movements and events. Its history has the rest."),
@@ -157,6 +164,7 @@ export async function namePage(publisher, label) {
   return [
     heading("Name", label, hasEnded && el("span.badge.returned", "retired")),
     card("Interface", about),
+    published && termsCard(published),
     ...lastWords.flatMap((last) => [
       el("h3", "Last heard of in cut ", cutLink(last.height)),
       ...effectCards(last),

@@ -1,7 +1,15 @@
 package tollgate.validator.execution;
 
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import tollgate.codec.Hash;
 import tollgate.crypto.Votes;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.validator.history.CutRecord;
 
@@ -15,6 +23,26 @@ public record Certified(List<Executed> cuts, Votes votes) {
   public CertifiedCheckpoint proofOf(int cut) {
     return new CertifiedCheckpoint(
         cuts.subList(cut, cuts.size()).stream().map(Executed::checkpoint).toList(), votes);
+  }
+
+  /** The program of each receipt, once, if it came in these cuts or the ledger has it at hand. */
+  public List<VerifiedProgram> programs(Function<Hash, Optional<VerifiedProgram>> inLedger) {
+    Map<Hash, VerifiedProgram> attached = new HashMap<>();
+    Set<Hash> ran = new LinkedHashSet<>();
+    for (Executed cut : cuts) {
+      cut.applied().receipts().forEach(receipt -> ran.add(receipt.program()));
+      for (CheckedBlock block : cut.blocks()) {
+        for (Entry entry : block.entries()) {
+          if (entry.attached() != null) {
+            attached.put(entry.attached().hash(), entry.attached());
+          }
+        }
+      }
+    }
+    return ran.stream()
+        .flatMap(
+            hash -> Optional.ofNullable(attached.get(hash)).or(() -> inLedger.apply(hash)).stream())
+        .toList();
   }
 
   public CutRecord recordOf(int cut) {

@@ -10,10 +10,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.pace.Errands;
@@ -37,6 +39,7 @@ public final class History {
   private final Ration ration;
   private final Shelf shelf;
   private final Lookups lookups;
+  private final ProgramLog programs;
   private final Errands questions;
   private final Errands checks;
   private final RandomGenerator scrubOrder;
@@ -61,6 +64,7 @@ public final class History {
     this.scrubOrder = new SplittableRandom(salt);
     this.rereading = new Rereading(loop, done -> change(shelf::readAgain, done));
     this.lookups = new Lookups(shelf);
+    this.programs = new ProgramLog(disk, retention);
     this.questions = new Errands(loop, Loop.Worker.BULK, QUESTION_MICROS_PER_SECOND);
     this.checks = new Errands(loop, Loop.Worker.BULK, CHECK_MICROS_PER_SECOND);
   }
@@ -136,7 +140,16 @@ public final class History {
 
   /** Adds newly certified records, of which the last has votes. */
   public void extend(List<CutRecord> records) {
-    add(records, /* isRationed= */ true, () -> {}, () -> {});
+    extend(records, List.of());
+  }
+
+  /** The same with the programs that they ran. */
+  public void extend(List<CutRecord> records, List<VerifiedProgram> ran) {
+    add(records, /* isRationed= */ true, () -> ran.forEach(programs::noteUse), () -> {});
+  }
+
+  public void program(Hash hash, Consumer<Answer<Optional<VerifiedProgram>>> answer) {
+    ask(_ -> programs.find(hash), answer);
   }
 
   /**

@@ -19,6 +19,7 @@ public final class Commands {
           new Entry("history", HistoryCommand.class),
           new Entry("events", EventsCommand.class),
           new Entry("name", NameCommand.class),
+          new Entry("terms", TermsCommand.class),
           new Entry("state", StateCommand.class),
           new Entry("status", StatusCommand.class),
           new Entry("committee", CommitteeCommand.class),

@@ -74,6 +74,9 @@ final class DeployCommand implements Action {
         Cautions.of(call.program(), Inspection.lockups(call.instance())).forEach(console::progress);
         ServiceTerms.of(call.instance()).rows(Shown::name).forEach(console::progress);
       }
+      for (Import wanted : deployment.intent().imports()) {
+        linking.warningsAbout(wanted, signing.out == null, target).forEach(console::progress);
+      }
       return signing.finish(deployment, party, console);
     }
   }
@@ -85,12 +88,7 @@ final class DeployCommand implements Action {
 
   private static long supplyOf(Target target) {
     try {
-      Session session = target.session();
-      return Session.await(session.client().balance(Hash.ZERO, 0), session.timeoutMs())
-          .certified()
-          .checkpoint()
-          .supply()
-          .genesis();
+      return target.session().supply();
     } catch (Failure unanswered) {
       throw unanswered.explained(
           "Nothing was sent or written. Whether this program's arithmetic can overflow depends on the network's supply, which only a validator can tell. Reach one, or divide a count of tokens before multiplying it. To go on unchecked, add --allow-faults.");

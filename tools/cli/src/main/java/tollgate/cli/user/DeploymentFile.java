@@ -143,6 +143,33 @@ final class DeploymentFile {
             intent.program().equals(Example.TRANSFER.program().hash())
                 ? "That is the program of: tollgate transfer"
                 : "It decides who is paid. Compare it with what `tollgate build` gives for source that you trust"));
+    lines.addAll(inputsOf(call));
+    for (var amount : call.demand()) {
+      lines.add(
+          row(
+              "takes",
+              "up to "
+                  + count(amount.tokens())
+                  + " from "
+                  + TextForm.ADDRESS.format(amount.purse())));
+    }
+    lines.add(DepositQuote.describe(deposit, call));
+    if (deposit.isPresent()) {
+      lines.add(
+          row("", "That is the file's word. To ask the network: tollgate submit FILE --dry-run"));
+    }
+    lines.addAll(Cautions.of(call.program(), lockups));
+    lines.addAll(ServiceTerms.of(call.instance()).rows(Shown::name));
+    intent
+        .signers()
+        .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));
+    return lines;
+  }
+
+  /** A row for each argument, purse and import. */
+  static List<String> inputsOf(Call call) {
+    Intent intent = call.intent();
+    List<String> lines = new ArrayList<>();
     arguments(call, Shown::of).forEach(each -> lines.add(row("argument", each)));
     for (int i = 0; i < intent.purses().size(); i++) {
       Purse purse = intent.purses().get(i);
@@ -165,25 +192,6 @@ final class DeploymentFile {
                   + TextForm.ADDRESS.format(wanted.name().publisher())));
       lines.add(row("", "pinned to deployment " + wanted.pin()));
     }
-    for (var amount : call.demand()) {
-      lines.add(
-          row(
-              "takes",
-              "up to "
-                  + count(amount.tokens())
-                  + " from "
-                  + TextForm.ADDRESS.format(amount.purse())));
-    }
-    lines.add(DepositQuote.describe(deposit, call));
-    if (deposit.isPresent()) {
-      lines.add(
-          row("", "That is the file's word. To ask the network: tollgate submit FILE --dry-run"));
-    }
-    lines.addAll(Cautions.of(call.program(), lockups));
-    lines.addAll(ServiceTerms.of(call.instance()).rows(Shown::name));
-    intent
-        .signers()
-        .forEach(key -> lines.add(row(awaited.contains(key) ? "awaited" : "signed", key.toText())));
     return lines;
   }
 

@@ -83,6 +83,19 @@ final class Linking {
     }
   }
 
+  /**
+   * The flaws of a contract that is about to be called. One that is pinned by hand takes a look-up.
+   */
+  List<String> warningsAbout(Import wanted, boolean mayLookUp, Target target) throws IOException {
+    Optional<Published> found = Optional.ofNullable(names.get(wanted.name()));
+    if (found.isEmpty() && mayLookUp) {
+      found = TollProbe.published(wanted.name(), target.session().client());
+    }
+    return found.isPresent() && found.get().deployment().equals(wanted.pin())
+        ? Review.warningsAbout(wanted.name().label(), found.get(), target.session())
+        : List.of();
+  }
+
   /** The hexadecimal in a call's source and arguments that it could pay. */
   Set<Hash> payableHex(Call call, Path file) throws IOException {
     Program program = call.program().program();

@@ -1,60 +1,96 @@
 package tollgate.cli.user;
 
-import static java.util.stream.Collectors.toMap;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.client.Published;
 import tollgate.client.Subject;
+import tollgate.client.ValidatorApi;
 import tollgate.client.http.Call;
 import tollgate.codec.TextForm;
-import tollgate.schema.JsonValue;
+import tollgate.kernel.Notation;
+import tollgate.kernel.Shape;
+import tollgate.protocol.Name;
+import tollgate.schema.Interfaces;
 
-@Command(name = "name", description = "Shows a published name's interface and source.")
+@Command(
+    name = "name",
+    description = "Shows a published name's interface, and verifies its contract's terms.")
 final class NameCommand implements Action {
   @Mixin PublishedName published;
 
   @Mixin Target target;
 
+  private record Answer(long height, Published published) {}
+
   @Override
   public int run(Console console) throws IOException {
-    Call call = Call.get(Subject.name(published.name()).path());
+    Name name = published.name();
     try (var _ = target) {
-      JsonValue name =
-          Session.await(
-              target
-                  .session()
-                  .client()
-                  .agreed(validator -> validator.json(call), NameCommand::gistOf));
-      StringJoiner lines = new StringJoiner("\n").add(published.label);
-      lines.add(row("publisher", TextForm.ADDRESS.format(name.get("publisher").hash())));
-      lines.add(row("deployment", name.get("deployment").text()));
-      lines.add(row("program", name.get("program").get("hash").text()));
-      name.get("messages")
-          .list(NameCommand::describe)
-          .forEach(each -> lines.add(row("takes", each)));
-      lines.add(
-          "\nIts source, by its author's word. Validators check the proof, never the source.\n");
-      console.result(name, lines.add(name.get("program").get("source").text()).toString());
+      Session session = target.session();
+      Answer answer =
+          Session.await(session.client().agreed(it -> ask(it, name), Answer::published));
+      Published found = answer.published();
+      TermsReport first =
+          TermsReport.of(
+              RunningContract.behind(found)
+                  .orElseThrow(
+                      () -> Failure.of("bad-program", "this release cannot read its program")),
+              session);
+      Optional<TermsReport> upgrade =
+          found
+              .upgrade()
+              .flatMap(id -> RunningContract.find(id, 0, session))
+              .map(it -> TermsReport.of(it, session));
+      Map<String, @Nullable Object> json = Interfaces.of(name, found.type(), found.upgrade());
+      json.put("height", answer.height());
+      json.putAll(first.toJson());
+      json.put("upgradeTerms", upgrade.map(TermsReport::toJson));
+      console.result(json, describe(name, found, first, upgrade));
     }
     return OK;
   }
 
-  /** All of it is printed, so all but its height must be borne out. */
-  private static Map<String, ?> gistOf(JsonValue name) {
-    return name.fields().entrySet().stream()
-        .filter(field -> !field.getKey().equals("height"))
-        .collect(toMap(Map.Entry::getKey, field -> Optional.ofNullable(field.getValue().plain())));
+  private static CompletableFuture<Answer> ask(ValidatorApi validator, Name name) {
+    return validator
+        .json(Call.get(Subject.name(name).path()))
+        .thenApply(json -> new Answer(json.get("height").nat(), validator.publishedIn(json)));
   }
 
-  private static String describe(JsonValue message) {
-    String fields = String.join(", ", message.get("fields").list(JsonValue::text));
-    return "(" + fields + ") for a toll of " + message.get("toll").text();
+  private static String describe(
+      Name name, Published found, TermsReport first, Optional<TermsReport> upgrade) {
+    StringJoiner lines = new StringJoiner("\n").add(name.label());
+    lines.add(row("publisher", TextForm.ADDRESS.format(name.publisher())));
+    found.type().shapes().forEach(shape -> lines.add(row("takes", describe(shape))));
+    lines.add(first.rows());
+    if (found.type().isUpgradable()) {
+      lines.add(row("upgradable", "its publisher can replace its code, and so take what it holds"));
+    }
+    if (found.upgrade().isPresent()) {
+      lines.add("\nIt has been upgraded, and its calls now go to:");
+      lines.add(
+          upgrade
+              .map(TermsReport::rows)
+              .orElse(
+                  row("deployment", found.upgrade().get() + ", of which nothing more is known")));
+    }
+    return lines + first.source() + upgrade.map(TermsReport::source).orElse("");
+  }
+
+  private static String describe(Shape message) {
+    return message.fields().stream().map(Notation::of).collect(Collectors.joining(", ", "(", ")"))
+        + " for a toll of "
+        + Notation.tollOf(message);
   }
 }

@@ -14,6 +14,7 @@ import tollgate.client.Fate;
 import tollgate.client.Options;
 import tollgate.client.Published;
 import tollgate.client.ValidatorApi;
+import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
@@ -59,6 +60,15 @@ final class Session implements AutoCloseable {
     try (Client all = Client.open(network, options.withOnly(List.of()))) {
       return await(all.published(name));
     }
+  }
+
+  /** The tokens at the genesis. */
+  long supply() {
+    return await(client.balance(Hash.ZERO, 0), timeoutMs())
+        .certified()
+        .checkpoint()
+        .supply()
+        .genesis();
   }
 
   <T> T read(Function<ValidatorApi, CompletableFuture<T>> question) {

@@ -76,7 +76,7 @@ final class TollProbe {
         : programs.stream().flatMap(Optional::stream).toList();
   }
 
-  private static Optional<Published> published(Name name, Client client) {
+  static Optional<Published> published(Name name, Client client) {
     return answerTo(client.agreed(it -> unlessDenied(it.published(name)), Function.identity()));
   }
 

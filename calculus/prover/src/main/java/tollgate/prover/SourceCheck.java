@@ -1,0 +1,56 @@
+package tollgate.prover;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.Program;
+import tollgate.kernel.check.VerifiedProgram;
+
+/** Whether the text that a program carries is its source. No validator looks at that. */
+public enum SourceCheck {
+  /** It proves to these very bytes. */
+  MATCHES,
+  /** It has no proof, or proves to other bytes: it is false, or another release built them. */
+  DIFFERS,
+  /** The program carries no text. */
+  ABSENT;
+
+  /**
+   * Proves the text again, with the types that the program's header assumes.
+   *
+   * @param ledger what the header does not tell: the imports' programs, and the registry
+   */
+  public static SourceCheck of(VerifiedProgram built, Imports ledger) {
+    Program program = built.program();
+    if (program.source().isEmpty()) {
+      return ABSENT;
+    }
+    Imports linked = ledger.orLookup(spec -> typeOf(spec, program.header()));
+    // Its author may have found its open names unused, or in use.
+    boolean matches =
+        Stream.of(linked, linked.withOpenNames(name -> typeOf(name, program.header())))
+            .limit(program.header().opens().isEmpty() ? 1 : 2)
+            .map(Options.DEFAULT.allowingFaults().acceptingTolls()::withImports)
+            .anyMatch(
+                options ->
+                    Prover.prove(program.source(), options) instanceof Proof proof
+                        && proof.program().hash().equals(built.hash()));
+    return matches ? MATCHES : DIFFERS;
+  }
+
+  private static Optional<ChannelType> typeOf(ImportSpec spec, Header header) {
+    return header.imports().stream()
+        .filter(it -> it.name().equals(spec.name()))
+        .map(Header.Import::type)
+        .findFirst();
+  }
+
+  private static Optional<ChannelType> typeOf(Data openName, Header header) {
+    return header.opens().stream()
+        .filter(it -> it.name().equals(openName))
+        .map(Header.Open::type)
+        .findFirst();
+  }
+}

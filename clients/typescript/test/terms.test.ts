@@ -1,0 +1,74 @@
+// Reading a contract's terms from real validators, one of which may lie.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { address, Purse, SigningKey } from "../src/index.js";
+import { Devnet } from "./devnet.js";
+import { clientOf, onlyAt, saying, sending } from "./stand-ins.js";
+import { at } from "./vectors.js";
+import { fetchOnceReady } from "./waiting.js";
+
+const TERMS = /\/terms$|\/names\//;
+const net = await Devnet.start();
+after(() => net.stop());
+const escrow = await net.build("escrow");
+const shipper = SigningKey.development(0);
+const payee = (user: number) => address(Purse.of(SigningKey.development(user)));
+
+async function open(shipment: string, carrier: number) {
+  const terms = {
+    shipment,
+    consignee: payee(3),
+    carrier: payee(carrier),
+    amount: 9n,
+    deadline: 4_000_000_000_000n,
+  };
+  const { id } = await net.deploy(escrow, { signers: [shipper], arguments: terms });
+  const answer = await fetchOnceReady(
+    `${at(net.network.validators, 0).api}/v1/deployments/${id}/terms`,
+  );
+  return {
+    id,
+    terms,
+    json: (await answer.json()) as { intent: string; code: string; program: object },
+  };
+}
+
+const [real, decoy] = [await open("real", 1), await open("decoy", 2)];
+const name = { publisher: Purse.of(shipper).address, label: "confirm/real" };
+const lying = (fields: object) =>
+  onlyAt(TERMS, sending(JSON.stringify({ ...real.json, ...fields })));
+const otherCode = Buffer.from(real.json.code, "base64");
+otherCode.write("PAID", otherCode.indexOf("paid"));
+const forgeries = [
+  lying({ intent: decoy.json.intent }),
+  lying({ code: otherCode.toString("base64") }),
+  lying({ program: { ...real.json.program, source: "Nil" } }),
+];
+
+test("terms are the same by name and by id, whatever one validator says", async (t) => {
+  const evasions = [
+    lying({ arguments: [] }),
+    lying({ intent: undefined }),
+    onlyAt(TERMS, saying(404, "unknown")),
+  ];
+  for (const liar of [...forgeries, ...evasions]) {
+    for (const contract of [real.id, name]) {
+      const { client } = await clientOf(net.network, t, [liar]);
+      const terms = await client.terms(contract);
+      assert.deepEqual(
+        [terms.deployment, terms.program, terms.signers, terms.arguments],
+        [real.id, escrow.hash, [name.publisher], real.terms],
+      );
+      assert.match(terms.uncheckedSource, /deposit\(pay, carrier\)/);
+    }
+  }
+});
+
+test("terms that do not hash to the id are not believed, though all validators give them", async (t) => {
+  for (const liar of forgeries) {
+    const { client } = await clientOf(net.network, t, [liar, liar, liar, liar], {
+      patienceMs: 3_000,
+    });
+    await assert.rejects(client.terms(real.id));
+  }
+});

@@ -1,0 +1,78 @@
+// What a running contract was deployed with.
+import { formatAddress } from "./address.js";
+import { card, el, hashLink, link, table } from "./dom.js";
+
+/**
+ * @import { Name, Program } from "./api.js"
+ * @typedef {{int?: string, uri?: string, bytes?: string, tuple?: unknown[], set?: unknown[], map?: unknown[][]}} Tagged
+ * @typedef {{deployment: string, program: Program, signers: string[], arguments?: unknown[], purses?: string[], imports?: {name: Name, pin: string}[], upgrade?: string}} Terms
+ */
+
+/**
+ * A value as source would spell it, with 32 bytes as an address.
+ * @param {unknown} value
+ * @returns {string}
+ */
+function written(value) {
+  /** @param {unknown[]} items */
+  const all = (items) => items.map(written).join(", ");
+  if (value === null) return "Nil";
+  if (typeof value !== "object") return JSON.stringify(value);
+  if (Array.isArray(value)) return `[${all(value)}]`;
+  const { int, uri, bytes, tuple, set, map } = /** @type {Tagged} */ (value);
+  if (bytes !== undefined)
+    return bytes.length === 64 ? formatAddress(bytes) : `"${bytes}".hexToBytes()`;
+  if (tuple) return `(${all(tuple)}${tuple.length === 1 ? "," : ""})`;
+  if (set) return `Set(${all(set)})`;
+  if (map) return `{${map.map((entry) => entry.map(written).join(": ")).join(", ")}}`;
+  return int ?? `\`${(uri ?? "").replace(/[`\\]/g, "\\$&")}\``;
+}
+
+/**
+ * In full, since it is there to be compared.
+ * @param {string} address
+ */
+const purseLink = (address) =>
+  link(["purse", formatAddress(address)], el("code", formatAddress(address)));
+
+/**
+ * The validator serves this script too, so no check that it made would be worth anything.
+ * @param {Terms} terms
+ */
+export function termsCard(terms) {
+  const { deployment, program, signers, purses = [], imports = [], upgrade } = terms;
+  return card(
+    "Terms",
+    upgrade &&
+      el(
+        "p",
+        "It has been upgraded. Its calls now go to the code of ",
+        hashLink("deployment", upgrade),
+        ".",
+      ),
+    table(
+      ["Kind", "Name", "Value"],
+      [
+        ...(terms.arguments ?? []).map((value, i) => [
+          "Argument",
+          program.parameters[i]?.name,
+          el("code", written(value)),
+        ]),
+        ...signers.map((signer, i) => ["Signer", i === 0 && "deployer", purseLink(signer)]),
+        ...purses.map((purse, i) => ["Purse", program.purses[i], purseLink(purse)]),
+        ...imports.map(({ name, pin }) => [
+          "Import",
+          link(["name", name.publisher, name.label], name.label),
+          hashLink("deployment", pin),
+        ]),
+      ],
+    ),
+    !terms.arguments &&
+      el("p", "Its arguments are not known: it began before rules 6, which keep them."),
+    el(
+      "p.note",
+      "Not verified: this page is one validator's word, and a source is its author's. To check both, run ",
+      el("code", `tollgate terms ${deployment}`),
+    ),
+  );
+}

@@ -1,0 +1,122 @@
+package tollgate.cli.user;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import tollgate.cli.ReceiptText;
+import tollgate.client.Published;
+import tollgate.codec.Hash;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Call;
+import tollgate.protocol.Import;
+import tollgate.prover.Imports;
+import tollgate.prover.Inspection;
+import tollgate.prover.SourceCheck;
+import tollgate.prover.Unproved;
+import tollgate.schema.Json;
+import tollgate.schema.Terms;
+
+/**
+ * What this release's prover makes of a contract that is already deployed.
+ *
+ * @param source absent if the checks could not be finished
+ * @param flaw why {@code deploy} would refuse it
+ */
+record Review(Optional<SourceCheck> source, Optional<Unproved> flaw) {
+  /** A stranger chose the text, and may have made it slow to prove. */
+  private static final long SECONDS_MAX = 20;
+
+  private static final Review UNFINISHED = new Review(Optional.empty(), Optional.empty());
+
+  static Review of(RunningContract contract, Session session) {
+    return CompletableFuture.supplyAsync(
+            () -> check(contract, session), Thread.ofPlatform().daemon()::start)
+        .orTimeout(SECONDS_MAX, TimeUnit.SECONDS)
+        .exceptionally(_ -> UNFINISHED)
+        .join();
+  }
+
+  /** What a caller of a name should hear first, of its contract and of any upgrade. */
+  static List<String> warningsAbout(String label, Published name, Session session) {
+    List<Optional<RunningContract>> versions =
+        new ArrayList<>(List.of(RunningContract.behind(name)));
+    name.upgrade().ifPresent(id -> versions.add(RunningContract.find(id, 0, session)));
+    return versions.stream()
+        .map(version -> version.map(it -> of(it, session)).orElse(UNFINISHED))
+        .flatMap(review -> review.warnings().stream())
+        .distinct()
+        .map(warning -> ReceiptText.row("warning", Shown.quoted(label) + ": " + warning))
+        .toList();
+  }
+
+  List<String> warnings() {
+    List<String> warnings = new ArrayList<>();
+    switch (source.orElse(null)) {
+      case null -> warnings.add("its code and its source could not be checked");
+      case DIFFERS ->
+          warnings.add(
+              "its source does not prove to the code that runs, so do not rely on it. It is false, or was built by another release or against other contracts");
+      case ABSENT -> warnings.add("it was deployed with no source");
+      case MATCHES -> {}
+    }
+    flaw.ifPresent(
+        why ->
+            warnings.add(
+                "this release would refuse it as %s: in line %d, %s"
+                    .formatted(why.code(), why.line(), why.message())));
+    return warnings;
+  }
+
+  Object toJson() {
+    return Json.object(
+        "source", source.map(Json::word).orElse("unchecked"),
+        "flaw",
+            flaw.map(
+                it -> Json.object("code", it.code(), "line", it.line(), "message", it.message())));
+  }
+
+  private static Review check(RunningContract contract, Session session) {
+    VerifiedProgram program = contract.program();
+    List<Hash> pins =
+        contract.terms().stream()
+            .flatMap(it -> it.intent().imports().stream())
+            .map(Import::pin)
+            .toList();
+    List<Header.Import> imports = program.program().header().imports();
+    Map<String, VerifiedProgram> callees = new LinkedHashMap<>();
+    for (int i = 0; i < pins.size(); i++) {
+      String name = imports.get(i).name();
+      RunningContract.find(pins.get(i), 0, session)
+          .ifPresent(it -> callees.put(name, it.program()));
+    }
+    Imports ledger =
+        Imports.NONE
+            .withPublishers(spec -> Optional.ofNullable(callees.get(spec.name())))
+            .withRegistry(
+                uri ->
+                    Session.await(
+                        session.client().borneOut(it -> it.registered(uri), Function.identity())));
+    List<VerifiedProgram> imported =
+        callees.size() == imports.size() ? List.copyOf(callees.values()) : List.of();
+    return new Review(
+        Optional.of(SourceCheck.of(program, ledger)),
+        contract
+            .terms()
+            .map(terms -> flawOf(terms, imported, pins, session))
+            .orElseGet(() -> Inspection.objectionToBuilt(program, imported)));
+  }
+
+  /** Its arguments are judged as of when it was signed, since its deadlines may have passed. */
+  private static Optional<Unproved> flawOf(
+      Terms terms, List<VerifiedProgram> imported, List<Hash> pins, Session session) {
+    Call call = Call.of(terms.intent(), terms.program()).orThrow();
+    return Inspection.objection(
+        call.instance(), imported, pins, session::supply, terms.intent().window().fromMs());
+  }
+}

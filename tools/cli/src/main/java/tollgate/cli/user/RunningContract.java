@@ -1,0 +1,57 @@
+package tollgate.cli.user;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import tollgate.client.ApiException;
+import tollgate.client.Published;
+import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Receipt;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
+import tollgate.schema.Terms;
+
+/**
+ * All that the network can show of a deployment.
+ *
+ * @param signers their addresses, or none if they are not known
+ * @param terms absent if it began before rules 6, or has ended
+ */
+record RunningContract(
+    Hash id, VerifiedProgram program, List<Hash> signers, Optional<Terms> terms) {
+  static Optional<RunningContract> behind(Published name) {
+    return name.program()
+        .map(
+            program ->
+                new RunningContract(name.deployment(), program, name.signers(), name.terms()));
+  }
+
+  /** With no terms, its receipt tells its program. */
+  static Optional<RunningContract> find(Hash id, long minHeight, Session session) {
+    return ifKept(session.client().terms(id, minHeight))
+        .map(terms -> new RunningContract(id, terms.program(), terms.signers(), Optional.of(terms)))
+        .or(
+            () ->
+                ifKept(session.client().receipt(id, 0))
+                    .map(CertifiedReceipt::receipt)
+                    .filter(it -> it.refusal() == null && it.status() != Receipt.Status.FOLLOW_UP)
+                    .flatMap(it -> ifKept(session.client().program(it.program())))
+                    .map(program -> new RunningContract(id, program, List.of(), Optional.empty())));
+  }
+
+  private static <T> Optional<T> ifKept(CompletableFuture<T> answer) {
+    try {
+      return Optional.of(answer.join());
+    } catch (CompletionException e) {
+      Problem problem = ApiException.problemOf(e);
+      if (List.of(ErrorCode.UNKNOWN, ErrorCode.PRUNED, ErrorCode.NO_SUCH_PATH)
+          .contains(problem.code())) {
+        return Optional.empty();
+      }
+      throw Session.failureOf(problem);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.row;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.TextForm;
+import tollgate.protocol.Call;
+import tollgate.prover.SourceCheck;
+import tollgate.schema.Terms;
+
+/** A contract's terms as {@code name} and {@code terms} show them, with what was checked. */
+record TermsReport(RunningContract contract, Review review) {
+  static TermsReport of(RunningContract contract, Session session) {
+    return new TermsReport(contract, Review.of(contract, session));
+  }
+
+  Map<String, @Nullable Object> toJson() {
+    Map<String, @Nullable Object> json =
+        contract
+            .terms()
+            .map(Terms::toJson)
+            .orElseGet(() -> Terms.outline(contract.id(), contract.signers(), contract.program()));
+    json.put("checks", review.toJson());
+    return json;
+  }
+
+  String rows() {
+    StringJoiner lines = new StringJoiner("\n");
+    lines.add(row("deployment", contract.id()));
+    lines.add(row("program", contract.program().hash()));
+    contract.signers().forEach(it -> lines.add(row("signer", TextForm.ADDRESS.format(it))));
+    if (contract.terms().isPresent()) {
+      Call call = Call.of(contract.terms().get().intent(), contract.program()).orThrow();
+      DeploymentFile.inputsOf(call).forEach(lines::add);
+      lines.add(row("verified", "these terms and the program hash to the deployment's id"));
+    } else {
+      String unknown = contract.signers().isEmpty() ? "signers and arguments" : "arguments";
+      lines.add(
+          row(
+              "not known",
+              "its "
+                  + unknown
+                  + ", which are kept only while a contract of rules 6 or later runs"));
+      lines.add(row("", "Its signers' file shows them, with this id: tollgate sign FILE"));
+      lines.add(row("", "For what it drew and printed: tollgate receipt " + contract.id()));
+    }
+    if (isSourceTrue()) {
+      lines.add(row("verified", "its source proves to that program"));
+    }
+    review.warnings().forEach(it -> lines.add(row("warning", it)));
+    return lines.toString();
+  }
+
+  /** Each line is marked, so that no stranger's text can pass for a row. */
+  String source() {
+    String text = contract.program().program().source();
+    String heading =
+        isSourceTrue() ? "The source of %s:" : "What %s gives as its source, NOT verified:";
+    return text.isEmpty()
+        ? ""
+        : "\n\n"
+            + heading.formatted(contract.id())
+            + "\n"
+            + text.stripTrailing().replaceAll("(?m)^", "| ");
+  }
+
+  private boolean isSourceTrue() {
+    return review.source().equals(Optional.of(SourceCheck.MATCHES));
+  }
+}

@@ -1,0 +1,226 @@
+package tollgate.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.cli.user.StandIns.Reply;
+import tollgate.client.ApiException;
+import tollgate.client.Client;
+import tollgate.client.Published;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.kernel.Data;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.launch.Devnet;
+import tollgate.launch.Lease;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Name;
+import tollgate.prover.Prover;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Interfaces;
+import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+import tollgate.schema.Shapes;
+import tollgate.schema.Terms;
+
+/** Reading what a contract was deployed with, against four real validators and a liar. */
+@Timeout(300)
+class TermsTest {
+  private static final String ESCROW =
+      "examples/escrow.rho --arg consignee=dev:3 --arg amount=9 --arg deadline=4000000000000";
+  private static final String SHOP = "new %s in { publish %1$s | contract %1$s(@n: Nat) = { %s } }";
+
+  @TempDir static Path folder;
+  private static Desk desk;
+  private static Lease lease;
+  private static NetworkFile network;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    desk = new Desk(folder);
+    Devnet devnet = Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
+    lease = devnet.lease();
+    devnet.up(_ -> {});
+    network = devnet.network();
+  }
+
+  @AfterAll
+  static void stop() {
+    lease.close();
+  }
+
+  @Test
+  void anEscrowShowsWhomItPays() {
+    Hash id = deploy(ESCROW + " --arg shipment=crates --arg carrier=dev:2");
+
+    for (String read : List.of("name dev:0 confirm/crates", "terms " + id)) {
+      assertThat(desk.run(read).out())
+          .contains(
+              "carrier = " + TextForm.ADDRESS.format(address(2)), "amount = 9", "| purse wallet")
+          .containsPattern("signer +" + TextForm.ADDRESS.format(address(0)))
+          .doesNotContain("warning");
+      assertThat(sourceCheckIn(desk.run(read + " --json").json())).isEqualTo("matches");
+    }
+    Call confirmed =
+        desk.run(
+            "deploy examples/confirm.rho --key dev:3 --arg shipment=crates --import confirm=dev:0 --json");
+    assertThat(confirmed.err()).doesNotContain("warning");
+    assertThat(
+            desk.run("terms " + id + " --min-height " + confirmed.json().get("height").nat()).out())
+        .contains("not known", "its source proves")
+        .doesNotContain("carrier = ");
+    assertThat(desk.run("terms " + Hash.ofText("none") + " --json").errorCode())
+        .isEqualTo("unknown");
+  }
+
+  @Test
+  void aFalseSourceIsToldToReadersAndCallers() throws IOException {
+    VerifiedProgram real = Prover.prove(SHOP.formatted("fake", "emit(n)")).orThrow().program();
+    byte[] forged = ProgramCodec.encode(real.program().withSource(SHOP.formatted("fake", "Nil")));
+    BuiltProgram built = new BuiltProgram((VerifiedProgram) Checker.check(forged), List.of(), null);
+    Files.writeString(folder.resolve("fake.json"), Json.toText(built.toJson()));
+    deploy("fake.json");
+
+    assertThat(sourceCheckIn(desk.run("name dev:0 fake --json").json())).isEqualTo("differs");
+    assertThat(desk.run("name dev:0 fake").out()).contains("does not prove", "NOT verified");
+    assertThat(desk.run("deploy " + write("import fake\nfake!(1)")).err())
+        .contains("does not prove");
+  }
+
+  @Test
+  void soIsAMissingSource() throws IOException {
+    deploy(write(SHOP.formatted("bare", "Nil")) + " --no-source");
+
+    assertThat(sourceCheckIn(desk.run("name dev:0 bare --json").json())).isEqualTo("absent");
+    assertThat(desk.run("deploy " + write("import bare\nbare!(1)")).err()).contains("no source");
+  }
+
+  @Test
+  void soIsWhatTodaysChecksWouldRefuse() throws IOException {
+    String flawed =
+        write(
+            "new share, pot in { publish share | pot!(9) | contract share(@n: Int) = { for (@all <- pot) { pot!(all / n) } } }");
+    String code = desk.run("deploy " + flawed + " --json").errorCode();
+    Hash id = deploy(flawed + " --allow-faults");
+
+    JsonValue checks = desk.run("name dev:0 share --json").json().get("checks");
+    assertThat(checks.get("flaw").get("code").text()).isEqualTo(code);
+    assertThat(
+            desk.run("build " + write("import share\nshare!(3)") + " --out call.json").exitCode())
+        .isZero();
+    Call call = desk.run("deploy call.json --import share=dev:0@" + id);
+    assertThat(call.err()).contains("would refuse it as " + code);
+    assertThat(call.exitCode()).isZero();
+  }
+
+  @Test
+  void anUpgradedNameShowsTheCodeThatNowAnswers() throws IOException {
+    deploy(write("new rate in { publish rate | upgradable<40> contract rate(@n: Nat) = { Nil } }"));
+    Hash id =
+        deploy(
+            write("param fee: Nat\nimport rate\nupgrade contract rate(@n: Nat) = { emit(fee) }")
+                + " --arg fee=7");
+
+    JsonValue name = desk.run("name dev:0 rate --json").json();
+    assertThat(name.get("upgrade").hash()).isEqualTo(id);
+    assertThat(sourceCheckIn(name.get("upgradeTerms"))).isEqualTo("matches");
+    assertThat(desk.run("name dev:0 rate").out())
+        .contains("has been upgraded", "fee = 7")
+        .doesNotContain("warning");
+  }
+
+  @Test
+  void aLiarCanNeitherForgeNorHideTerms() throws IOException {
+    Hash id = deploy(ESCROW + " --arg shipment=real --arg carrier=dev:1");
+    Hash decoy = deploy(ESCROW + " --arg shipment=decoy --arg carrier=dev:2");
+    Name name = new Name(address(0), "confirm/real");
+    try (Client honest = Client.open(network)) {
+      Published truth = honest.published(name).join();
+      Terms terms = truth.terms().orElseThrow();
+      byte[] otherCode = ProgramCodec.encode(terms.program().program().withSource("Nil"));
+      List<Reply> forgeries =
+          List.of(
+              lie(name, truth, "intent", honest.terms(decoy, 0).join().toJson().get("intent")),
+              lie(name, truth, "code", Shapes.base64(otherCode)));
+      List<Reply> evasions =
+          List.of(
+              lie(name, truth, "arguments", List.of("a false copy")),
+              lie(name, truth, "intent", null),
+              Reply.of(new Problem(ErrorCode.UNKNOWN, "none")));
+      for (Reply lie : Stream.concat(forgeries.stream(), evasions.stream()).toList()) {
+        for (int liar : List.of(0, 1, 2, 3)) {
+          StandIns.Answers answers =
+              (validator, path) ->
+                  Optional.of(lie)
+                      .filter(_ -> validator == liar && path.matches("/v1/names.*|.*/terms"));
+          try (StandIns standIns = new StandIns(network, answers);
+              Client client = Client.open(standIns.network)) {
+            assertThat(client.terms(id, 0).join()).isEqualTo(terms);
+            assertThat(client.published(name).join()).isEqualTo(truth);
+            if (forgeries.contains(lie)) {
+              assertFalse(client.validator(liar).terms(id, 0));
+              assertFalse(client.validator(liar).published(name));
+            }
+          }
+        }
+      }
+      assertThat(terms.arguments()).contains(new Terms.Argument("amount", new Data.Int(9)));
+    }
+  }
+
+  private static void assertFalse(CompletableFuture<?> answer) {
+    assertThat(ApiException.problemOf(catchThrowable(answer::join)).code())
+        .isEqualTo(ErrorCode.FALSE_ANSWER);
+  }
+
+  private static Reply lie(Name name, Published truth, String field, Object value) {
+    Map<String, Object> json = truth.terms().orElseThrow().toJson();
+    json.putAll(Interfaces.of(name, truth.type(), truth.upgrade()));
+    json.compute(field, (_, _) -> value);
+    return new Reply(200, json);
+  }
+
+  private static String sourceCheckIn(JsonValue terms) {
+    return terms.get("checks").get("source").text();
+  }
+
+  private static Hash address(int user) {
+    return DevelopmentPurses.purse(user, 0).address();
+  }
+
+  private static String write(String source) throws IOException {
+    return Files.writeString(Files.createTempFile(folder, "source", ".rho"), source)
+        .getFileName()
+        .toString();
+  }
+
+  /** Returns once every validator has it. */
+  private static Hash deploy(String words) {
+    Call call = desk.run("deploy " + words + " --key dev:0 --json");
+    assertThat(call.exitCode()).as(call.out()).isZero();
+    for (int each = 0; each < network.validators().size(); each++) {
+      desk.run(
+          "balance dev:0 --validator %d --min-height %d"
+              .formatted(each, call.json().get("height").nat()));
+    }
+    return call.json().get("id").hash();
+  }
+}
