@@ -167,6 +167,34 @@ visit(
   },
 );
 
+visit("a contract's terms are shown, even once its receipt is pruned", async (page) => {
+  const carrier = formatAddress(Purse.of(SigningKey.development(7)).address);
+  const { id } = await net.deploy(await net.build("escrow"), {
+    signers: [alice],
+    arguments: {
+      shipment: "<b>crates",
+      consignee: formatAddress(publisher),
+      carrier,
+      amount: 9n,
+      deadline: 4_000_000_000_000n,
+    },
+  });
+  const error = { code: "unknown", reason: "maybe-pruned", message: "old" };
+  await page.route(`**/v1/deployments/${id}`, (route) =>
+    route.fulfill({ status: 404, json: { error } }),
+  );
+  for (const [query, heading] of [
+    [`${publisher}/confirm/<b>crates`, "Name"],
+    [id, "Deployment"],
+  ] as const) {
+    await search(page, query);
+    await page.getByRole("heading", { name: heading, exact: true }).waitFor();
+    const text = await cardOf(page, "Terms").innerText();
+    assert.match(text, new RegExp(`shipment\\s+"<b>crates"[^]*carrier\\s+${carrier}`));
+    assert.match(text, new RegExp(`Not verified.*tollgate terms ${id}`));
+  }
+});
+
 visit("a long history comes in pages", async (page) => {
   const payee = new Purse(1, [alice], "busy").address;
   const call = { signers: [alice] as const, arguments: { to: formatAddress(payee), amount: 1n } };
@@ -458,31 +486,3 @@ visit(
     await page.getByText("it cannot tell what that hash is").waitFor();
   },
 );
-
-visit("a contract's terms are shown, even once its receipt is pruned", async (page) => {
-  const carrier = formatAddress(Purse.of(SigningKey.development(7)).address);
-  const { id } = await net.deploy(await net.build("escrow"), {
-    signers: [alice],
-    arguments: {
-      shipment: "<b>crates",
-      consignee: formatAddress(publisher),
-      carrier,
-      amount: 9n,
-      deadline: 4_000_000_000_000n,
-    },
-  });
-  const error = { code: "unknown", reason: "maybe-pruned", message: "old" };
-  await page.route(`**/v1/deployments/${id}`, (route) =>
-    route.fulfill({ status: 404, json: { error } }),
-  );
-  for (const [query, heading] of [
-    [`${publisher}/confirm/<b>crates`, "Name"],
-    [id, "Deployment"],
-  ] as const) {
-    await search(page, query);
-    await page.getByRole("heading", { name: heading, exact: true }).waitFor();
-    const text = await cardOf(page, "Terms").innerText();
-    assert.match(text, new RegExp(`shipment\\s+"<b>crates"[^]*carrier\\s+${carrier}`));
-    assert.match(text, new RegExp(`Not verified.*tollgate terms ${id}`));
-  }
-});

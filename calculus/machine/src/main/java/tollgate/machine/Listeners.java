@@ -41,7 +41,7 @@ final class Listeners {
   Optional<Hash> upgradeOf(Name name) {
     Continuation taker = name.type().isUpgradable() ? oldestOn(name, Limits.ARITY_MAX) : null;
     if (taker != null
-        && taker.receive().body().proc() instanceof Proc.If test
+        && pastLets(taker.receive().body().proc()) instanceof Proc.If test
         && test.then() instanceof Proc.Receive replace
         && replace.binds().getFirst().channel() instanceof Expr.Var(int slot)
         && slot < taker.values().size()
@@ -53,6 +53,12 @@ final class Listeners {
       return Optional.of(successor == null ? choice.cause() : successor.owner().id());
     }
     return Optional.empty();
+  }
+
+  private static Proc pastLets(Proc proc) {
+    return proc instanceof Proc.Match let && let.cases().size() == 1
+        ? pastLets(let.cases().getFirst().body())
+        : proc;
   }
 
   private @Nullable Continuation oldestOn(Name name, int arity) {

@@ -11,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -218,8 +219,10 @@ class ApiTest {
     assertThat(name.get("deployment").hash()).isEqualTo(deployment.id());
     assertThat(name.get("messages").toString()).contains("[\"Nat\"]");
     assertThat(name.get("program").get("source").text()).isEqualTo(PUBLISH);
+    Map<Object, Object> program = new HashMap<>((Map<?, ?>) name.get("program").plain());
+    program.put("code", name.get("code").plain());
     assertThat(api.get("/v1/programs/" + deployment.programHash()).json().plain())
-        .isEqualTo(name.get("program").plain());
+        .isEqualTo(program);
     assertThat(
             api.get(path + "/state?channel=bid&key=null&limit=1&cursor=0")
                 .json()

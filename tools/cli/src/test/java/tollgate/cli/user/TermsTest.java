@@ -124,7 +124,11 @@ class TermsTest {
     JsonValue checks = desk.run("name dev:0 share --json").json().get("checks");
     assertThat(checks.get("flaw").get("code").text()).isEqualTo(code);
     assertThat(
-            desk.run("build " + write("import share\nshare!(3)") + " --out call.json").exitCode())
+            desk.run(
+                    "build "
+                        + write("import share\nshare!(3)")
+                        + " --import share=dev:0 --out call.json")
+                .exitCode())
         .isZero();
     Call call = desk.run("deploy call.json --import share=dev:0@" + id);
     assertThat(call.err()).contains("would refuse it as " + code);
@@ -133,10 +137,10 @@ class TermsTest {
 
   @Test
   void anUpgradedNameShowsTheCodeThatNowAnswers() throws IOException {
-    deploy(write("new rate in { publish rate | upgradable<40> contract rate(@n: Nat) = { Nil } }"));
+    deploy(write("new rate in { publish rate | upgradable<40> contract rate(@n) = { Nil } }"));
     Hash id =
         deploy(
-            write("param fee: Nat\nimport rate\nupgrade contract rate(@n: Nat) = { emit(fee) }")
+            write("param fee: Nat\nimport rate\nupgrade contract rate(@n) = { emit(fee) }")
                 + " --arg fee=7");
 
     JsonValue name = desk.run("name dev:0 rate --json").json();
