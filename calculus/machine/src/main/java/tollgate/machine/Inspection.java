@@ -60,8 +60,9 @@ final class Inspection {
   private void noteCaptures(ReadLimit limit) {
     noteCapturesOn(published);
     for (String label : owner.labels()) {
-      if (limit.allowsMore()
-          && state.directory().published(owner.deployer(), label) instanceof Term.Published other
+      Term.Published other =
+          limit.allowsMore() ? state.directory().published(owner.deployer(), label) : null;
+      if (other != null
           && other.name().run() == published.run()
           && other.name().index() != published.index()) {
         noteCapturesOn(other.name());

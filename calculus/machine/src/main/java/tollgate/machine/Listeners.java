@@ -45,8 +45,14 @@ final class Listeners {
         && test.then() instanceof Proc.Receive replace
         && replace.binds().getFirst().channel() instanceof Expr.Var(int slot)
         && slot < taker.values().size()
-        && taker.values().get(slot) instanceof Name current
-        && channel(current, 1).firstMessage(Channel.NO_KEY, 0, _ -> true) instanceof Message choice
+        && taker.values().get(slot) instanceof Name current) {
+      return successorIn(channel(current, 1).firstMessage(Channel.NO_KEY, 0, _ -> true));
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<Hash> successorIn(@Nullable Message choice) {
+    if (choice != null
         && choice.values().get(0) instanceof Value.Items list
         && !list.items().isEmpty()) {
       Name successor = Port.anchorOf(list);

@@ -23,6 +23,7 @@ import tollgate.kernel.Notation;
 import tollgate.kernel.Shape;
 import tollgate.protocol.Name;
 import tollgate.schema.Interfaces;
+import tollgate.schema.JsonValue;
 
 @Command(
     name = "name",
@@ -32,15 +33,23 @@ final class NameCommand implements Action {
 
   @Mixin Target target;
 
-  private record Answer(long height, Published published) {}
+  private record Answer(JsonValue json, Published published) {
+    /** All but its height must be borne out. */
+    Map<String, ?> gist() {
+      return json.fields().entrySet().stream()
+          .filter(field -> !field.getKey().equals("height"))
+          .collect(
+              Collectors.toMap(
+                  Map.Entry::getKey, field -> Optional.ofNullable(field.getValue().plain())));
+    }
+  }
 
   @Override
   public int run(Console console) throws IOException {
     Name name = published.name();
     try (var _ = target) {
       Session session = target.session();
-      Answer answer =
-          Session.await(session.client().agreed(it -> ask(it, name), Answer::published));
+      Answer answer = Session.await(session.client().agreed(it -> ask(it, name), Answer::gist));
       Published found = answer.published();
       TermsReport first =
           TermsReport.of(
@@ -54,7 +63,7 @@ final class NameCommand implements Action {
               .flatMap(id -> RunningContract.find(id, 0, session))
               .map(it -> TermsReport.of(it, session));
       Map<String, @Nullable Object> json = Interfaces.of(name, found.type(), found.upgrade());
-      json.put("height", answer.height());
+      json.put("height", answer.json().get("height").nat());
       json.putAll(first.toJson());
       json.put("upgradeTerms", upgrade.map(TermsReport::toJson));
       console.result(json, describe(name, found, first, upgrade));
@@ -65,7 +74,7 @@ final class NameCommand implements Action {
   private static CompletableFuture<Answer> ask(ValidatorApi validator, Name name) {
     return validator
         .json(Call.get(Subject.name(name).path()))
-        .thenApply(json -> new Answer(json.get("height").nat(), validator.publishedIn(json)));
+        .thenApply(json -> new Answer(json, validator.publishedIn(json)));
   }
 
   private static String describe(

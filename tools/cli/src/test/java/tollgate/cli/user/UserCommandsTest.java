@@ -145,6 +145,7 @@ class UserCommandsTest {
     JsonValue truth = desk.run("name dev:42 it --json").json();
     for (String field : List.of("label", "type", "code", "advice")) {
       Map<String, Object> lie = new LinkedHashMap<>(truth.fields());
+      lie.remove("checks");
       lie.put(field, "a lie");
       // Two are busy, so that only the liar could bear out validator 1.
       StandIns.Answers answers =
