@@ -25,6 +25,11 @@ const net = await Devnet.start();
 after(() => net.stop());
 const origin = net.network.validators[0]?.api ?? "";
 const transfer = await net.build("transfer");
+const [auction, bidding, closing] = await Promise.all([
+  net.build("auction"),
+  net.build("bid"),
+  net.build("close"),
+]);
 const alice = SigningKey.development(0);
 const publisher = Purse.of(alice).address;
 
@@ -335,6 +340,7 @@ visit("an id with no receipt is not shown as an empty purse", async (page) => {
   await search(page, "ab".repeat(32));
   await page.getByRole("heading", { name: "No receipt" }).waitFor();
   assert.equal(await page.getByText("Balance").count(), 0);
+  await page.getByText("with expired once it is safe to make another").waitFor();
 });
 
 visit("a purse says how much its list of holdings leaves out", async (page) => {
@@ -393,27 +399,21 @@ visit("a purse's history names no one who did not pay, and no deposit's program"
 });
 
 visit("a name shows how its auction ended, and not a late bidder's fault", async (page) => {
-  const [auction, close] = await Promise.all([net.build("auction"), net.build("close")]);
-  const open = (lot: string, closeAt: bigint) =>
-    net.deploy(auction, {
-      signers: [alice],
-      arguments: { lot, proceeds: formatAddress(publisher), reserve: 100n, closeAt },
-    });
-  const [expiring, opened] = [
-    await open("a", BigInt(Date.now() + 3_000)),
-    await open("b", 2n ** 50n),
-  ];
-  const closed = await net.deploy(close, {
-    signers: [alice],
-    arguments: { lot: "b" },
-    imports: { close: { publisher, label: "close/b", pin: opened.id } },
-  });
-  await page.route("**/bid%2Fb/history?limit=25", async (route) => {
+  const [expiring, opened] = [await openLot("a", BigInt(Date.now() + 3_000)), await openLot("b")];
+  const closed = await opened.close();
+  await page.route("**/bid%2Fb/history?limit=*", async (route) => {
     const json = (await (await fetchOnceReady(route.request().url())).json()) as {
       receipts: object[];
     };
     const fault = { kind: "bounce", code: "no-contract", message: "late", program: opened.program };
-    const late = { id: "11".repeat(32), status: "faulted", height: closed.height, faults: [fault] };
+    const late = {
+      id: "11".repeat(32),
+      status: "faulted",
+      height: closed.height,
+      faults: [fault],
+      program: closed.program,
+      charge: { spent: 1, held: 0, returned: 0, paid: 0 },
+    };
     await route.fulfill({
       json: { ...json, receipts: [{ ...json.receipts[0], ...late }, ...json.receipts] },
     });
@@ -422,11 +422,83 @@ visit("a name shows how its auction ended, and not a late bidder's fault", async
   await cardOf(page, "Output").getByText('("unsold", "b")').waitFor();
   assert.equal(await cardOf(page, "Faults").count(), 0);
 
-  const ending = net.client.events({ deployment: expiring.id }, expiring.height);
-  const { receipt } = (await ending.next()).value as News;
-  await net.reach(receipt.height);
+  await expiring.expiry();
   await search(page, `${publisher}/bid/a`);
   await cardOf(page, "Output").getByText('("unsold", "a")').waitFor();
+});
+
+/** Opens an auction of Alice's. */
+async function openLot(lot: string, closeAt = 2n ** 50n) {
+  const opened = await net.deploy(auction, {
+    signers: [alice],
+    arguments: { lot, proceeds: formatAddress(publisher), reserve: 100n, closeAt },
+  });
+  const pinned = (name: string) => ({
+    [name]: { publisher, label: `${name}/${lot}`, pin: opened.id },
+  });
+  return {
+    ...opened,
+    bid: (user: number, amount: bigint) =>
+      net.deploy(bidding, {
+        signers: [SigningKey.development(user)],
+        arguments: { lot, amount },
+        imports: pinned("bid"),
+      }),
+    close: () =>
+      net.deploy(closing, { signers: [alice], arguments: { lot }, imports: pinned("close") }),
+    expiry: async () => {
+      const next = await net.client.events({ deployment: opened.id }, opened.height).next();
+      await net.reach((next.value as News).receipt.height);
+    },
+  };
+}
+
+/** Has the validator seem to keep names' receipts only from a height on. */
+function pruneBelow(page: Page, height: number) {
+  return page.route("**/v1/names/**/history?*", async (route) => {
+    const json = (await (await fetchOnceReady(route.request().url())).json()) as {
+      receipts: { height: number }[];
+    };
+    const receipts = json.receipts.filter((it) => it.height >= height);
+    await route.fulfill({ json: { ...json, receipts, retainedFromHeight: height } });
+  });
+}
+
+visit("a relisted lot shows its own ending, and not the earlier sale", async (page) => {
+  const first = await openLot("again");
+  await first.bid(31, 300n);
+  await first.close();
+  const second = await openLot("again", BigInt(Date.now() + 3_000));
+  await second.expiry();
+  await search(page, `${formatAddress(publisher)}/bid/again`);
+  await cardOf(page, "Interface").getByTitle(second.id).waitFor();
+  assert.deepEqual(await cardOf(page, "Output").locator("pre").allTextContents(), [
+    '("unsold", "again")',
+  ]);
+});
+
+visit("an ending is found behind refused bids and pruning, or said to be unknown", async (page) => {
+  const lot = await openLot("late");
+  const closed = await lot.close();
+  await Promise.all(Array.from({ length: 26 }, (_, i) => lot.bid(40 + i, 300n)));
+  await pruneBelow(page, lot.height);
+  await search(page, `${publisher}/bid/late`);
+  await cardOf(page, "Output").getByText('("unsold", "late")').waitFor();
+  await pruneBelow(page, closed.height);
+  await search(page, `${publisher}/bid/late`);
+  await page.getByText("What came before is not kept here").waitFor();
+  await search(page, `${publisher}/close/late`);
+  await page.getByText("may not be how it ended").waitFor();
+  await cardOf(page, "Output").getByText('("unsold", "late")').waitFor();
+});
+
+visit("a held bid names its own deployment, and not a rival's losing one", async (page) => {
+  const lot = await openLot("held");
+  const [leading, losing] = [await lot.bid(32, 7_000n), await lot.bid(33, 200n)];
+  await search(page, Purse.of(SigningKey.development(32)).address);
+  const held = cardOf(page, "Where it is held");
+  await held.getByRole("row", { name: "7,000" }).getByTitle(leading.id).waitFor();
+  assert.equal(await held.getByTitle(losing.id).count(), 0);
 });
 
 visit("a deployment says that it has more follow-ups than it shows", async (page) => {

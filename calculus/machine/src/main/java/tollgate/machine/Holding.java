@@ -1,11 +1,15 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.kernel.Position;
-import tollgate.machine.state.Agenda;
 import tollgate.machine.state.Continuation;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Message;
@@ -18,8 +22,8 @@ import tollgate.machine.value.Stack;
 /**
  * Tokens of one purse that one term holds.
  *
- * @param deployment the deployment whose run put the term there
- * @param program the program that the line and column of the send or receive are in
+ * @param deployment the one that most of them were debited for, or zeros if a contract gave those
+ *     this home
  */
 public record Holding(long amount, Kind kind, Hash deployment, Hash program, int line, int column) {
   public enum Kind {
@@ -34,6 +38,12 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     SERVICE
   }
 
+  private record Place(Kind kind, Hash program, int at) {
+    Holding holding(long amount, Hash deployment) {
+      return new Holding(amount, kind, deployment, program, Position.line(at), Position.column(at));
+    }
+  }
+
   /** One look for a purse's tokens. It is bounded, since it delays the next cut. */
   private static final class Search {
     private static final int RUNS_MAX = 20_000;
@@ -43,7 +53,6 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     private final TreeMap<Long, Holding> found = new TreeMap<>();
     private final Hash purse;
     private final int countMax;
-    private final Agenda agenda;
     private final ReadLimit limit;
     private long missing;
     private long runsLeft = RUNS_MAX;
@@ -51,7 +60,6 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     Search(Hash purse, int countMax, State state) {
       this.purse = purse;
       this.countMax = countMax;
-      this.agenda = state.agenda();
       this.limit = new ReadLimit(state);
       this.missing = state.held().tokensOf(purse);
     }
@@ -59,24 +67,23 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
     /** Looks into a term, and returns whether to go on. */
     boolean visit(Term term, Stack deposit) {
       runsLeft -= RUNS_PER_TERM + Cost.ofValues(term.values()) / Cost.RECORD_TICKS;
-      long amount = 0;
-      for (Stack stack : term.stacks()) {
-        amount += ownIn(stack).stream().mapToLong(Stack.Tokens::count).sum();
-      }
-      if (amount > 0) {
-        add(2 * term.serial(), of(amount, term, agenda));
-      }
-      List<Stack.Tokens> own = ownIn(deposit);
-      if (!own.isEmpty()) {
-        add(2 * term.serial() + 1, ofDeposit(own, term, agenda));
-      }
+      List<Stack.Tokens> held = new ArrayList<>();
+      term.stacks().forEach(stack -> held.addAll(ownIn(stack)));
+      add(2 * term.serial(), held, () -> placeOf(term));
+      add(2 * term.serial() + 1, ownIn(deposit), () -> placeOfDeposit(term));
       return missing > 0 && found.size() < countMax && runsLeft > 0 && limit.allowsMore();
     }
 
-    private void add(long place, Holding holding) {
-      if (found.size() < countMax && found.put(place, holding) == null) {
-        missing -= holding.amount();
+    private void add(long order, List<Stack.Tokens> runs, Supplier<Place> place) {
+      if (runs.isEmpty() || found.size() >= countMax || found.containsKey(order)) {
+        return;
       }
+      Map<Hash, Long> bySource = new LinkedHashMap<>();
+      runs.forEach(run -> bySource.merge(run.source(), run.count(), Long::sum));
+      Hash source = Collections.max(bySource.entrySet(), Map.Entry.comparingByValue()).getKey();
+      long amount = runs.stream().mapToLong(Stack.Tokens::count).sum();
+      found.put(order, place.get().holding(amount, source));
+      missing -= amount;
     }
 
     private List<Stack.Tokens> ownIn(Stack stack) {
@@ -99,47 +106,38 @@ public record Holding(long amount, Kind kind, Hash deployment, Hash program, int
         .toList();
   }
 
-  /** It names the deployment that put the deposit up, and the term's place if that has one. */
-  private static Holding ofDeposit(List<Stack.Tokens> own, Term term, Agenda agenda) {
-    long amount = own.stream().mapToLong(Stack.Tokens::count).sum();
-    Hash deployment = own.getFirst().source();
+  private static Place placeOfDeposit(Term term) {
     if (term.ports().isEmpty()) {
-      return in(amount, Kind.DEPOSIT, deployment, Hash.ZERO, Position.NONE);
+      return new Place(Kind.DEPOSIT, Hash.ZERO, Position.NONE);
     }
-    Holding place = of(amount, term, agenda);
-    return new Holding(amount, Kind.DEPOSIT, deployment, place.program, place.line, place.column);
+    Place place = placeOf(term);
+    return new Place(Kind.DEPOSIT, place.program, place.at);
   }
 
-  private static Holding of(long amount, Term term, Agenda agenda) {
+  private static Place placeOf(Term term) {
     return switch (term) {
-      case Message _ -> at(amount, Kind.MESSAGE, term);
-      case Term.Timer timer -> at(amount, Kind.TIMER, timer.message());
+      case Message _ -> at(Kind.MESSAGE, term);
+      case Term.Timer timer -> at(Kind.TIMER, timer.message());
       case Task task ->
           switch (task.work()) {
-            case Task.Delivery delivery -> at(amount, Kind.QUEUED, delivery.terms().getFirst());
-            case Task.Payment _, Task.Chore _ ->
-                in(amount, Kind.QUEUED, agenda.deploymentOf(task), Hash.ZERO, Position.NONE);
-            case Task.Firing firing -> at(amount, Kind.QUEUED, firing.continuation());
-            case Task.Start start ->
-                in(amount, Kind.QUEUED, agenda.deploymentOf(task), start.author(), 0);
+            case Task.Delivery delivery -> at(Kind.QUEUED, delivery.terms().getFirst());
+            case Task.Payment _, Task.Chore _ -> new Place(Kind.QUEUED, Hash.ZERO, Position.NONE);
+            case Task.Firing firing -> at(Kind.QUEUED, firing.continuation());
+            case Task.Start start -> in(Kind.QUEUED, start.author(), 0);
           };
-      default -> at(amount, Kind.CONTINUATION, term);
+      default -> at(Kind.CONTINUATION, term);
     };
   }
 
-  private static Holding at(long amount, Kind kind, Term term) {
+  private static Place at(Kind kind, Term term) {
     if (term instanceof Continuation parked) {
-      return in(amount, kind, parked.cause(), parked.author(), parked.receive().at());
+      return in(kind, parked.author(), parked.receive().at());
     }
     Message message = (Message) term;
-    return in(amount, kind, message.cause(), message.sender().program(), message.sender().at());
+    return new Place(kind, message.sender().program(), message.sender().at());
   }
 
-  private static Holding in(long amount, Kind kind, Hash deployment, Author author, int at) {
-    return in(amount, kind, deployment, author.code().program().hash(), at);
-  }
-
-  private static Holding in(long amount, Kind kind, Hash deployment, Hash program, int at) {
-    return new Holding(amount, kind, deployment, program, Position.line(at), Position.column(at));
+  private static Place in(Kind kind, Author author, int at) {
+    return new Place(kind, author.code().program().hash(), at);
   }
 }

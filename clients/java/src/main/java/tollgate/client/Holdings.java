@@ -17,7 +17,7 @@ public record Holdings(CertifiedBalance balance, long held, List<Place> places) 
   }
 
   /**
-   * A message, continuation or timer that holds tokens, the deployment that put it there, and its
+   * A message, continuation or timer that holds tokens, the deployment that drew them, and its
    * source.
    */
   public record Place(

@@ -31,7 +31,7 @@
  * @property {string} [earlierReceipts]
  * @property {Pick<Receipt, "debits" | "credits" | "output" | "errorOutput" | "events"> & {earlier: Receipt[]}} [wholeRun]
  *
- * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], imports: unknown[], fuel: string, source: string}} Program
+ * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], imports: unknown[], publications: unknown[], fuel: string, source: string}} Program
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
  * @typedef {{address: string, balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
  * @typedef {import("./terms.js").Terms} Terms
@@ -116,13 +116,10 @@ export const api = {
    * @param {string[]} subject the path of a purse or a name
    * @param {string} [cursor]
    */
-  history: (subject, cursor) =>
+  history: (subject, cursor, limit = 25) =>
     /** @type {Promise<History>} */ (
-      get(`${pathOf(...subject)}/history?limit=25${cursor ? `&cursor=${cursor}` : ""}`)
+      get(`${pathOf(...subject)}/history?limit=${limit}${cursor ? `&cursor=${cursor}` : ""}`)
     ),
-  /** @param {string[]} subject */
-  oldest: (subject) =>
-    /** @type {Promise<History>} */ (get(`${pathOf(...subject)}/history?limit=25&order=oldest`)),
 };
 
 /**

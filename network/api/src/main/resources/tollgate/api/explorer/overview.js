@@ -182,7 +182,7 @@ function sum(cuts, measure) {
 function sampled(receipts) {
   return receipts.length > 0
     ? receiptTable(receipts)
-    : el("p.note", "None since this page opened.");
+    : el("p.note", "None in the cuts that this page has sampled.");
 }
 
 /**

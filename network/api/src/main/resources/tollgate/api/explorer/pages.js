@@ -2,7 +2,7 @@
 import { formatAddress, hexOf } from "./address.js";
 import { api, ifCurrent, ifKnown } from "./api.js";
 import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
-import { lastWordsOf } from "./ending.js";
+import { Ending } from "./ending.js";
 import {
   badge,
   chargeCard,
@@ -42,6 +42,18 @@ export async function deploymentPage(id) {
     const note = el("p.note", "It is a running contract, whose receipt is no longer kept here.");
     return [heading("Deployment", id), note, terms && termsCard(terms), sourceCard(terms?.program)];
   }
+  if (receipt.status === "follow-up")
+    return [
+      heading("Deployment", id, badge(receipt)),
+      el(
+        "p.card",
+        "Only a follow-up of it is kept here, which does not tell whether it ran or was refused. ",
+        el("code", `tollgate receipt ${id}`),
+        " also asks the archives.",
+      ),
+      terms && termsCard(terms),
+      ...followUp(receipt),
+    ];
   const program = isProgram(receipt.program)
     ? await ifCurrent(ifKnown(api.program(receipt.program)))
     : undefined;
@@ -68,11 +80,13 @@ export async function deploymentPage(id) {
     receipt.moreFollowUps &&
       el("p.note", "It may have more follow-ups than those below. Its history has the rest."),
     (isPart || receipt.moreFollowUps) && (await historyOf(["deployments", id])).card,
-    ...(receipt.followUps ?? []).flatMap((later) => [
-      el("h3", "Follow-up in cut ", cutLink(later.height)),
-      ...effectCards(later),
-    ]),
+    ...(receipt.followUps ?? []).flatMap(followUp),
   ];
+}
+
+/** @param {import("./api.js").Receipt} receipt */
+function followUp(receipt) {
+  return [el("h3", "Follow-up in cut ", cutLink(receipt.height)), ...effectCards(receipt)];
 }
 
 /** @param {string} hash */
@@ -102,7 +116,7 @@ async function describePurse(address) {
     BigInt(purse.held),
   );
   const holdings = purse.holdings.map(({ amount, kind, deployment, program, line }) => [
-    hashLink("deployment", deployment),
+    /[^0]/.test(deployment) ? hashLink("deployment", deployment) : "credited by a contract",
     kind,
     isProgram(program) && el("span", `line ${line} of `, hashLink("program", program)),
     count(amount),
@@ -120,7 +134,7 @@ async function describePurse(address) {
     holdings.length > 0 &&
       card(
         "Where it is held",
-        table(["Put there by", "In a", "At", "#Tokens"], holdings),
+        table(["Drawn by", "In a", "At", "#Tokens"], holdings),
         unlisted > 0 &&
           el(
             "p.note",
@@ -142,23 +156,18 @@ export async function namePage(publisher, label) {
     historyOf(["names", publisher, label]),
   ]);
   const published = found?.published;
-  // A refusal may be of a call to a name that never was.
-  const wasUsed = history.newest.some(
-    ({ refusal }) => !refusal || refusal.code === "import-retired",
-  );
-  const hasEnded = found && !published && wasUsed;
-  const lastWords = hasEnded ? await lastWordsOf({ publisher, label }, history.newest) : [];
-  const absence = !found
-    ? "Unknown, since this validator is not up to date."
-    : wasUsed
-      ? "No one now. Its program has ended, and retired it."
-      : "No one. Check its spelling: no receipt that is kept here used it.";
+  const name = { publisher: hexOf(publisher.toLowerCase()), label };
+  const trail = found && !published ? await new Ending().of(name) : undefined;
+  const lastWords = trail?.heard ?? [];
+  const hasEnded = lastWords.length > 0;
+  const absence = trail ? absenceIn(trail) : "Unknown, since this validator is not up to date.";
   const messages = published?.messages.map(({ fields, toll }) =>
     el("div", el("code", `(${fields.join(", ")})`), `, toll ${toll}`),
   );
   const about = facts({
     Publisher: hashLink("purse", publisher),
     "Published by": published ? hashLink("deployment", published.deployment) : absence,
+    "Last published by": trail?.opening && hashLink("deployment", trail.opening.id),
     Takes: messages && el("div", ...messages),
   });
   return [
@@ -166,12 +175,29 @@ export async function namePage(publisher, label) {
     card("Interface", about),
     published && termsCard(published),
     ...lastWords.flatMap((last) => [
-      el("h3", "Last heard of in cut ", cutLink(last.height)),
+      el(
+        "h3",
+        last.height === lastWords[0]?.height ? "Last heard of in cut " : "Before that, in cut ",
+        cutLink(last.height),
+        ", in the receipt of ",
+        hashLink("deployment", last.id),
+      ),
       ...effectCards(last),
     ]),
     history.card,
     published && sourceCard(published.program),
   ];
+}
+
+/** @param {import("./ending.js").Trail} trail */
+function absenceIn({ opening, heard, unsearchedBelow = 0 }) {
+  if (opening) return "No one now. Its program has ended, and retired it.";
+  if (heard.length > 0)
+    return "No one now. Who last published it could not be found here, so what follows may not be how it ended.";
+  if (unsearchedBelow <= 1) return "No one, ever. Check its spelling.";
+  return unsearchedBelow === Infinity
+    ? "No one now. Its history could not be searched."
+    : `No one now, and nothing has reached it since cut ${count(unsearchedBelow)}. What came before is not kept here, or was not searched.`;
 }
 
 /** @param {string} height */
@@ -227,7 +253,15 @@ export async function searchPage(query) {
           "This validator knows no deployment, program or purse by that hash",
           el(
             "p",
-            "A deployment with that id may be on its way, may have expired, or may be older than what is kept here. That proves nothing: send the same one again, and never a new one.",
+            "A deployment with that id may be on its way, may have expired, or may be older than what is kept here. This page cannot tell which.",
+          ),
+          el(
+            "p",
+            "Sending the same one again cannot pay twice. ",
+            el("code", "tollgate submit ITS-FILE"),
+            " ends with its receipt, or with ",
+            el("code", "expired"),
+            " once it is safe to make another.",
           ),
           el("p", el("code", `tollgate receipt ${hash}`), " also asks the archives."),
         ),

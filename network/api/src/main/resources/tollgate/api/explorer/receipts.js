@@ -12,7 +12,8 @@ const ADVICE = {
   "queue-full":
     "Too many deployments were waiting on the purse. Sign a new one when it is quieter.",
   expired: "It was not accepted within its validity window. Sign a new one.",
-  "import-retired": "The name that it calls is gone, as when an auction has closed.",
+  "import-retired":
+    "The name that it calls is gone, as when an auction has closed, or was never that deployment's.",
   "import-missing":
     "The deployment that should publish the name did not come in time, or retired long ago.",
   "type-conflict":
@@ -185,7 +186,10 @@ export function figure(name, value, note) {
  * @param {Receipt} receipt
  */
 export function effectCards(receipt) {
-  const { faults, names } = receipt;
+  const parts = [...(receipt.wholeRun?.earlier ?? []), receipt];
+  const faults = parts.flatMap((part) => part.faults);
+  const named = parts.flatMap((part) => part.names);
+  const names = [...new Map(named.map((it) => [it.publisher + it.label, it])).values()];
   const { output, errorOutput, events, debits, credits } = receipt.wholeRun ?? receipt;
   const moves = [
     ...debits.map(({ purse, tokens }) => [hashLink("purse", purse), `−${count(tokens)}`]),
@@ -232,10 +236,7 @@ function describeFault({ kind, code, message, program, line, column }) {
  */
 export function sourceCard(program, faults = []) {
   if (!program)
-    return card(
-      "Source",
-      el("p.note", "Only a validator that is up to date shows it, and only if it has run lately."),
-    );
+    return card("Source", el("p.note", "This validator does not have it, or is not up to date."));
   const marked = new Set(
     faults.filter((fault) => fault.program === program.hash).map(({ line }) => line),
   );

@@ -55,7 +55,7 @@ final class BalanceCommand implements Action {
                     + " ("
                     + place.kind()
                     + ") by "
-                    + place.deployment()
+                    + (place.deployment().equals(Hash.ZERO) ? "a contract" : place.deployment())
                     + (place.line() == 0 ? "" : ", line " + place.line())));
       }
       if (holdings.unlisted() > 0) {
