@@ -501,6 +501,15 @@ visit("a held bid names its own deployment, and not a rival's losing one", async
   assert.equal(await held.getByTitle(losing.id).count(), 0);
 });
 
+test("a name is found by a path that a proxy has decoded, and its events are not held", async () => {
+  const lot = await openLot("by/proxy");
+  const path = `${origin}/v1/names/${publisher}/bid/by/proxy`;
+  for (const below of ["", "/history", "/state"])
+    assert.match(await (await fetchOnceReady(path + below)).text(), new RegExp(lot.id));
+  const stream = await fetch(`${path}/events`, { method: "HEAD" });
+  assert.equal(stream.headers.get("x-accel-buffering"), "no");
+});
+
 visit("a deployment says that it has more follow-ups than it shows", async (page) => {
   const paid = await net.deploy(transfer, {
     signers: [alice],

@@ -1,7 +1,12 @@
 package tollgate.client;
 
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.client.http.Response;
 import tollgate.codec.MalformedException;
@@ -39,8 +44,22 @@ public final class ApiException extends RuntimeException {
       case CompletionException e when e.getCause() != null -> problemOf(e.getCause());
       case MalformedException e ->
           new Problem(ErrorCode.FALSE_ANSWER, "the answer does not decode: " + e.getMessage());
-      default -> new Problem(ErrorCode.UNREACHABLE, String.valueOf(thrown.getMessage()));
+      default -> unreachable(thrown);
     };
+  }
+
+  /** What is wrong with a certificate is said only by the innermost cause. */
+  private static Problem unreachable(Throwable thrown) {
+    List<Throwable> causes = Stream.iterate(thrown, Objects::nonNull, Throwable::getCause).toList();
+    if (causes.stream().noneMatch(CertificateException.class::isInstance)) {
+      return new Problem(ErrorCode.UNREACHABLE, String.valueOf(thrown.getMessage()));
+    }
+    boolean isExpired = causes.getLast() instanceof CertificateExpiredException;
+    String reason = isExpired ? "certificate-expired" : "bad-certificate";
+    String message =
+        "its certificate %s: %s"
+            .formatted(isExpired ? "has expired" : "is refused", causes.getLast().getMessage());
+    return new Problem(ErrorCode.UNREACHABLE, reason, message);
   }
 
   /** The problem that an unsuccessful response reports. */

@@ -1,18 +1,16 @@
 package tollgate.client.http;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -35,6 +33,7 @@ public final class Endpoint {
   private record Queued(Call call, long deadlineNanos, Listener listener) {}
 
   private final Transport transport;
+  private final Connector connector;
   private final URI base;
   private final String host;
   private final Optional<String> authorization;
@@ -52,6 +51,8 @@ public final class Endpoint {
     this.authorization = BaseUrl.authorization(base);
     this.basePath = BaseUrl.of(base).getRawPath();
     this.connectionsMax = connectionsMax;
+    this.connector =
+        new Connector(transport, InetSocketAddress.createUnresolved(base.getHost(), port()));
   }
 
   public URI base() {
@@ -143,35 +144,29 @@ public final class Endpoint {
     connections++;
     Link link = new Link(this, transport.loop(), transport.idleMs());
     link.begin(listener, timeoutMs);
-    ChannelFuture connected =
-        new Bootstrap()
-            .group(transport.loop())
-            .channel(NioSocketChannel.class)
-            .resolver(transport.resolvers())
-            .handler(initializer(link))
-            .connect(base.getHost(), port());
+    Future<Channel> connected = connector.connect(timeoutMs);
     connected.addListener(
         _ -> {
           if (connected.isSuccess()) {
-            link.write(toRequest(call));
+            open(connected.getNow(), link, call);
           } else {
             link.fail(connected.cause());
           }
         });
   }
 
-  private ChannelInitializer<Channel> initializer(Link link) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) throws SSLException {
-        if (isSecure()) {
-          channel
-              .pipeline()
-              .addLast(transport.tls().newHandler(channel.alloc(), base.getHost(), port()));
-        }
-        channel.pipeline().addLast(new HttpClientCodec(), link);
+  private void open(Channel channel, Link link, Call call) {
+    channel.pipeline().addLast(new HttpClientCodec(), link);
+    try {
+      if (isSecure()) {
+        channel
+            .pipeline()
+            .addFirst(transport.tls().newHandler(channel.alloc(), base.getHost(), port()));
       }
-    };
+      link.write(toRequest(call));
+    } catch (SSLException | IllegalArgumentException e) {
+      link.fail(e);
+    }
   }
 
   private FullHttpRequest toRequest(Call call) {

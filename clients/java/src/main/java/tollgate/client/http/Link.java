@@ -64,7 +64,11 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    channel = context.channel();
+    if (closed) {
+      context.close();
+    } else {
+      channel = context.channel();
+    }
   }
 
   @Override

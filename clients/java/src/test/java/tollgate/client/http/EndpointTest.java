@@ -35,7 +35,10 @@ class EndpointTest {
             if (host.equals("dead.invalid") && over.join()) {
               throw new UnknownHostException(host);
             }
-            return new InetAddress[] {InetAddress.getLoopbackAddress()};
+            InetAddress live = InetAddress.getLoopbackAddress();
+            return host.equals("second.invalid")
+                ? new InetAddress[] {InetAddress.ofLiteral("127.0.0.9"), live}
+                : new InetAddress[] {live};
           });
 
   private HttpServer server;
@@ -63,6 +66,11 @@ class EndpointTest {
     over.complete(true);
     transport.close();
     server.stop(0);
+  }
+
+  @Test
+  void aNamesSecondAddressIsTried() {
+    assertThat(fetch(endpoint("second.invalid", 1), "/").join().isOk()).isTrue();
   }
 
   @Test

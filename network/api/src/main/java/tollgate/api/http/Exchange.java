@@ -479,6 +479,10 @@ public final class Exchange {
     response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     // Any answer may change, and a browser would otherwise keep a 410 for ever.
     response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    if (mediaType.equals(MediaType.EVENTS)) {
+      // nginx would otherwise hold events until its buffer is full.
+      response.headers().set("x-accel-buffering", "no");
+    }
     extraHeaders.forEach(response.headers()::set);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
     return response;

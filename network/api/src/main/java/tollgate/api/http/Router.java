@@ -24,6 +24,7 @@ public final class Router {
     final HttpMethod method;
     final String path;
     final String[] segments;
+    final int labelIndex;
     final BiConsumer<Request, Exchange> handler;
     long requests;
 
@@ -31,6 +32,7 @@ public final class Router {
       this.method = method;
       this.path = path;
       this.segments = split(path);
+      this.labelIndex = List.of(segments).indexOf("{label}");
       this.handler = handler;
     }
   }
@@ -60,7 +62,7 @@ public final class Router {
 
   private void dispatch(HttpRequest head, Exchange exchange) {
     QueryStringDecoder target = new QueryStringDecoder(head.uri());
-    String[] segments = split(target.rawPath());
+    String[] segments = withWholeLabel(split(target.rawPath()));
     HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
     List<String> allowed = new ArrayList<>(0);
     for (Route route : routes) {
@@ -85,6 +87,25 @@ public final class Router {
           .withHeaders(Map.of("allow", methods))
           .fail(ErrorCode.WRONG_METHOD, "this path takes " + methods);
     }
+  }
+
+  /** A proxy may have decoded a label's slashes. The route that says most of the path is meant. */
+  private String[] withWholeLabel(String[] segments) {
+    String[] best = null;
+    for (Route route : routes) {
+      int at = route.labelIndex;
+      int length = route.segments.length;
+      if (at >= 0 && length <= segments.length && (best == null || length > best.length)) {
+        List<String> joined = new ArrayList<>(List.of(segments));
+        List<String> parts = joined.subList(at, at + 1 + segments.length - length);
+        String label = String.join("%2F", parts);
+        parts.clear();
+        joined.add(at, label);
+        String[] fitted = joined.toArray(String[]::new);
+        best = matches(route.segments, fitted) ? fitted : best;
+      }
+    }
+    return best == null ? segments : best;
   }
 
   private static boolean matches(String[] pattern, String[] segments) {

@@ -83,7 +83,7 @@ export function parse(text) {
  */
 async function get(path) {
   // A browser may hold a 410 that an earlier release let it keep.
-  const response = await fetch(`/v1/${path}`, {
+  const response = await fetch(`v1/${path}`, {
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });

@@ -36,7 +36,7 @@ export class Feed {
   /** A browser retries a stream that broke, but not one that was refused. */
   listen() {
     if (this.#stream && this.#stream.readyState !== EventSource.CLOSED) return;
-    this.#stream = new EventSource("/v1/live");
+    this.#stream = new EventSource("v1/live");
     this.#stream.addEventListener("cut", (/** @type {MessageEvent<string>} */ event) => {
       this.#onCut(/** @type {LiveCut} */ (parse(event.data)));
     });

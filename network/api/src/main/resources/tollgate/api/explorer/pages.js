@@ -134,7 +134,7 @@ async function describePurse(address) {
     holdings.length > 0 &&
       card(
         "Where it is held",
-        table(["Drawn by", "In a", "At", "#Tokens"], holdings),
+        table(["All or most drawn by", "In a", "At", "#Tokens"], holdings),
         unlisted > 0 &&
           el(
             "p.note",

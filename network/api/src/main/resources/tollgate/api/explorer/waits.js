@@ -7,7 +7,7 @@ const BUCKET = /^tollgate_receipt_seconds_bucket\{le="(.+)"\} (\d+)$/gm;
 
 /** @returns {Promise<Histogram>} */
 export async function readWaits() {
-  const response = await fetch("/metrics", { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const response = await fetch("metrics", { signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error(`/metrics answered ${response.status}`);
   return [...(await response.text()).matchAll(BUCKET)].map(([, bound, count]) => ({
     boundMs: bound === "+Inf" ? Infinity : 1000 * Number(bound),

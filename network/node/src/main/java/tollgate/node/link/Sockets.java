@@ -13,14 +13,17 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannelConfig;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import tollgate.host.Loop;
-import tollgate.node.config.Addresses;
 import tollgate.node.host.ThreadLoop;
 
 /** Opens TCP connections, with the settings that make the kernel notice a dead one. */
@@ -69,9 +72,25 @@ final class Sockets {
   void dial(InetSocketAddress named, Consumer<Channel> connected, Runnable failed) {
     resolvers.execute(
         () -> {
-          InetSocketAddress found = Addresses.resolve(named);
-          loop.after(0, found.isUnresolved() ? failed : () -> connect(found, connected, failed));
+          try {
+            List<InetSocketAddress> found =
+                Stream.of(InetAddress.getAllByName(named.getHostString()))
+                    .map(address -> new InetSocketAddress(address, named.getPort()))
+                    .toList();
+            loop.after(0, () -> connectToAny(found, connected, failed));
+          } catch (UnknownHostException _) {
+            loop.after(0, failed);
+          }
         });
+  }
+
+  private void connectToAny(
+      List<InetSocketAddress> left, Consumer<Channel> connected, Runnable failed) {
+    List<InetSocketAddress> rest = left.subList(1, left.size());
+    connect(
+        left.getFirst(),
+        connected,
+        rest.isEmpty() ? failed : () -> connectToAny(rest, connected, failed));
   }
 
   private void connect(InetSocketAddress address, Consumer<Channel> connected, Runnable failed) {

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
@@ -113,7 +114,14 @@ final class StatusCommand implements Action {
                         said.storage(),
                         said.warnings())
                     : absent(index, region, api, "other-network"))
-        .exceptionally(_ -> absent(index, region, api, "unreachable"));
+        .exceptionally(thrown -> absent(index, region, api, whyUnreached(thrown)));
+  }
+
+  private static String whyUnreached(Throwable thrown) {
+    String reason = String.valueOf(ApiException.problemOf(thrown).reason());
+    return List.of("certificate-expired", "bad-certificate").contains(reason)
+        ? reason
+        : "unreachable";
   }
 
   private static Row absent(int index, String region, String api, String why) {
