@@ -10,6 +10,7 @@
 
 **Fix.** A key that owns the paying purse, when the caller does not, signs only if the program's header has no draw on a purse of that key's. The program must
 be attached and have the hash that is signed. A draw that is marked as fuel counts too, since nothing in the checker treats it differently.
+The first fix missed `atomic as wallet`, which speaks for a purse with no draw. Such a program may be given no purse of the sponsor's but the payer.
 
 | Not chosen | Why |
 |---|---|

@@ -19,7 +19,7 @@ export interface Header {
 /** Reads the start of a program's bytes. */
 export function readHeader(program: Uint8Array): Header {
   const from = new Decoder(program);
-  const version = program[0] === 1 ? 1 : 2;
+  const version = Math.min(Math.max(program[0] ?? 1, 1), 3);
   from.version(version, "the program");
   const typed = <T>(entry: T) => {
     from.list(() => skipShape(from, true));

@@ -4,6 +4,8 @@ import type { Intent } from "./deployment.js";
 import { readHeader } from "./header.js";
 import type { PublicKey } from "./key.js";
 
+const SERVICE_VERSION = 3;
+
 /** Whether a key owns the purse that pays the fuel, and the caller does not. */
 export function isSponsor(intent: Intent, key: PublicKey): boolean {
   return owns(intent, 0, key) && !owns(intent, 0, intent.signers[0]);
@@ -18,7 +20,13 @@ export function excess(intent: Intent, program: Uint8Array, key: PublicKey): str
     return "its program is not attached, so what it draws is unknown";
   // A draw that calls itself fuel counts too: the checker lets it be paid out like any stack.
   const drawn = readHeader(program).draws.find((purse) => owns(intent, purse, key));
-  if (drawn === undefined) return undefined;
+  if (drawn === undefined) {
+    // A service or an atomic block may speak for any purse but the payer, with no draw.
+    const canSpeak =
+      program[0] === SERVICE_VERSION &&
+      intent.purses.slice(1).some(({ keys }) => keys.includes(key));
+    return canSpeak ? "the program can speak for a purse of the sponsor's" : undefined;
+  }
   return drawn === 0
     ? "the program draws on payer, which is the sponsor's purse"
     : "a purse that the program draws on is the sponsor's";

@@ -37,6 +37,19 @@ test("a sponsor pays for fuel, but lends no purse and no voice", async () => {
   assert.throws(() => posing.sponsoredBy(sponsor), /speak for the sponsor/);
 });
 
+test("an atomic block does not speak for its sponsor", async () => {
+  const block = await net.build(
+    "block",
+    net.write("block.rho", "purse wallet\natomic as wallet { return 1 }"),
+  );
+  const signers = [user, sponsor] as const;
+  assert.throws(
+    () => block.call(net.network, { signers, purses: { payer, wallet: payer } }),
+    /speak for/,
+  );
+  assert.deepEqual(block.call(net.network, { signers, purses: { payer } }).awaitedSigners, []);
+});
+
 test("a header's draws are found behind every kind of entry", async () => {
   const source = `param a: Nat, b: Nat, rows: List
     purse one, two, three

@@ -2,9 +2,12 @@ package tollgate.protocol;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Header;
+import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 
 /**
@@ -30,24 +33,28 @@ public final class Sponsorship {
     if (owners.contains(intent.signers().getFirst())) {
       return Optional.of("the caller owns the paying purse, so it can speak for the sponsor");
     }
-    Header header =
+    Program program =
         deployment
             .programBytes()
             .filter(bytes -> Hash.of(bytes.array()).equals(intent.program()))
-            .map(bytes -> ProgramCodec.decode(bytes.array()).header())
+            .map(bytes -> ProgramCodec.decode(bytes.array()))
             .orElse(null);
-    if (header == null || header.purses().size() != intent.purses().size()) {
+    if (program == null || program.header().purses().size() != intent.purses().size()) {
       return Optional.of("its program is not attached, so what it draws is unknown");
     }
+    IntPredicate isOwn = purse -> intent.purses().get(purse).policy().keys().contains(key);
     // A draw that calls itself fuel counts too: the checker lets it be paid out like any stack.
-    return header.draws().stream()
-        .map(Header.Draw::purse)
-        .filter(purse -> intent.purses().get(purse).policy().keys().contains(key))
-        .findFirst()
-        .map(
-            purse ->
-                purse == 0
-                    ? "the program draws on payer, which is the sponsor's purse"
-                    : "a purse that the program draws on is the sponsor's");
+    for (Header.Draw draw : program.header().draws()) {
+      if (isOwn.test(draw.purse())) {
+        return Optional.of(
+            draw.purse() == 0
+                ? "the program draws on payer, which is the sponsor's purse"
+                : "a purse that the program draws on is the sponsor's");
+      }
+    }
+    // A service or an atomic block may speak for any purse but the payer, with no draw.
+    return program.direct() != null && IntStream.range(1, intent.purses().size()).anyMatch(isOwn)
+        ? Optional.of("the program can speak for a purse of the sponsor's")
+        : Optional.empty();
   }
 }

@@ -60,7 +60,7 @@ public final class TimeArguments {
     List<Data> arguments = deployment.arguments();
     for (Use use : new TimeArguments(flow, routes).uses) {
       int latest =
-          Collections.max(use.parameters(), Comparator.comparing(i -> msOf(arguments.get(i))));
+          Collections.max(use.parameters(), Comparator.comparingLong(i -> msOf(arguments.get(i))));
       long timeMs = msOf(arguments.get(latest));
       long earliestMs = use.isDue() ? nowMs - SLACK_MS : nowMs / 10;
       boolean isPast = timeMs > 0 && timeMs < earliestMs;

@@ -63,6 +63,15 @@ class SponsoringTest {
   }
 
   @Test
+  void anAtomicBlockDoesNotSpeakForTheSponsor() throws IOException {
+    String block = "purse wallet\natomic as wallet { return 1 }";
+    String sponsored = "--key dev:1 --payer dev:2";
+    assertThat(deploy(block, sponsored + " --purse wallet=main.purse").errorCode())
+        .isEqualTo(REFUSED);
+    assertThat(deploy(block, sponsored).exitCode()).isZero();
+  }
+
+  @Test
   void fuelAloneIsSponsored() throws IOException {
     deploy(FROM_WALLET, "--key dev:1 --payer main.purse");
     assertThat(written().signedBy(SPONSOR).awaitedSigners()).isEmpty();
