@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import tollgate.kernel.service.Direct;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -62,7 +63,11 @@ record Candidate(
     return new DirectCall(id, call.instance(), call.parties().caller(), pins, keptIntent(call));
   }
 
-  Surcharge surcharge() {
+  /** The ticks that a direct call declares, or else 0. */
+long work() { Direct direct = call.program().program().direct();
+return direct == null ? 0 : direct.cost(call.instance().arguments()).work(); }
+
+Surcharge surcharge() {
     return new Surcharge(deposit.tokens(), 0);
   }
 

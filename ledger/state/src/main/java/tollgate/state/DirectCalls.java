@@ -85,7 +85,7 @@ final class DirectCalls implements Elsewhere {
       }
       if (!candidate.call().isDirect()) {
         ticksMax -= PLAIN_TICKS;
-      } else if (cut.ticks() < ticksMax) {
+      } else if (cut.ticks() + (calls.isEmpty() ? 0 : candidate.work()) < ticksMax) {
         calls.add(noted(cut.run(candidate.directCall(candidate.id()))));
       } else {
         return position;

@@ -161,8 +161,7 @@ final class Intake {
     List<Candidate> heavy = new ArrayList<>(0);
     long heavyTicks = 0;
     for (Candidate next : order.subList(delayed, order.size())) {
-      Direct direct = next.call().program().program().direct();
-      long ticks = direct == null ? 0 : direct.cost(next.call().instance().arguments()).work();
+      long ticks = next.work();
       (ticks > LIGHT_TICKS_MAX ? heavy : light).add(next);
       heavyTicks += ticks > LIGHT_TICKS_MAX ? ticks : 0;
     }

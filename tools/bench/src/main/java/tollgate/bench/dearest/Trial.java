@@ -1,5 +1,7 @@
 package tollgate.bench.dearest;
 
+import tollgate.protocol.Import;
+import org.jspecify.annotations.Nullable;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -52,7 +54,9 @@ public final class Trial {
   private final Data operand;
   private final List<VerifiedProgram> programs = new ArrayList<>();
 
-  private Trial(Testbed testbed, Specimen specimen) {
+  private CheckedCut.@Nullable Entry service;
+
+private Trial(Testbed testbed, Specimen specimen) {
     this.testbed = testbed;
     this.specimen = specimen;
     this.operand = specimen.operand().ofWeight(specimen.operandBytes());
@@ -65,7 +69,8 @@ public final class Trial {
   }
 
   private boolean prove() {
-    Imports imports = Imports.NONE.orLookup(_ -> Optional.of(Testbed.contractType()));
+    if (specimen.callsService() && !proveService()) { return false; }
+Imports imports = specimen.callsService() ? Imports.fromSources(_ -> specimen.serviceSource()) : Imports.NONE.orLookup(_ -> Optional.of(Testbed.contractType()));
     Options options =
         Options.DEFAULT.withImports(imports).allowingFaults().acceptingTolls().withoutSource();
     for (int n = 0; n < Math.min(specimen.programs(), specimen.deployments()); n++) {
@@ -78,8 +83,18 @@ public final class Trial {
     return true;
   }
 
-  private List<Bill> run(int cutsMax) {
+  private boolean proveService() {
+if (Prover.prove(specimen.serviceSource(), Options.DEFAULT.withoutSource()) instanceof Proof proof) {
+Data end = new Data.Int(testbed.startMs() + TIMED_MS + Testbed.CUT_MS);
+Data heir = new Data.Blob(Bytes.wrap(Testbed.addressOf(0).toBytes()));
+Intent intent = Testbed.intent(proof.program(), 0, 0).arguments(List.of(end, heir)).build();
+service = Testbed.entry(intent, proof.program(), 0);
+}
+return service != null; }
+
+private List<Bill> run(int cutsMax) {
     Ledger ledger = testbed.fresh();
+if (service != null) { ledger.apply(Testbed.next(ledger, List.of(service))); }
     List<Bill> bills = new ArrayList<>();
     boolean isBusy = true;
     for (int wave = 1; wave <= cutsMax && isBusy; wave++) {
@@ -132,7 +147,10 @@ public final class Trial {
     int firstContract = (wave * specimen.deployments() + payer) * imports;
     String tag = imports > 0 ? testbed.tagOf(firstContract) : "wave " + wave;
     Intent.Builder intent = Testbed.intent(program, payer, wave);
-    for (int i = 0; i < imports; i++) {
+    if (service != null) {
+intent.purse(intent.build().purses().getFirst());
+intent.importing(new Import(Testbed.addressOf(0), "dear", service.authorized().id())); }
+for (int i = 0; service == null && i < imports; i++) {
       intent.importing(testbed.contract(tag, firstContract + i));
     }
     Data payee = new Data.Blob(Bytes.wrap(Testbed.addressOf(Testbed.PAYERS - 1 - payer).toBytes()));

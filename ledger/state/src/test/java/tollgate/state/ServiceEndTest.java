@@ -1,0 +1,194 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.MONEY;
+import static tollgate.state.Exchange.main;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.kernel.Tariff;
+import tollgate.machine.Budget;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+import tollgate.runtime.Query;
+import tollgate.state.ServiceStory.Published;
+
+/** Timers, the end, and what services do with each other. */
+class ServiceEndTest {
+  private static final String ENDS = "ends by 2000000 to owner ";
+  private static final String CLOCK =
+      """
+      {
+        private method ring(n: Nat, pay: Stack) { emit(n); deposit(pay, owner) }
+        private method fail(pay: Stack) { deposit(pay, owner); require now() < 0 else "no" }
+        method set(n: Nat, due: Int, pay: Stack) { ring(n, pay) at due }
+        method doom(pay: Stack) { try fail(pay) at 0 }
+        method close(due: Int) { endAt(due) }
+        on end { emit("end") }
+      }
+      """;
+
+  private final Exchange exchange =
+      new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
+  private final ServiceStory story = new ServiceStory(exchange);
+  private final long keptAtFirst = exchange.ledger.keptBytes();
+
+  @Test
+  void timersDueByTheEndFireInOrderHoweverLateAndLaterOnesGoHome() {
+    Published clock = story.deploy("clock", ENDS + CLOCK);
+    story.call(
+        1, "clock.set(2, 1500000, draw(wallet, 2)); clock.set(1, 1400000, draw(wallet, 1))", clock);
+    story.call(2, "clock.set(3, 1500001, draw(wallet, 40)); clock.close(1500000)", clock);
+    exchange.nowMs = 1_399_999 - Exchange.CUT_MS;
+    exchange.cut();
+    assertThat(events()).isEmpty();
+    exchange.nowMs = 3_000_000;
+    exchange.runOut();
+
+    assertThat(events()).containsExactly("1", "2", "\"end\"");
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 3);
+    assertThat(exchange.money(2)).isEqualTo(MONEY);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aTimerThatAbortsIsUndoneAndTheRestGoOn() {
+    Published clock = story.deploy("clock", ENDS + CLOCK);
+    story.call(1, "clock.doom(draw(wallet, 50)); clock.set(1, 0, draw(wallet, 1))", clock);
+    Receipt followUp = exchange.cut().receipts().getFirst();
+
+    assertThat(Exchange.faults(followUp)).containsExactly("aborted");
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 1);
+    assertThat(exchange.ledger.held(main(1).address())).isZero();
+    assertThat(Exchange.faults(story.call(1, "clock.set(1, 2000001, ())", clock)))
+        .containsExactly("out-of-range");
+  }
+
+  @Test
+  void callsStopAtOnceAndTheLabelIsFreeAfterwards() {
+    Published clock = story.deploy("clock", ENDS + CLOCK);
+    CheckedCut.Entry accepted = story.block(2, "clock.set(1, 0, draw(wallet, 5))", clock);
+    exchange.cut(story.block(1, "clock.close(now())", clock), accepted);
+    assertThat(Exchange.faults(exchange.answer(accepted))).containsExactly("no-contract");
+    assertThat(story.read(clock, new Query.Cell("any"))).isEqualTo("no-contract");
+    for (long laterMs : List.of(0L, 300_000L)) {
+      exchange.nowMs += laterMs;
+      assertThat(story.call(2, "clock.close(1999999)", clock).refusal())
+          .isInstanceOf(Refusal.ImportRetired.class);
+    }
+
+    assertNothingIsLeft();
+    story.deploy("clock", ENDS + CLOCK);
+  }
+
+  @Test
+  void aFloodOfTimersDelaysNoCallAndNoOtherServicesTimer() {
+    Published flooded = story.deploy("flooded", ENDS + CLOCK);
+    Published quiet = story.deploy("quiet", ENDS + CLOCK);
+    for (int i = 0; i < 10; i++) {
+      story.call(1, twoHundredTimes("flooded.set(0, 1100000, ())"), flooded);
+    }
+    story.call(2, "quiet.set(7, 1100010, ())", quiet);
+    exchange.nowMs = 1_100_000;
+    Receipt call = story.call(3, "flooded.set(8, 0, ())", flooded);
+
+    assertThat(call.status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(events()).contains("7").hasSizeLessThan(1000);
+    exchange.runOut();
+    assertThat(events()).hasSize(2004);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aLargeServiceSendsEverythingHomeInSlices() {
+    Published pool =
+        story.deploy(
+            "pool",
+            ENDS
+                + "{ cell last: Nat\n table kept: Nat -> Stack\n method add(pay: Stack) { last += 1; kept.put(last, pay) } }");
+    for (int i = 0; i < 14; i++) {
+      story.call(
+          1 + i % 7,
+          "let all = draw(wallet, 200); " + twoHundredTimes("pool.add(all.split(1) else ())"),
+          pool);
+    }
+    exchange.nowMs = 2_000_000;
+    Applied first = exchange.cut();
+    assertThat(first.hasCarriedWork()).isTrue();
+    assertThat(first.workTicks()).isLessThan(3_000_000);
+    exchange.runOut();
+
+    assertThat(IntStream.range(0, 8).mapToObj(exchange::money)).containsOnly(MONEY);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aServiceCallsAsItselfAndItsHeirGetsWhatWasPaidToIt() {
+    Published inner =
+        story.deploy(
+            "inner",
+            "ends by 1500000 to owner { cell pot: Stack\n method keep(pay: Stack): Address { pot = rehome(pay, caller()); return caller() } }");
+    Published outer =
+        story.deploy(
+            "outer",
+            ENDS
+                + """
+                {
+                  method pass(pay: Stack): Bool { return inner.keep(pay) == self() }
+                  method tip(pay: Stack) { deposit(pay, self()) }
+                  method tips(): Stack { return collect() }
+                }
+                """,
+            inner);
+    assertThat(story.call(1, "return outer.pass(draw(wallet, 70))", outer).effects().stdout())
+        .containsExactly("true");
+    story.call(1, "outer.tip(draw(wallet, 5))", outer);
+    exchange.cut(
+        story.block(1, "outer.tip(draw(wallet, 3))", outer),
+        story.block(2, "outer.tips(); outer.tips()", outer),
+        story.block(3, "outer.tips()", outer));
+    assertThat(List.of(exchange.money(2), exchange.money(3))).containsExactly(MONEY + 5, MONEY);
+    exchange.nowMs = 1_500_000;
+    exchange.cut();
+    assertThat(Exchange.faults(story.call(1, "outer.pass(draw(wallet, 1))", outer)))
+        .containsExactly("no-contract");
+    exchange.runOut();
+
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 73);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aStackWhoseHomeIsTheServiceGoesToTheHeir() {
+    Published pot =
+        story.deploy(
+            "pot",
+            ENDS + "{ cell all: Stack\n method add(pay: Stack) { all = join(all, pay, self()) } }");
+    story.call(1, "pot.add(draw(wallet, 5)); pot.add(draw(wallet, 6))", pot);
+    exchange.runOut();
+
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 11);
+    assertNothingIsLeft();
+  }
+
+  private static String twoHundredTimes(String statement) {
+    return "let ten = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]; each _ in ten ++ ten { each _ in ten { %s } }"
+        .formatted(statement);
+  }
+
+  private List<String> events() {
+    return exchange.receipts.stream()
+        .flatMap(it -> it.effects().events().stream())
+        .map(Effects.Event::value)
+        .toList();
+  }
+
+  private void assertNothingIsLeft() {
+    assertThat(exchange.ledger.checkpoint().supply().held()).isZero();
+    assertThat(exchange.ledger.census().isEmpty()).isTrue();
+    assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
+    assertThat(exchange.ledger.holdings(main(1).address(), 1)).isEmpty();
+  }
+}

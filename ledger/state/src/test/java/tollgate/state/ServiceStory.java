@@ -1,0 +1,100 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.value.Printer;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
+import tollgate.protocol.Receipt;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Prover;
+import tollgate.runtime.Query;
+import tollgate.runtime.Reply;
+
+/** Deploys services on an {@link Exchange}, and calls them from blocks of a line or two. */
+final class ServiceStory {
+  /** A service that user 0 has deployed, or is about to. */
+  record Published(String label, CheckedCut.Entry entry) {
+    Name name() {
+      return new Name(Exchange.main(0).address(), label);
+    }
+  }
+
+  final Exchange exchange;
+  private final Map<String, String> sources = new HashMap<>();
+  private final Map<String, VerifiedProgram> proved = new HashMap<>();
+
+  ServiceStory(Exchange exchange) {
+    this.exchange = exchange;
+  }
+
+  /** The service {@code label rest}, whose {@code owner} is user 0's wallet. */
+  Published draft(String label, String rest, Published... imports) {
+    String source = "purse owner\n%sservice \"%s\" %s".formatted(importing(imports), label, rest);
+    sources.put(label + ".rho", source);
+    proved.clear();
+    return new Published(label, entry(0, source, imports));
+  }
+
+  Published deploy(String label, String rest, Published... imports) {
+    Published service = draft(label, rest, imports);
+    assertThat(run(service.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);
+    return service;
+  }
+
+  /** A block that speaks for a user's {@code wallet}. */
+  CheckedCut.Entry block(int user, String body, Published... imports) {
+    String source = "purse wallet\n%satomic as wallet { %s }".formatted(importing(imports), body);
+    return entry(user, source, imports);
+  }
+
+  Receipt call(int user, String body, Published... imports) {
+    return run(block(user, body, imports));
+  }
+
+  /** Runs it alone in a cut, which must go as a dry run foretold. */
+  Receipt run(CheckedCut.Entry entry) {
+    Receipt foretold = exchange.dryRun(entry);
+    exchange.cut(entry);
+    Receipt receipt = exchange.answer(entry);
+    assertThat(receipt.status()).isEqualTo(foretold.status());
+    assertThat(receipt.charge()).isEqualTo(foretold.charge());
+    assertThat(receipt.movements()).isEqualTo(foretold.movements());
+    return receipt;
+  }
+
+  /** The answer as a receipt would print it, or the failure's code. */
+  String read(Published service, Query query) {
+    return switch (exchange.ledger.read(service.name(), query)) {
+      case Reply.Answer answer ->
+          Printer.escaped(tollgate.machine.value.Value.of(answer.value()))
+              + (answer.hasMore() ? "..." : "");
+      case Reply.Failure failure -> failure.code();
+    };
+  }
+
+  private CheckedCut.Entry entry(int user, String source, Published... imports) {
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(sources::get));
+    return exchange.deploy(
+        user,
+        proved.computeIfAbsent(source, _ -> Prover.prove(source, options).orThrow().program()),
+        intent -> {
+          for (Published each : imports) {
+            intent.importing(new Import(each.name(), each.entry().authorized().id()));
+          }
+          return intent;
+        });
+  }
+
+  private static String importing(Published... imports) {
+    StringBuilder lines = new StringBuilder();
+    for (Published each : imports) {
+      lines.append("import service %1$s from \"%1$s.rho\"\n".formatted(each.label()));
+    }
+    return lines.toString();
+  }
+}
