@@ -1,12 +1,12 @@
 package tollgate.state;
 
-import tollgate.kernel.service.Direct;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.kernel.service.Direct;
 import tollgate.machine.Accepted;
 import tollgate.machine.Deposit;
 import tollgate.machine.Machine;
@@ -64,10 +64,12 @@ record Candidate(
   }
 
   /** The ticks that a direct call declares, or else 0. */
-long work() { Direct direct = call.program().program().direct();
-return direct == null ? 0 : direct.cost(call.instance().arguments()).work(); }
+  long work() {
+    Direct direct = call.program().program().direct();
+    return direct == null ? 0 : direct.cost(call.instance().arguments()).work();
+  }
 
-Surcharge surcharge() {
+  Surcharge surcharge() {
     return new Surcharge(deposit.tokens(), 0);
   }
 

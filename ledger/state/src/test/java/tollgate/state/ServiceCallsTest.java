@@ -1,7 +1,5 @@
 package tollgate.state;
 
-import tollgate.codec.Hash;
-import tollgate.codec.TextForm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.state.Exchange.MONEY;
 import static tollgate.state.Exchange.main;
@@ -10,6 +8,8 @@ import static tollgate.state.Exchange.wallet;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
@@ -281,9 +281,11 @@ class ServiceCallsTest {
     assertThat(old.exchange.fate(entry)).isEqualTo("EXECUTED");
   }
 
-  private static String literal(Hash address) { return "\"" + TextForm.ADDRESS.format(address) + "\".toAddress()"; }
+  private static String literal(Hash address) {
+    return "\"" + TextForm.ADDRESS.format(address) + "\".toAddress()";
+  }
 
-private Published filler() {
+  private Published filler() {
     return story.deploy(
         "filler",
         """

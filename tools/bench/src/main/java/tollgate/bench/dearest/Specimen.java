@@ -1,7 +1,5 @@
 package tollgate.bench.dearest;
 
-import tollgate.kernel.Limits;
-import java.util.stream.IntStream;
 import static tollgate.bench.dearest.Operand.BLOB;
 import static tollgate.bench.dearest.Operand.INTS;
 import static tollgate.bench.dearest.Operand.MAP;
@@ -15,6 +13,8 @@ import static tollgate.bench.dearest.Operand.WIDE_INTS;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import tollgate.kernel.Limits;
 import tollgate.protocol.Intent;
 
 /**
@@ -51,10 +51,11 @@ public record Specimen(
 
   private static final String PARAMETERS =
       "param x, turns: Nat, when: Int, tag: String, payee: Address\n";
-  /** What starts a term that is a statement of a service's method. */
-private static final String IN_SERVICE = "METHOD ";
 
-private static final int TRAITS = 9;
+  /** What starts a term that is a statement of a service's method. */
+  private static final String IN_SERVICE = "METHOD ";
+
+  private static final int TRAITS = 9;
   private static final int BYTES = 60_000;
   private static final String CAUGHT_FAULT = "try { match i / 0 { _ => Nil } } else { Nil }";
   private static final String ADDRESS =
@@ -117,28 +118,43 @@ private static final int TRAITS = 9;
           new Specimen("match i + 1 { _ => Nil }", "Nil", INTS, 8, 512, 1, 256, 256, false),
           new Specimen(CAUGHT_FAULT, "Nil", INTS, 8, 512, 1, DEPLOYMENTS_MAX, 64, false),
           new Specimen("out!(x)", "Nil", WIDE_INTS, 256, 4, 99, 1024, 1, true),
-service("best = pay.split(1) else ()", 8, 1, 1, DEPLOYMENTS_MAX),
-service("w = (w + i) * 1000003 % (WIDE + i)", 8, 32, 256, 64),
-service("n = (i / (n - n) else 1)", 8, 64, 256, 64),
-service("key = keccak256(x)", 4000, 1, 256, 64),
-service("if (secp256k1Verify(sha256(x), " + SIGNATURE + ", " + KEY + ")) { n = 1 }", 8, 1, 64, 64),
-service("emit(x)", 4000, 1, 24, 64),
-service("emit(i)", 8, 4, 256, 64),
-service("key = sha256(key); rows.put(key, x)", 8, 2, 256, 64),
-service("key = sha256(key); rows.put(key, x)", 4000, 1, 256, 64),
-service("key = sha256(key); rows.put(key, x)", 8, 1, 1, DEPLOYMENTS_MAX),
-service("deposit(pay.split(1) else (), payee)", 8, 4, 256, 64),
-service("key = sha256(key); homes.put(key, rehome(pay.split(1) else (), payee))", 8, 2, 256, 64),
-service("tick() at now()", 8, 2, 256, 64));
+          service("best = pay.split(1) else ()", 8, 1, 1, DEPLOYMENTS_MAX),
+          service("w = (w + i) * 1000003 % (WIDE + i)", 8, 32, 256, 64),
+          service("n = (i / (n - n) else 1)", 8, 64, 256, 64),
+          service("key = keccak256(x)", 4000, 1, 256, 64),
+          service(
+              "if (secp256k1Verify(sha256(x), " + SIGNATURE + ", " + KEY + ")) { n = 1 }",
+              8,
+              1,
+              64,
+              64),
+          service("emit(x)", 4000, 1, 24, 64),
+          service("emit(i)", 8, 4, 256, 64),
+          service("key = sha256(key); rows.put(key, x)", 8, 2, 256, 64),
+          service("key = sha256(key); rows.put(key, x)", 4000, 1, 256, 64),
+          service("key = sha256(key); rows.put(key, x)", 8, 1, 1, DEPLOYMENTS_MAX),
+          service("deposit(pay.split(1) else (), payee)", 8, 4, 256, 64),
+          service(
+              "key = sha256(key); homes.put(key, rehome(pay.split(1) else (), payee))",
+              8,
+              2,
+              256,
+              64),
+          service("tick() at now()", 8, 2, 256, 64));
 
-private static Specimen service(String statement, int bytes, int repeats, int turns, int calls) { return new Specimen(IN_SERVICE + statement, "Nil", BLOB, bytes, repeats, turns, calls, 1, false); }
+  private static Specimen service(String statement, int bytes, int repeats, int turns, int calls) {
+    return new Specimen(
+        IN_SERVICE + statement, "Nil", BLOB, bytes, repeats, turns, calls, 1, false);
+  }
 
-/** Whether its deployments are direct calls to the {@link #serviceSource}. */
-boolean callsService() { return term.startsWith(IN_SERVICE); }
+  /** Whether its deployments are direct calls to the {@link #serviceSource}. */
+  boolean callsService() {
+    return term.startsWith(IN_SERVICE);
+  }
 
-/** It ends after the last call, so its way out is measured too. */
-String serviceSource() {
-return """
+  /** It ends after the last call, so its way out is measured too. */
+  String serviceSource() {
+    return """
     param when: Int, payee: Address
     const WIDE = 100000000000000000000000000000000000000000000000000000000000
     service "dear" ends by when to payee {
@@ -151,8 +167,12 @@ return """
       private method tick() { n = 1 }
       method run(x: Bytes<%1$d>, pay: Stack) { each i in %2$s { %3$s }; refund(pay) }
     }
-    """.formatted(operandBytes, IntStream.range(0, Math.min(turns, Limits.OPERANDS_MAX)).boxed().toList(), String.join("; ", Collections.nCopies(repeats, term.substring(IN_SERVICE.length()))));
-}
+    """
+        .formatted(
+            operandBytes,
+            IntStream.range(0, Math.min(turns, Limits.OPERANDS_MAX)).boxed().toList(),
+            String.join("; ", Collections.nCopies(repeats, term.substring(IN_SERVICE.length()))));
+  }
 
   private static Specimen value(String expression, Operand operand) {
     return new Specimen(
@@ -169,12 +189,15 @@ return """
 
   /** The source of one of its programs. */
   String source(int variant) {
-if (callsService()) { return """
+    if (callsService()) {
+      return """
     param x: Bytes<%d>, turns: Nat, when: Int, tag: String<16>, payee: Address
     purse wallet
     import service dear from "dear.rho"
     atomic as wallet { dear.run(x, draw(wallet, %d)) }
-    """.formatted(operandBytes, turns * repeats + variant); }
+    """
+          .formatted(operandBytes, turns * repeats + variant);
+    }
     return PARAMETERS
         + switch (term) {
           case "TRANSFER" -> "deposit(draw(payer, %d), payee)".formatted(1 + variant);
@@ -238,7 +261,12 @@ if (callsService()) { return """
     Specimen other = SEEDS.get(random.nextInt(SEEDS.size()));
     int traits = 1 << random.nextInt(TRAITS);
     traits |= 1 << random.nextInt(TRAITS);
-    boolean isMixed = random.nextBoolean() && term.contains(" ") && other.term.contains(" ") && !callsService() && !other.callsService();
+    boolean isMixed =
+        random.nextBoolean()
+            && term.contains(" ")
+            && other.term.contains(" ")
+            && !callsService()
+            && !other.callsService();
     return new Specimen(
         has(traits, 0) ? (isMixed ? term + " | " + other.term : other.term) : term,
         has(traits, 1) ? other.last : last,

@@ -1,17 +1,17 @@
 package tollgate.bench.dearest;
 
-import tollgate.protocol.Import;
-import org.jspecify.annotations.Nullable;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Receipt;
 import tollgate.prover.Imports;
@@ -56,7 +56,7 @@ public final class Trial {
 
   private CheckedCut.@Nullable Entry service;
 
-private Trial(Testbed testbed, Specimen specimen) {
+  private Trial(Testbed testbed, Specimen specimen) {
     this.testbed = testbed;
     this.specimen = specimen;
     this.operand = specimen.operand().ofWeight(specimen.operandBytes());
@@ -69,8 +69,13 @@ private Trial(Testbed testbed, Specimen specimen) {
   }
 
   private boolean prove() {
-    if (specimen.callsService() && !proveService()) { return false; }
-Imports imports = specimen.callsService() ? Imports.fromSources(_ -> specimen.serviceSource()) : Imports.NONE.orLookup(_ -> Optional.of(Testbed.contractType()));
+    if (specimen.callsService() && !proveService()) {
+      return false;
+    }
+    Imports imports =
+        specimen.callsService()
+            ? Imports.fromSources(_ -> specimen.serviceSource())
+            : Imports.NONE.orLookup(_ -> Optional.of(Testbed.contractType()));
     Options options =
         Options.DEFAULT.withImports(imports).allowingFaults().acceptingTolls().withoutSource();
     for (int n = 0; n < Math.min(specimen.programs(), specimen.deployments()); n++) {
@@ -84,17 +89,21 @@ Imports imports = specimen.callsService() ? Imports.fromSources(_ -> specimen.se
   }
 
   private boolean proveService() {
-if (Prover.prove(specimen.serviceSource(), Options.DEFAULT.withoutSource()) instanceof Proof proof) {
-Data end = new Data.Int(testbed.startMs() + TIMED_MS + Testbed.CUT_MS);
-Data heir = new Data.Blob(Bytes.wrap(Testbed.addressOf(0).toBytes()));
-Intent intent = Testbed.intent(proof.program(), 0, 0).arguments(List.of(end, heir)).build();
-service = Testbed.entry(intent, proof.program(), 0);
-}
-return service != null; }
+    if (Prover.prove(specimen.serviceSource(), Options.DEFAULT.withoutSource())
+        instanceof Proof proof) {
+      Data end = new Data.Int(testbed.startMs() + TIMED_MS + Testbed.CUT_MS);
+      Data heir = new Data.Blob(Bytes.wrap(Testbed.addressOf(0).toBytes()));
+      Intent intent = Testbed.intent(proof.program(), 0, 0).arguments(List.of(end, heir)).build();
+      service = Testbed.entry(intent, proof.program(), 0);
+    }
+    return service != null;
+  }
 
-private List<Bill> run(int cutsMax) {
+  private List<Bill> run(int cutsMax) {
     Ledger ledger = testbed.fresh();
-if (service != null) { ledger.apply(Testbed.next(ledger, List.of(service))); }
+    if (service != null) {
+      ledger.apply(Testbed.next(ledger, List.of(service)));
+    }
     List<Bill> bills = new ArrayList<>();
     boolean isBusy = true;
     for (int wave = 1; wave <= cutsMax && isBusy; wave++) {
@@ -148,9 +157,10 @@ if (service != null) { ledger.apply(Testbed.next(ledger, List.of(service))); }
     String tag = imports > 0 ? testbed.tagOf(firstContract) : "wave " + wave;
     Intent.Builder intent = Testbed.intent(program, payer, wave);
     if (service != null) {
-intent.purse(intent.build().purses().getFirst());
-intent.importing(new Import(Testbed.addressOf(0), "dear", service.authorized().id())); }
-for (int i = 0; service == null && i < imports; i++) {
+      intent.purse(intent.build().purses().getFirst());
+      intent.importing(new Import(Testbed.addressOf(0), "dear", service.authorized().id()));
+    }
+    for (int i = 0; service == null && i < imports; i++) {
       intent.importing(testbed.contract(tag, firstContract + i));
     }
     Data payee = new Data.Blob(Bytes.wrap(Testbed.addressOf(Testbed.PAYERS - 1 - payer).toBytes()));
