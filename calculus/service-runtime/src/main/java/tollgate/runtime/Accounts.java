@@ -37,7 +37,7 @@ final class Accounts {
   private final List<Movement> refunds = new ArrayList<>(1);
 
   private final Set<Hash> opened = HashSet.newHashSet(0);
-  private int collections;
+  private final List<Instance.Claim> collected = new ArrayList<>(0);
   private long units;
   private int movementsAtSavepoint;
   private long unitsAtSavepoint;
@@ -59,8 +59,8 @@ final class Accounts {
 
   /** Takes what earlier cuts paid to a service. */
   Stack collect(Hash address) {
-    long tokens = cut.collectable(address);
-    if (tokens > 0 && collections + cut.collectionsFor(deployment) >= COLLECTIONS_MAX) {
+    long tokens = collectable(address);
+    if (tokens > 0 && collected.size() + cut.collectionsFor(deployment) >= COLLECTIONS_MAX) {
       throw new Fault(
           Fault.Reason.SIZE_LIMIT, "at most " + COLLECTIONS_MAX + " services collect in one call");
     }
@@ -69,8 +69,10 @@ final class Accounts {
 
   /** The same for the last time, which cannot fail. */
   Stack sweep(Hash address) {
-    long tokens = cut.collectable(address);
-    collections += tokens > 0 ? 1 : 0;
+    long tokens = collectable(address);
+    if (tokens > 0) {
+      collected.add(new Instance.Claim(address, tokens));
+    }
     add(new Movement.Debit(address, tokens, true));
     return track(new Stack(Stack.TOKEN, tokens, address));
   }
@@ -134,6 +136,7 @@ final class Accounts {
     movements.addAll(refunds);
     units = unitsAtSavepoint;
     loose.clear();
+    collected.clear();
   }
 
   /** Sends the loose stacks home, and enters everything in the cut. */
@@ -172,12 +175,7 @@ final class Accounts {
   }
 
   List<Instance.Claim> collected() {
-    return collections == 0
-        ? List.of()
-        : movements.stream()
-            .filter(it -> it instanceof Movement.Debit debit && debit.isCollected())
-            .map(it -> new Instance.Claim(it.purse(), it.tokens()))
-            .toList();
+    return collected;
   }
 
   /**
@@ -208,6 +206,12 @@ final class Accounts {
       }
     }
     return new Progress.Charge(steps, held, returned, paid);
+  }
+
+  private long collectable(Hash address) {
+    return collected.stream().anyMatch(it -> it.purse().equals(address))
+        ? 0
+        : cut.collectable(address);
   }
 
   private void add(Movement movement) {

@@ -53,6 +53,10 @@ final class Catalog {
     return record == null ? null : Decoder.whole(record, Listing::decode);
   }
 
+  boolean has(Hash id) {
+    return records.get(Family.CHARTER.key(id)) != null;
+  }
+
   @Nullable Deployed find(Hash id) {
     byte[] record = records.get(Family.CHARTER.key(id));
     if (record == null) {

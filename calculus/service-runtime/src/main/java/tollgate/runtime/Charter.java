@@ -48,13 +48,17 @@ record Charter(
     return new Charter(
         bindings,
         program.hash(),
-        new Encoder().u8(ADDRESS_TAG).hash(call.id()).nat(height).hash(heir).digest(),
+        addressOf(call.id(), height, heir),
         heir,
         ending == null ? NEVER : Functions.clamp(bindings.valueOf(ending.latestMs()), 0, NEVER),
         Prices.serviceRoom(direct.parameters(), service)
             + DirectCall.storageUnits(call.instance(), call.intent()),
         footprint,
         call.intent());
+  }
+
+  static Hash addressOf(Hash id, long height, Hash heir) {
+    return new Encoder().u8(ADDRESS_TAG).hash(id).nat(height).hash(heir).digest();
   }
 
   static Charter decode(Decoder in) {

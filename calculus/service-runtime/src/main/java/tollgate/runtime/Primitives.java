@@ -40,6 +40,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
         Hash address = Scope.addressOf(x[op.places()]);
         yield address == null ? null : applyTo(address, op, x);
       }
+      case PAY_HEIR -> payHeir(Scope.addressOf(x[0]), x[1], Scope.addressOf(x[2]));
       case MINT, BURN, FREEZE -> null;
       default -> Functions.apply(op, x);
     };
@@ -59,6 +60,10 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
               : new Fault(Fault.Reason.WRONG_TYPE, "stacks of two assets cannot be joined");
       case MINT, BURN, FREEZE ->
           new Fault(Fault.Reason.NO_RIGHT, "this service does not issue that asset");
+      case PAY_HEIR ->
+          new Fault(
+              Fault.Reason.NO_RIGHT,
+              "that is not the id, the height and the heir of a service that has gone");
       default -> Functions.failure(op, x);
     };
   }
@@ -71,18 +76,34 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
   private @Nullable Value applyTo(Hash address, Primitive op, Value[] x) {
     return switch (op) {
       case EMIT -> emit(address, x[1]);
-      case COLLECT -> scope.state().collect(address);
+      case COLLECT ->
+          address.equals(Stack.TOKEN)
+              ? transaction.accounts.collect(scope.state().deployed.address())
+              : Stack.empty(address);
       case REHOME -> rehome(stack(x[0]), address);
       case JOIN ->
           stack(x[0]).asset().equals(stack(x[1]).asset())
               ? stackAt(address, stack(x[0]).asset(), stack(x[0]).takeAll() + stack(x[1]).takeAll())
               : null;
       default -> {
-        transaction.prepareHome(address, stack(x[0]).count());
-        transaction.accounts.credit(address, stack(x[0]).takeAll());
+        transaction.pay(stack(x[0]), address);
         yield Value.Items.UNIT;
       }
     };
+  }
+
+  private @Nullable Value payHeir(@Nullable Hash id, Value birth, @Nullable Hash heir) {
+    ServiceCut cut = transaction.cut;
+    long height = Functions.clamp(birth, -1, cut.height);
+    if (id == null
+        || heir == null
+        || height < 0
+        || height == cut.height
+        || cut.services.catalog.has(id)) {
+      return null;
+    }
+    return new Value.Int(
+        transaction.pay(transaction.accounts.collect(Charter.addressOf(id, height, heir)), heir));
   }
 
   private Stack stackAt(Hash home, Hash asset, long count) {

@@ -54,7 +54,6 @@ final class ServiceState {
   private final long storedEndMs;
   private OptionalLong movedEndMs = OptionalLong.empty();
   private boolean hasNewTimer;
-  private boolean hasCollected;
 
   ServiceState(Transaction transaction, Deployed deployed) {
     this.transaction = transaction;
@@ -125,14 +124,6 @@ final class ServiceState {
     if (transaction.cut.timeMs < storedEndMs) {
       movedEndMs = OptionalLong.of(Functions.clamp(time, 0, deployed.charter().latestMs()));
     }
-  }
-
-  Stack collect(Hash asset) {
-    if (hasCollected || !asset.equals(Stack.TOKEN)) {
-      return Stack.empty(asset);
-    }
-    hasCollected = true;
-    return accounts.collect(deployed.address());
   }
 
   void commit() {

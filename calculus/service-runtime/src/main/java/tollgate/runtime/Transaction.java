@@ -12,6 +12,7 @@ import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
 import tollgate.machine.value.Fault;
+import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
 
 /** One activation through any number of services: its meter, and its commit or its undoing. */
@@ -91,6 +92,14 @@ final class Transaction {
     if (tokens > 0 && accounts.open(address)) {
       takeRoom(Prices.HOME_ROOM);
     }
+  }
+
+  /** Empties a stack into a balance, and returns its count. */
+  long pay(Stack stack, Hash payee) {
+    long tokens = stack.takeAll();
+    prepareHome(payee, tokens);
+    accounts.credit(payee, tokens);
+    return tokens;
   }
 
   void emit(Progress.Event event) {

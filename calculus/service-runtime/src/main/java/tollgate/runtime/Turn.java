@@ -95,9 +95,7 @@ final class Turn {
   private Result leave() {
     Transaction transaction =
         prepaid(service.id(), charter.payer(), new Cost(0, charter.units(), 0));
-    long estate = transaction.accounts.sweep(charter.address()).takeAll();
-    transaction.prepareHome(charter.heir(), estate);
-    transaction.accounts.credit(charter.heir(), estate);
+    transaction.pay(transaction.accounts.sweep(charter.address()), charter.heir());
     state.remove(Layout.END_KEY);
     state.remove(Layout.WINDING_UP_KEY);
     cut.services.catalog.remove(service, cut.timeMs);

@@ -90,7 +90,15 @@ public enum Primitive {
   /** Empties a place. It fails unless this service issues its asset. */
   BURN(1, 1),
   /** An asset, an address and a Bool. It fails unless this service may freeze that asset. */
-  FREEZE(3);
+  FREEZE(3),
+
+  /**
+   * Pays the heir of a service that has gone all that earlier cuts paid to its address, and gives
+   * how much that was. It takes what that address is the hash of, so anyone may: the service's id,
+   * the height of its birth, and its heir. It fails unless that height is past and no service has
+   * that id.
+   */
+  PAY_HEIR(3);
 
   public static final int ANY_ARITY = -1;
 
