@@ -34,6 +34,7 @@ final class Builtins {
               toAddress(text); toPublicKey(text); hexToBytes(text);
               sha256(bytes); keccak256(bytes); blake2b256(bytes);
               ed25519Verify(data, signature, key); secp256k1Verify(data, signature, key);
+              payHeir(id, height, heir);
               count(stack); home(stack); refund(stack); split(stack, amount); join(stack, other, home);
               rehome(stack, home); deposit(stack, address); draw(purse, amount); collect()"""
                   .split(";\\s"))
@@ -98,6 +99,7 @@ final class Builtins {
       case "blake2b256" -> ofBytes(Primitive.BLAKE2B_256, DIGEST);
       case "ed25519Verify" -> ofBytes(Primitive.VERIFY_ED25519, SourceType.BOOL);
       case "secp256k1Verify" -> ofBytes(Primitive.VERIFY_SECP256K1, SourceType.BOOL);
+      case "payHeir" -> payHeir();
       default -> new Stacks(body, call, arguments, fallback).compile();
     };
   }
@@ -138,6 +140,20 @@ final class Builtins {
         op,
         result,
         arguments.stream().map(it -> body.expect(it, SourceType.ANY_BYTES)).toArray(Term[]::new));
+  }
+
+  private Value payHeir() {
+    body.effects.change(call, "`payHeir`");
+    List<Term> operands =
+        List.of(
+            body.expect(arguments.get(0), SourceType.ANY_BYTES),
+            body.expect(arguments.get(1), SourceType.NAT),
+            body.expect(arguments.get(2), SourceType.ADDRESS));
+    return fallback.optional(
+        call,
+        "`payHeir`",
+        SourceType.NAT,
+        otherwise -> new Term.Apply(Terms.at(call), Primitive.PAY_HEIR, operands, otherwise));
   }
 
   private Value ofService() {

@@ -173,6 +173,31 @@ class ServiceEndTest {
     assertNothingIsLeft();
   }
 
+  @Test
+  void aRefundThatComesAfterTheEndStillReachesTheHeirAndNoOneElse() {
+    Published inner =
+        story.deploy(
+            "inner",
+            ENDS + "{ cell pot: Stack\n method keep(pay: Stack) { pot = rehome(pay, caller()) } }");
+    Published outer =
+        story.deploy(
+            "outer",
+            "ends by 1500000 to owner { method pass(pay: Stack) { inner.keep(pay) } }",
+            inner);
+    Receipt birth = exchange.answer(outer.entry());
+    String claim = "payHeir(\"%s\".hexToBytes(), %d, wallet)".formatted(birth.id(), birth.height());
+    story.call(1, "outer.pass(draw(wallet, 70))", outer);
+    assertThat(Exchange.faults(story.call(0, claim))).containsExactly("no-right");
+    exchange.runOut();
+    assertThat(exchange.money(0)).isEqualTo(MONEY);
+
+    assertThat(story.call(1, "return " + claim).effects().stdout()).containsExactly("0");
+    assertThat(story.call(0, "return (%1$s, %1$s)".formatted(claim)).effects().stdout())
+        .containsExactly("(70, 0)");
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 70);
+    assertNothingIsLeft();
+  }
+
   private static String twoHundredTimes(String statement) {
     return "let ten = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]; each _ in ten ++ ten { each _ in ten { %s } }"
         .formatted(statement);
