@@ -13,4 +13,4 @@ After a later outage it said that it had every receipt, denied a payment that ha
 **Fix.** An open volume whose number a sealed one has is a spare. As the shelf opens, its heights move to a volume with a new number.
 
 **Elsewhere,** by reading. A catalog gets a number above all others, open ones are deleted at a start, and one counts only for volumes with its salt and span. A wreck is renamed only to a free name.
-A snapshot's file replaces only one of the same height. [The state's logs can still be confused](mixed-state-logs.md). Two runs' vote logs leave a gap, which counts as a lost disk, or [a log that falls short of its mark](restored-copy-unnoticed.md).
+A snapshot's file replaces only one of the same height. [The state's logs are told apart by their hashes](mixed-state-logs.md). Two runs' vote logs leave a gap, which counts as a lost disk, or [a log that falls short of its mark](restored-copy-unnoticed.md).

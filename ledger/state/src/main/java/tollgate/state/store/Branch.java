@@ -38,6 +38,15 @@ final class Branch extends Node {
   }
 
   @Override
+  boolean isParentOf(int digit, Node saved) {
+    return switch (saved) {
+      case Branch branch -> branch.length == BYTES && branch.hash().equals(hashOf(digit));
+      case Page page -> Hasher.hashOf(page).equals(hashOf(digit));
+      case Payload _ -> false;
+    };
+  }
+
+  @Override
   Branch copy() {
     return withLinksCopiedTo(new Branch(body.clone()));
   }

@@ -40,15 +40,26 @@ final class Hasher {
     }
     Page page = (Page) child;
     long summary = page.summary();
-    if (Summary.isLeaf(summary)) {
-      hashLeaf(page, 0, list(page, 0, page.length), parent.body, Branch.hashAt(digit));
-    } else {
-      refreshQuarters(page);
-      digest(page.quarters, Branch.HASHED_BYTES, parent.body, Branch.hashAt(digit));
-    }
+    hashPage(page, summary, parent.body, Branch.hashAt(digit));
     parent.note(digit, summary, height);
     if (page.length == 0) {
       parent.detach(digit);
+    }
+  }
+
+  /** Of a page that no other thread sees yet. */
+  static Hash hashOf(Page page) {
+    byte[] hash = new byte[Hash.BYTES];
+    new Hasher().hashPage(page, page.summary(), hash, 0);
+    return Hash.read(hash, 0);
+  }
+
+  private void hashPage(Page page, long summary, byte[] out, int outAt) {
+    if (Summary.isLeaf(summary)) {
+      hashLeaf(page, 0, list(page, 0, page.length), out, outAt);
+    } else {
+      refreshQuarters(page);
+      digest(page.quarters, Branch.HASHED_BYTES, out, outAt);
     }
   }
 

@@ -2,6 +2,7 @@ package tollgate.state.store;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Invariant;
@@ -60,8 +61,25 @@ abstract sealed class Node permits Branch, Page, Payload {
     resize(childCount);
   }
 
-  static Node load(NodeLog log, long place) {
+  /** The root that is saved at a place. The caller compares its hash with a checkpoint's. */
+  static Branch loadRoot(NodeLog log, long place) {
+    if (load(log, place) instanceof Branch root && root.length == Branch.BYTES) {
+      return root;
+    }
+    throw new DamagedStateException(Frames.offset(place));
+  }
+
+  private static Node load(NodeLog log, long place) {
     ByteBuffer in = Frames.read(log, place);
+    try {
+      return decode(in, place);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | NegativeArraySizeException _) {
+      // A whole frame that holds no node, which another run's log may have at this place.
+      throw new DamagedStateException(Frames.offset(place));
+    }
+  }
+
+  private static Node decode(ByteBuffer in, long place) {
     int type = in.get();
     int childCount = in.get();
     byte[] body = new byte[in.getChar()];
@@ -92,6 +110,13 @@ abstract sealed class Node permits Branch, Page, Payload {
   }
 
   abstract int type();
+
+  /**
+   * Whether a node that was just read has the hash that this one holds for a child. A checksum
+   * shows only that a frame is whole, as another run's at the same place is too. But the hashes
+   * inside a whole frame agree with its content, so only the topmost has to be worked out.
+   */
+  abstract boolean isParentOf(int index, Node saved);
 
   /** The size of what it keeps beside its body. */
   int trailerBytes() {
@@ -124,7 +149,14 @@ abstract sealed class Node permits Branch, Page, Payload {
   /** The child, if there is one. Any thread may ask a node that no longer changes. */
   final @Nullable Node peek(int index, NodeLog log) {
     Node child = loaded(index);
-    return child != null || links[2 * index] == NOWHERE ? child : load(log, links[2 * index]);
+    if (child != null || links[2 * index] == NOWHERE) {
+      return child;
+    }
+    Node saved = load(log, links[2 * index]);
+    if (!isParentOf(index, saved)) {
+      throw new DamagedStateException(Frames.offset(saved.place));
+    }
+    return saved;
   }
 
   /** Starts reading a child that is only on the disk. */

@@ -56,6 +56,16 @@ final class Page extends Node {
   }
 
   @Override
+  boolean isParentOf(int index, Node saved) {
+    int at = 0;
+    for (int passed = 0; passed < index || !hasChild(at); at = next(at)) {
+      passed += hasChild(at) ? 1 : 0;
+    }
+    return saved instanceof Payload
+        && Hash.of(saved.body, 0, saved.length).equals(Hash.read(body, at + Hash.BYTES));
+  }
+
+  @Override
   int trailerBytes() {
     return 2 + Branch.HASHED_BYTES;
   }

@@ -12,6 +12,11 @@ final class Payload extends Node {
   }
 
   @Override
+  boolean isParentOf(int index, Node saved) {
+    return false;
+  }
+
+  @Override
   Payload copy() {
     return new Payload(body);
   }

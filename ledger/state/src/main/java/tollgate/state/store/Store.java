@@ -57,7 +57,7 @@ public final class Store {
 
   /** Goes on from a saved version, whose balances add up to so much. It reads only the root. */
   public static Store open(Storage storage, SavedRoot saved, long purseTotal) {
-    Branch root = (Branch) Node.load(storage.log(), saved.place());
+    Branch root = Node.loadRoot(storage.log(), saved.place());
     return new Store(storage, root, saved.keepFromOffset(), purseTotal);
   }
 

@@ -69,7 +69,7 @@ public final class StoreLoader {
       heldByPath.values().removeIf(held -> held.height > height);
     }
     this.root = Manifest.read(manifest, stateRoot);
-    Branch baseRoot = base == null ? new Branch() : (Branch) Node.load(storage.log(), base.place());
+    Branch baseRoot = base == null ? new Branch() : Node.loadRoot(storage.log(), base.place());
     for (Section section : Section.values()) {
       collect(new Slot(root, baseRoot, section.ordinal(), section, 0), section.name());
     }

@@ -34,7 +34,7 @@ public final class StoreView implements AutoCloseable {
 
   /** A version that was saved. It needs no store. */
   public static StoreView of(NodeLog log, SavedRoot saved) {
-    return new StoreView(log, (Branch) Node.load(log, saved.place()), () -> {});
+    return new StoreView(log, Node.loadRoot(log, saved.place()), () -> {});
   }
 
   public long balance(Hash address) {

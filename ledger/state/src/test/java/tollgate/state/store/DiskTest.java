@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.Amount;
@@ -157,7 +156,6 @@ class DiskTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/mixed-state-logs.md", withExceptions = AssertionError.class)
   void aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed() {
     MemoryLog other = new MemoryLog();
     savedWithBalance(other, 1);
@@ -166,6 +164,38 @@ class DiskTest {
 
     assertThatThrownBy(() -> Store.open(storage(0), saved, 0).balance(address(5)))
         .isInstanceOf(DamagedStateException.class);
+  }
+
+  @Test
+  void soIsEachSuchBranchPageAndLongRecordAlone() {
+    MemoryLog other = new MemoryLog();
+    savedWithAll(other, 1);
+    SavedRoot saved = savedWithAll(log, 2);
+    assertThat(other.frames.keySet()).isEqualTo(log.frames.keySet()).hasSizeGreaterThan(40);
+    for (long offset : log.frames.headMap(Frames.offset(saved.place())).keySet()) {
+      byte[] own = log.frames.put(offset, other.frames.get(offset));
+      assertThatThrownBy(() -> readAll(saved)).isInstanceOf(DamagedStateException.class);
+      log.frames.put(offset, own);
+    }
+    readAll(saved);
+  }
+
+  private void readAll(SavedRoot saved) {
+    Store opened = Store.open(storage(1 << 30), saved, 0);
+    opened.balances(purses(1000).stream().map(Amount::purse).toList());
+    assertThat(opened.records(RecordKind.MACHINE)).hasSize(30);
+  }
+
+  private static SavedRoot savedWithAll(MemoryLog on, int value) {
+    Store store = new Store(new Storage(on, 1 << 30, 1 << 20));
+    IntStream.range(0, 1000).forEach(i -> store.move(address(i), 0, value));
+    for (int i = 1; i <= 30; i++) {
+      byte[] record = new byte[100 * i];
+      Arrays.fill(record, (byte) value);
+      store.put(RecordKind.MACHINE, address(i), record);
+    }
+    store.commit();
+    return save(store);
   }
 
   private static SavedRoot savedWithBalance(MemoryLog on, long tokens) {
