@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
@@ -17,6 +18,7 @@ import tollgate.node.config.Addresses;
 import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.genesis.Founding;
+import tollgate.node.genesis.Regions;
 import tollgate.node.genesis.Sheet;
 import tollgate.node.host.SetupException;
 import tollgate.protocol.Genesis;
@@ -39,7 +41,7 @@ public record Inventory(List<Machine> machines) {
         "the columns host and region",
         row -> {
           String host = Addresses.parse(row.get("host") + ":1").getHostString();
-          if (!hosts.add(host)) {
+          if (!hosts.add(host.toLowerCase(Locale.ROOT))) {
             throw new MalformedException(host + " is listed twice");
           }
           int count = row.find("validators").map(Inventory::count).orElse(usualValidators);
@@ -68,12 +70,11 @@ public record Inventory(List<Machine> machines) {
     if (Files.exists(folder) && !Folders.entries(folder).isEmpty()) {
       throw new SetupException("exists", folder + " is not empty, and keys are never replaced");
     }
-    NetworkFile.checkRemote(
-        remoteRegions,
-        machines.stream()
-            .flatMap(
-                machine -> Collections.nCopies(machine.validators(), machine.region()).stream())
-            .toList());
+    Regions regions = new Regions(List.of());
+    List<String> each = new ArrayList<>();
+    machines.forEach(
+        it -> each.addAll(Collections.nCopies(it.validators(), regions.spell(it.region()))));
+    NetworkFile.checkRemote(regions.spell(remoteRegions), each);
     List<Seat> seats = new ArrayList<>();
     for (Machine machine : machines) {
       Path own = Files.createDirectories(folderOf(folder, machine));

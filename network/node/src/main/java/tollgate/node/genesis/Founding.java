@@ -34,9 +34,11 @@ public final class Founding {
     byte[] id = new byte[Hash.BYTES];
     new SecureRandom().nextBytes(id);
     Files.createDirectories(folder);
-    return new NetworkFile(Hash.read(id, 0), 0, FirstBalances.write(folder, genesis), seats)
+    Regions regions = new Regions(List.of());
+    List<Seat> spelt = seats.stream().map(regions::spell).toList();
+    return new NetworkFile(Hash.read(id, 0), 0, FirstBalances.write(folder, genesis), spelt)
         .withTariff(tariff)
-        .withRemoteRegions(remoteRegions);
+        .withRemoteRegions(regions.spell(remoteRegions));
   }
 
   /**

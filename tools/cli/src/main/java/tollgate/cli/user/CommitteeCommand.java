@@ -23,6 +23,7 @@ import tollgate.node.config.RecoveryOrder;
 import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.genesis.Card;
 import tollgate.node.genesis.Founding;
+import tollgate.node.genesis.Regions;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Lineup;
 import tollgate.schema.Json;
@@ -104,8 +105,9 @@ final class CommitteeCommand {
       survivors.forEach(index -> Failure.checkRange("--survivors", index, 0, present.size() - 1));
       List<Seat> seats = new ArrayList<>(present);
       List<PublicKey> given = new ArrayList<>();
+      Regions regions = new Regions(present);
       for (Path file : cards) {
-        Seat card = Card.read(file);
+        Seat card = regions.spell(Card.read(file));
         given.add(card.member().identity());
         network
             .indexOf(card.member().identity())
