@@ -15,6 +15,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
+import tollgate.crypto.PublicKey;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
@@ -98,22 +99,15 @@ final class StatusCommand implements Action {
     return client
         .validator(index)
         .status()
-        .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
-        .thenApply(
+        .thenCompose(
             said ->
-                said.networkId().equals(client.network().networkId())
-                    ? new Row(
-                        index,
-                        region,
-                        api,
-                        said.phase(),
-                        said.ready(),
-                        said.height(),
-                        said.rules(),
-                        said.rulesSupported(),
-                        said.storage(),
-                        said.warnings())
-                    : absent(index, region, api, "other-network"))
+                whoElse(client, index, said)
+                    .thenApply(
+                        other ->
+                            other
+                                .map(why -> absent(index, region, api, why))
+                                .orElseGet(() -> present(index, region, api, said))))
+        .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
         .exceptionally(thrown -> absent(index, region, api, whyUnreached(thrown)));
   }
 
@@ -122,6 +116,41 @@ final class StatusCommand implements Action {
     return List.of("certificate-expired", "bad-certificate").contains(reason)
         ? reason
         : "unreachable";
+  }
+
+  /**
+   * An address may lead elsewhere, as a load balancer's does. Numbers change at a handover that our
+   * file may lack, so another number is looked up in the answerer's own file.
+   */
+  private static CompletableFuture<Optional<String>> whoElse(
+      Client client, int index, Status said) {
+    if (!said.networkId().equals(client.network().networkId())) {
+      return CompletableFuture.completedFuture(Optional.of("other-network"));
+    }
+    if (said.validator() == index) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    PublicKey asked = client.network().validators().get(index).member().identity();
+    return OwnAddresses.fileOf(client.validator(index))
+        .thenApply(
+            own ->
+                own.indexOf(asked).orElse(-1) == said.validator()
+                    ? Optional.empty()
+                    : Optional.of("other-validator"));
+  }
+
+  private static Row present(int index, String region, String api, Status said) {
+    return new Row(
+        index,
+        region,
+        api,
+        said.phase(),
+        said.ready(),
+        said.height(),
+        said.rules(),
+        said.rulesSupported(),
+        said.storage(),
+        said.warnings());
   }
 
   private static Row absent(int index, String region, String api, String why) {
