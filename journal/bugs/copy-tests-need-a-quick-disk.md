@@ -3,7 +3,7 @@
 - Ids: none
 - Status: fixed
 - Found by: a model developer, by reading. No run showed it
-- Test: [`DataFolderTest.aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java)
+- Test: [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java)
 
 **Cause.** Each needs a log that was last written within 250 ms of its birth, and left that to the speed of a shell command.
 

@@ -4,7 +4,7 @@
 - Status: open
 - Found by: a model tester, on four validators with one down
 - Test: [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java)
-- Exposed: networks in which nearly all restart during a handover, while a member stays silent. Voting resumes after about 22 s instead of 12. Nothing is lost
+- Exposed: networks with `outwaitSilence` in which nearly all restart during a handover, while a member stays silent. Voting resumes after about 22 s instead of 12. Nothing is lost
 - Meanwhile: start the silent member, which ends either wait, and change the committee when all are up
 
 **How it shows.** The three were killed as the epoch ended. The first receipt came 26 and 28 s after their restart, against 14 s with no handover. The simulator's silence is 21 s.

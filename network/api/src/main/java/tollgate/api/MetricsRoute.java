@@ -101,6 +101,10 @@ final class MetricsRoute {
     Warnings warnings = consensus.warnings();
     text.gauge("twins", "validators whose keys run in two places", warnings.twins().size());
     text.gauge(
+        "awaited_peers",
+        "silent or lost peers that a restart waits for",
+        warnings.awaited().size());
+    text.gauge(
         "differing_clocks",
         "peers whose clocks are seconds off",
         warnings.differingClocks().size());

@@ -7,6 +7,7 @@ import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
+import tollgate.consensus.Warnings;
 import tollgate.crypto.Member;
 import tollgate.crypto.Votes;
 import tollgate.kernel.Tariff;
@@ -119,6 +120,10 @@ final class StatusRoutes {
     List<Integer> twins = status.warnings().twins();
     if (!twins.isEmpty()) {
       all.add(new Status.Warning("twin", "these validators' keys run in two places", twins));
+    }
+    List<Integer> awaited = status.warnings().awaited();
+    if (!awaited.isEmpty()) {
+      all.add(new Status.Warning("waiting", Warnings.AWAITED_ADVICE, awaited));
     }
     long leadMs = status.warnings().clockLeadMs();
     if (leadMs != 0) {

@@ -3,7 +3,6 @@ package tollgate.consensus;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -21,10 +20,10 @@ public final class Consensus {
   private final Context context;
   private final Application application;
   private final Clocks clocks;
+  private final DiskTrust trust;
   private @Nullable Run run;
   private long votedView;
   private boolean isUnbroken;
-  private boolean isCopy;
   private final BitSet survivors = new BitSet();
 
   public Consensus(
@@ -44,6 +43,7 @@ public final class Consensus {
     context =
         new Context(host.loop(), committee, signer, tuning, terms, groups, peers, pace, counters);
     clocks = new Clocks(context);
+    trust = new DiskTrust(context);
   }
 
   /**
@@ -65,15 +65,10 @@ public final class Consensus {
     return VoteLog.reaches(disk, votedView);
   }
 
-  /** The time of the newest cut, of any epoch, that a stopped validator's disk has voted for. */
-  public static OptionalLong lastVotedCutMs(Disk disk) {
-    return EpochDisk.allOn(disk).flatMapToLong(VoteLog::votedCutsMs).max();
-  }
-
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   public void start(Anchor anchor) {
-    run = new Run(host, context, application, anchor, clocks);
-    run.begin(votedView, survivors, isUnbroken, isCopy);
+    run = new Run(host, context, application, anchor, clocks, trust);
+    run.begin(votedView, survivors, isUnbroken);
   }
 
   /**
@@ -85,11 +80,28 @@ public final class Consensus {
   }
 
   /**
-   * Before the start: says that the disk is a copy, and so may be old. In a stall, no wait then
+   * Before the start: says that the disk is a copy, and so may be old. In a stall, nothing then
    * stands in for the answers of silent peers.
    */
   public void doubtDisk() {
-    isCopy = true;
+    trust.setCopy(true);
+  }
+
+  /**
+   * Before the start: says that this is a new validator's launch, or that this very process could
+   * vote before the last epoch ended. In a stall it then waits only 10 s for silent peers. The
+   * caller must not have learnt this from a disk.
+   */
+  public void presumeDiskCurrent() {
+    trust.presumeCurrent();
+  }
+
+  /**
+   * Takes an operator's word that the disk was not restored, in place of the {@link
+   * Warnings#awaited} peers' answers. Returns false if it is known to be a copy, and must wait.
+   */
+  public boolean vouchForDisk() {
+    return trust.vouch();
   }
 
   /**
@@ -211,6 +223,10 @@ public final class Consensus {
 
   public boolean isStarted() {
     return run != null;
+  }
+
+  public boolean mayVote() {
+    return run != null && run.mayVote();
   }
 
   public boolean isReady() {

@@ -3,7 +3,6 @@ package tollgate.consensus;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import tollgate.crypto.Committee;
 import tollgate.host.Disk;
 
@@ -22,16 +21,6 @@ public final class EpochDisk implements Disk {
   /** The disk as this committee's consensus sees it. */
   public static Disk of(Disk disk, Committee committee) {
     return committee.isFounding() ? disk : new EpochDisk(disk, committee.domain().epoch());
-  }
-
-  /** The disk as each epoch that has votes or cuts on it sees it. */
-  static Stream<Disk> allOn(Disk disk) {
-    return disk.names().stream()
-        .map(ANY_EPOCHS::matcher)
-        .filter(Matcher::matches)
-        .map(file -> file.group(1))
-        .distinct()
-        .map(epoch -> epoch == null ? disk : new EpochDisk(disk, Long.parseLong(epoch)));
   }
 
   /** Deletes the votes and cuts of earlier epochs. This one's state must be durable here. */

@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,9 +26,6 @@ final class Recovery {
   private static final long STALL_MICROS = 2_000_000;
   private static final long NO_FENCE = Long.MAX_VALUE;
 
-  /** How long to wait for peers that are silent, when everyone who answers may have an old disk. */
-  private static final long DOUBT_MICROS = 10_000_000;
-
   /** At an epoch's start, how long a quorum waits for a leader that has yet to move on. */
   private static final long FIRST_LEADER_MICROS = 150_000;
 
@@ -46,7 +44,7 @@ final class Recovery {
   private final Context context;
   private final Certificates certificates;
   private final VoteLog voteLog;
-  private final BitSet answered = new BitSet();
+  private final DiskTrust trust;
   private long nonce;
   private final long startMicros;
   private final BitSet answeredReady = new BitSet();
@@ -58,10 +56,10 @@ final class Recovery {
   private @Nullable Long passingView;
   private boolean isTrustingDisk;
   private boolean isUnbroken;
-  private boolean isCopy;
   private boolean hasBeenReady;
   private long twinMicros = Peers.LONG_AGO;
   private final BitSet unheardSurvivors = new BitSet();
+  private boolean isAfterDisaster;
   private boolean reliesOnSurvivors;
   private long firstVotableView;
   private long askedMicros = Peers.LONG_AGO;
@@ -69,16 +67,17 @@ final class Recovery {
   private long quorumMicros;
 
   Recovery(
-      Context context, Certificates certificates, VoteLog voteLog, boolean isIntact, long nonce) {
+      Context context, Certificates certificates, VoteLog voteLog, DiskTrust trust, long nonce) {
     this.context = context;
     this.certificates = certificates;
     this.voteLog = voteLog;
+    this.trust = trust;
     this.nonce = nonce;
     startMicros = context.nowMicros();
     nextToAskAgain = context.self();
     finalizedMicros = startMicros;
     quorumMicros = startMicros;
-    if (!isIntact) {
+    if (!voteLog.wasIntact()) {
       becomeLost("its disk is empty or damaged");
     }
   }
@@ -110,8 +109,14 @@ final class Recovery {
 
   /** See {@link Consensus#relyOn}. A survivor relies on no one, or its word would be worthless. */
   void relyOn(BitSet survivors) {
-    reliesOnSurvivors = !survivors.isEmpty() && !survivors.get(context.self());
+    isAfterDisaster = !survivors.isEmpty();
+    reliesOnSurvivors = isAfterDisaster && !survivors.get(context.self());
     unheardSurvivors.or(survivors);
+    unheardSurvivors.clear(context.self());
+    if (isAfterDisaster) {
+      // The operators say which disks count, and some members may never answer.
+      trust.setCopy(false);
+    }
     if (reliesOnSurvivors) {
       // Whatever the disk says: the operators did not vouch for it.
       standing = Standing.LOST;
@@ -123,9 +128,15 @@ final class Recovery {
     isUnbroken = standing == Standing.INTACT;
   }
 
-  /** See {@link Consensus#doubtDisk}. */
-  void doubtDisk() {
-    isCopy = true;
+  /** See {@link Warnings#awaited}. Peers that start together get a moment to answer. */
+  List<Integer> awaited() {
+    boolean isHeldUp =
+        standing == Standing.INTACT
+            && !isTrustingDisk
+            && !isUnbroken
+            && isStalled()
+            && context.microsSince(quorumMicros) > STALL_MICROS;
+    return isHeldUp ? trust.awaited() : List.of();
   }
 
   /**
@@ -146,7 +157,8 @@ final class Recovery {
     fence = NO_FENCE;
     passingView = null;
     nonce--;
-    Stream.of(answered, answeredReady, answeredUnlost, asked).forEach(BitSet::clear);
+    trust.onTwin();
+    Stream.of(answeredReady, answeredUnlost, asked).forEach(BitSet::clear);
   }
 
   /**
@@ -173,7 +185,7 @@ final class Recovery {
     if (answer.nonce() != nonce) {
       return;
     }
-    answered.set(peer);
+    trust.onAnswer(peer, answer.standing());
     if (answer.standing() != Standing.LOST) {
       answeredUnlost.set(peer);
       unheardSurvivors.clear(peer);
@@ -218,6 +230,9 @@ final class Recovery {
       LOG.log(Level.WARNING, "every survivor has answered, so their disks stand in for ours");
       voteLog.markCovered();
       standing = Standing.INTACT;
+    }
+    if (isAfterDisaster && unheardSurvivors.isEmpty()) {
+      trust.presumeCurrent();
     }
     if (isUnbroken) {
       joinTheEpoch();
@@ -273,31 +288,29 @@ final class Recovery {
 
   /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
   private boolean isNeeded(Progress progress) {
-    if (hasEpochJustBegun() && !isCopy) {
+    if (hasEpochJustBegun() && !trust.isCopy()) {
       return hasUnlostQuorum() && progress.hasCaughtUp();
     }
-    return context.microsSince(finalizedMicros) > STALL_MICROS
-        && hasUnlostQuorum()
+    return isStalled()
         && progress.hasCaughtUp()
-        && (hasHeardEveryQuorum() || (!isCopy && context.microsSince(quorumMicros) > DOUBT_MICROS));
+        && trust.holdsAfter(context.microsSince(quorumMicros));
+  }
+
+  /** Whether nothing is being finalized, though a quorum could vote. */
+  private boolean isStalled() {
+    return context.microsSince(finalizedMicros) > STALL_MICROS && hasUnlostQuorum();
   }
 
   /** The waits are for disks that were restored from a backup, which takes longer than this. */
   private boolean hasEpochJustBegun() {
     long ageMicros = context.loop().wallMicros() - 1000 * context.committee().start().timeMs();
-    return !context.committee().isFounding() && Math.abs(ageMicros) < DOUBT_MICROS;
-  }
-
-  /** Whether any quorum that ever voted has a member here who would have told us so. */
-  private boolean hasHeardEveryQuorum() {
-    return answeredReady.cardinality() > context.committee().faultsMax()
-        || answered.cardinality() == context.committee().size() - 1;
+    return !context.committee().isFounding() && Math.abs(ageMicros) < DiskTrust.DOUBT_MICROS;
   }
 
   private void ask() {
     askedMicros = context.nowMicros();
     Ask ask = new Ask(nonce, true);
-    boolean isInDoubt = standing == Standing.INTACT && !hasHeardEveryQuorum();
+    boolean isInDoubt = standing == Standing.INTACT && !trust.isBorneOut();
     if (fence == NO_FENCE || isInDoubt) {
       context.peers().send(takePeersToAsk(REPEATED_ASKS_MAX), ask);
     }
@@ -309,8 +322,7 @@ final class Recovery {
   /** Those newly linked, and in turn some of the others whose answer we still need. */
   private int[] takePeersToAsk(int repeatsMax) {
     // One that was not yet ready may be so by now, which could end a wait for silent peers.
-    boolean isInDoubt =
-        !isUnbroken && !isTrustingDisk && hasUnlostQuorum() && !hasHeardEveryQuorum();
+    boolean isInDoubt = !isUnbroken && !isTrustingDisk && hasUnlostQuorum() && !trust.isBorneOut();
     BitSet done = standing == Standing.LOST || isInDoubt ? answeredReady : answeredUnlost;
     int size = context.committee().size();
     int first = nextToAskAgain;

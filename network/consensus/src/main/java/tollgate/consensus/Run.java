@@ -43,7 +43,13 @@ final class Run implements Recovery.Progress {
   private boolean isDelivering;
   private boolean isAfterDisaster;
 
-  Run(Host host, Context context, Application application, Anchor anchor, Clocks clocks) {
+  Run(
+      Host host,
+      Context context,
+      Application application,
+      Anchor anchor,
+      Clocks clocks,
+      DiskTrust trust) {
     this.context = context;
     this.application = application;
     List<Entry> entries = new ArrayList<>();
@@ -58,7 +64,7 @@ final class Run implements Recovery.Progress {
     List<Ballot> votes = restore(OwnBranch.of(entries, chain.tip().cut(), context.terms()));
     resumesAfterFork = OwnBranch.hasNotVotedSinceFork(entries);
     long nonce = host.random().nextLong(Long.MIN_VALUE, Message.Ask.POLL.nonce());
-    recovery = new Recovery(context, certificates, voteLog, voteLog.wasIntact(), nonce);
+    recovery = new Recovery(context, certificates, voteLog, trust, nonce);
     skimmer = new Skimmer(context, certificates);
     // Without its snapshot the chain ends below the archive, whose votes the log has let go.
     long finalView = Math.max(chain.tip().cut().view(), archive.newestView());
@@ -74,14 +80,10 @@ final class Run implements Recovery.Progress {
     agreement.restore(votes);
   }
 
-  void begin(long votedView, BitSet survivors, boolean isUnbroken, boolean isCopy) {
+  void begin(long votedView, BitSet survivors, boolean isUnbroken) {
     recovery.relyOn(survivors);
     isAfterDisaster = !survivors.isEmpty();
     safetyWatch.expectVoteIn(resumesAfterFork ? 0 : votedView);
-    // In a recovery the operators say which disks count, and some members may never answer.
-    if (isCopy && !isAfterDisaster) {
-      recovery.doubtDisk();
-    }
     if (isUnbroken) {
       recovery.carryOn();
     }
@@ -187,6 +189,10 @@ final class Run implements Recovery.Progress {
     context.loop().work(Worker.BULK, archive.forgetBelow(limit), () -> {});
   }
 
+  boolean mayVote() {
+    return recovery.mayVote();
+  }
+
   Standing standing() {
     return recovery.standing();
   }
@@ -199,7 +205,11 @@ final class Run implements Recovery.Progress {
         chain.delivered().height(),
         certificates.certifiedHeight(),
         safetyWatch.record().syncedView(),
-        new Warnings(safetyWatch.twins().current(), clockWatch.differing(), clockWatch.leadMs()),
+        new Warnings(
+            safetyWatch.twins().current(),
+            clockWatch.differing(),
+            clockWatch.leadMs(),
+            recovery.awaited()),
         context.counters().snapshot());
   }
 

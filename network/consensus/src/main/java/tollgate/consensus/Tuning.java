@@ -3,8 +3,8 @@ package tollgate.consensus;
 import java.util.Set;
 
 /**
- * The protocol's paces. The first two and the last are part of the rules, and must be the same
- * everywhere.
+ * The protocol's paces. The first two and the remote regions are part of the rules, and must be the
+ * same everywhere.
  *
  * @param termViews how many views in a row one leader has
  * @param aheadViews how many views a vote may run ahead of the last certificate
@@ -12,6 +12,10 @@ import java.util.Set;
  * @param bundleMicros the least time between a region's bundles, or 0 to send blocks to everyone
  * @param relayedSizeMin the smallest committee in which votes and blocks go through relays
  * @param remoteRegions regions that never lead, since every block and cut would have far to go
+ * @param outwaitsSilence whether, in a stall, 10 s of silence from the rest lets a restarted quorum
+ *     vote on its disks' word. A network then needs no operator however many stay down after a
+ *     blackout. It is off because a restored third can then fork history: turn it on only where no
+ *     disk is ever restored. See journal/trusting-a-disk.md
  */
 public record Tuning(
     int termViews,
@@ -19,7 +23,8 @@ public record Tuning(
     long cutMicros,
     long bundleMicros,
     int relayedSizeMin,
-    Set<String> remoteRegions) {
+    Set<String> remoteRegions,
+    boolean outwaitsSilence) {
   public static final Tuning STANDARD = new Tuning(1024, 5, 50_000, 20_000, 12);
 
   public Tuning {
@@ -32,10 +37,16 @@ public record Tuning(
   /** With every region leading. */
   public Tuning(
       int termViews, int aheadViews, long cutMicros, long bundleMicros, int relayedSizeMin) {
-    this(termViews, aheadViews, cutMicros, bundleMicros, relayedSizeMin, Set.of());
+    this(termViews, aheadViews, cutMicros, bundleMicros, relayedSizeMin, Set.of(), false);
   }
 
   public Tuning withRemoteRegions(Set<String> regions) {
-    return new Tuning(termViews, aheadViews, cutMicros, bundleMicros, relayedSizeMin, regions);
+    return new Tuning(
+        termViews, aheadViews, cutMicros, bundleMicros, relayedSizeMin, regions, outwaitsSilence);
+  }
+
+  public Tuning withOutwaitsSilence(boolean outwaits) {
+    return new Tuning(
+        termViews, aheadViews, cutMicros, bundleMicros, relayedSizeMin, remoteRegions, outwaits);
   }
 }

@@ -6,7 +6,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
@@ -98,19 +97,6 @@ final class VoteLog {
 
   static boolean isIntact(Disk disk) {
     return disk.names().contains(INTACT_MARK);
-  }
-
-  /** The times of the cuts that a stopped validator's log shows it to have voted for. */
-  static LongStream votedCutsMs(Disk disk) {
-    LongStream.Builder times = LongStream.builder();
-    scan(
-        disk,
-        entry -> {
-          if (entry instanceof Entry.Held held) {
-            times.add(held.cut.timeMs());
-          }
-        });
-    return times.build();
   }
 
   private static void scan(Disk disk, Consumer<Entry> reader) {

@@ -50,9 +50,9 @@
  *   <li>If nothing has been finalized for 2 s, we hold every final cut that we know of, we are not
  *       lost, and a quorum less one have answered that they are not lost: vote from the current
  *       view on, bound by the log. This is how a network restarts after a power cut everywhere. It
- *       is also where old disks can fork history, so it waits 10 s more unless everyone has
- *       answered, or more are ready than a quorum can leave out. A disk that is known to be a copy
- *       waits for one of those, however long that takes.
+ *       is also where old disks can fork history, so it also takes the answers of over a third that
+ *       are ready, or of nine-tenths of all, or else consent: see {@link
+ *       tollgate.consensus.DiskTrust}.
  *   <li>On a sign that another process has our key, stop voting. After 10 s without one, start
  *       again from the third rule.
  *   <li>A process that was ready in the epoch before, and ran its last cut within the last 5 s, is

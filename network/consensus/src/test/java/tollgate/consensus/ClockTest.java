@@ -124,7 +124,7 @@ final class ClockTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 13})
   void theClocksOfThoseWhoAreCatchingUpDoNotStandInForASlowOne(int size) {
-    Cluster cluster = ready(size);
+    Cluster cluster = ready(size, Tuning.STANDARD.withOutwaitsSilence(true));
     cluster.members.forEach(Cluster.Member::losePower);
     cluster.world.runFor(20 * SECOND);
     cluster.get(1).skewMicros = -HOUR_MS * 1000;
@@ -153,7 +153,11 @@ final class ClockTest {
   }
 
   private static Cluster ready(int size) {
-    Cluster cluster = new Cluster(size, size, Tuning.STANDARD);
+    return ready(size, Tuning.STANDARD);
+  }
+
+  private static Cluster ready(int size, Tuning tuning) {
+    Cluster cluster = new Cluster(size, size, tuning);
     cluster.awaitReady();
     cluster.load(10, 1);
     cluster.measureFromNow();

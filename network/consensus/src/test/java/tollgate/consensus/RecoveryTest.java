@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.consensus.Cluster.SECOND;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -116,22 +117,6 @@ final class RecoveryTest {
     assertThat(restored).allMatch(member -> member.consensus.status().standing() == Standing.LOST);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "epoch7-"})
-  void aDiskSaysWhenItLastVotedInAnyEpoch(String prefix) {
-    Cluster cluster = busy(4);
-    Member member = cluster.get(0);
-    long nowMs = member.loop.wallMicros() / 1000;
-    member.loop.kill();
-    MemoryDisk disk = member.disk.copy();
-    if (!prefix.isEmpty()) {
-      disk.names().forEach(name -> disk.rename(name, prefix + name));
-      Consensus.format(disk);
-    }
-    assertThat(Consensus.lastVotedCutMs(disk).orElseThrow()).isBetween(nowMs - 1000, nowMs + 500);
-    assertThat(Consensus.lastVotedCutMs(new MemoryDisk())).isEmpty();
-  }
-
   @Test
   void copiesThatAreCurrentGoOnOnceAllHaveAnswered() {
     Cluster cluster = busy(4);
@@ -219,9 +204,26 @@ final class RecoveryTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void randomFaultsNeverForkAndProgressResumes(int seed) {
+    assertResumes(afterRandomFaults(seed, /* outwaitsSilence= */ true));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void byDefaultThatTakesAnOperatorOnlyIfFewAreReadyAndATenthIsLost(int seed) {
+    Cluster cluster = afterRandomFaults(seed, /* outwaitsSilence= */ false);
+    cluster.world.runFor(10 * SECOND);
+    var standings = cluster.members.stream().map(it -> it.consensus.status().standing()).toList();
+    if (Collections.frequency(standings, Standing.READY) <= cluster.committee.faultsMax()
+        && 10 * Collections.frequency(standings, Standing.LOST) > standings.size()) {
+      cluster.members.forEach(member -> member.consensus.vouchForDisk());
+    }
+    assertResumes(cluster);
+  }
+
+  private static Cluster afterRandomFaults(int seed, boolean outwaitsSilence) {
     int size = new int[] {4, 7, 13}[seed % 3];
     Tuning tuning = new Tuning(seed % 2 == 0 ? 8 : 1024, 3, 50_000, 20_000, 7);
-    Cluster cluster = new Cluster(seed, size, tuning);
+    Cluster cluster = new Cluster(seed, size, tuning.withOutwaitsSilence(outwaitsSilence));
     cluster.awaitReady();
     RandomGenerator random = cluster.world.random().split();
     for (int step = 0; step < 25; step++) {
@@ -231,6 +233,10 @@ final class RecoveryTest {
     cluster.isCut = (_, _) -> false;
     cluster.members.forEach(member -> member.loop.resume());
     cluster.members.stream().filter(member -> !member.loop.isAlive()).forEach(Member::start);
+    return cluster;
+  }
+
+  private static void assertResumes(Cluster cluster) {
     cluster.awaitReady();
     cluster.load(40, 1);
     cluster.assertAllServed();

@@ -31,7 +31,12 @@ final class EpochWatch {
   private static final int ASKING_MAX = 4;
 
   /** The network in its later epoch, and whether to {@link Succession#carryOn} there. */
-  record Move(Lineage later, boolean isUnbroken, boolean isStateChecked, LongSupplier passedMs) {}
+  record Move(
+      Lineage later,
+      boolean isUnbroken,
+      boolean hasServed,
+      boolean isStateChecked,
+      LongSupplier passedMs) {}
 
   private final Loop loop;
   private final Validator validator;
@@ -64,7 +69,11 @@ final class EpochWatch {
         boolean isUnbroken = succession.prepareFor(newest.committee());
         moveOn.accept(
             new Move(
-                newest, isUnbroken, validator.status().isStateChecked(), validator.passedMs()));
+                newest,
+                isUnbroken,
+                succession.hasServed(),
+                validator.status().isStateChecked(),
+                validator.passedMs()));
         return;
       }
       sayFarewell();

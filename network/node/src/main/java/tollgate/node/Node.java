@@ -38,7 +38,9 @@ import tollgate.node.config.RetentionMark;
 import tollgate.node.config.VoteMark;
 import tollgate.node.genesis.FirstBalances;
 import tollgate.node.genesis.Founding;
+import tollgate.node.host.ConsentSlip;
 import tollgate.node.host.DataFolder;
+import tollgate.node.host.LaunchToken;
 import tollgate.node.host.ReachMark;
 import tollgate.node.host.SetupException;
 import tollgate.node.host.ThreadLoop;
@@ -69,6 +71,7 @@ final class Node {
   private record Legacy(
       Committee committee,
       boolean isUnbroken,
+      boolean hasServed,
       boolean isStateChecked,
       LongSupplier passedMs,
       KeptLinks links) {}
@@ -81,6 +84,7 @@ final class Node {
   private final NodeConfig config;
   private final Interposer interposer;
   private final CompletableFuture<EpochWatch.Move> nextEpoch = new CompletableFuture<>();
+  private final LaunchToken launch;
   private boolean hasVoted;
 
   private Node(NodeFiles files, Legacy before, Interposer interposer, Consumer<Throwable> halt)
@@ -89,6 +93,7 @@ final class Node {
     config = files.config();
     NetworkFile network = files.network();
     data = files.openData();
+    launch = files.launchToken();
     Retention retention = RetentionMark.settle(config);
     GenesisSource genesis =
         Validator.hasSnapshot(data.disk())
@@ -117,8 +122,9 @@ final class Node {
     Settings settings =
         Settings.STANDARD
             .withTuning(
-                Tuning.STANDARD.withRemoteRegions(
-                    committee.isFounding() ? network.remoteRegions() : Set.of()))
+                Tuning.STANDARD
+                    .withRemoteRegions(committee.isFounding() ? network.remoteRegions() : Set.of())
+                    .withOutwaitsSilence(config.outwaitsSilence() && data.copyWatch().canTell()))
             .withRetention(retention)
             .withRulebook(rulebook)
             .withSwitchWaitMs(
@@ -141,6 +147,7 @@ final class Node {
     VoteMark mark = files.voteMark();
     ReachMark reach = data.reachMark(committee);
     boolean isCopy = data.copyWatch().isCopy();
+    boolean isPresumedCurrent = before.hasServed() || launch.exists();
     loop.after(
         0,
         () -> {
@@ -160,12 +167,16 @@ final class Node {
           if (isCopy) {
             validator.doubtDisk();
           }
+          if (isPresumedCurrent) {
+            validator.presumeDiskCurrent();
+          }
           validator.start();
           keepMarking(mark, reach);
           var epochWatch = new EpochWatch(loop, validator, files, nextEpoch::complete);
           mesh.exchange(new Tidings(network.handovers(), epochWatch::onTidings));
           mesh.start(validator);
           new Pulse(loop, validator).start();
+          new ConsentWatch(loop, validator, new ConsentSlip(config.data())).tick();
           epochWatch.tick();
         });
     api = listenForClients(files);
@@ -184,7 +195,8 @@ final class Node {
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
       var nothing =
-          new Legacy(files.network().newCommittee(), false, false, () -> 0, KeptLinks.none());
+          new Legacy(
+              files.network().newCommittee(), false, false, false, () -> 0, KeptLinks.none());
       return new Node(files, nothing, interposer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
@@ -212,6 +224,7 @@ final class Node {
         new Legacy(
             move.later().committee(),
             move.isUnbroken(),
+            move.hasServed(),
             move.isStateChecked(),
             move.passedMs(),
             mesh.leave(staying::contains));
@@ -260,6 +273,7 @@ final class Node {
         Optional.ofNullable(validator.status().consensus()).map(Status::votedView).orElse(0L);
     if (view > 0 && !hasVoted) {
       hasVoted = true;
+      launch.spend();
       loop.work(Loop.Worker.BULK, data.copyWatch()::onTrusted, () -> {});
     }
     return view;

@@ -16,6 +16,9 @@ public final class NodeMain {
   /** Is in the line that a validator logs once both of its ports are its own. */
   public static final String LISTENING = ", API on ";
 
+  /** Begins the line that a validator repeats while it needs silent peers, or its operator. */
+  public static final String WAITING = "WAITING for validators ";
+
   private static final int EXIT_CANNOT_START = 1;
   private static final int EXIT_HALTED = 70;
 

@@ -55,8 +55,8 @@ public record Status(
   }
 
   /**
-   * {@code code} is {@code twin}, {@code clock} or {@code false-short-receipt}, and {@code
-   * validators} are those at fault.
+   * {@code code} is {@code twin}, {@code waiting}, {@code clock} or {@code false-short-receipt},
+   * and {@code validators} are those at fault.
    */
   public record Warning(String code, String message, List<Integer> validators) {
     private static Warning fromJson(JsonValue json) {

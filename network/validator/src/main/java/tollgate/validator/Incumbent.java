@@ -43,6 +43,11 @@ record Incumbent(
   }
 
   @Override
+  public boolean mayVote() {
+    return consensus.mayVote();
+  }
+
+  @Override
   public boolean isReadyToVote() {
     return consensus.isReady();
   }

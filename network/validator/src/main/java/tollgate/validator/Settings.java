@@ -41,6 +41,11 @@ public record Settings(
     return new Settings(other, retention, snapshotIntervalMs, rulebook, switchWaitMs, state);
   }
 
+  /** See {@link Tuning#outwaitsSilence}. */
+  public Settings outwaitingSilence() {
+    return withTuning(tuning.withOutwaitsSilence(true));
+  }
+
   public Settings withRetention(Retention other) {
     return new Settings(tuning, other, snapshotIntervalMs, rulebook, switchWaitMs, state);
   }

@@ -162,6 +162,16 @@ public final class Validator implements Network.Receiver {
     consensus.doubtDisk();
   }
 
+  /** Before the start: see {@link Consensus#presumeDiskCurrent}. */
+  public void presumeDiskCurrent() {
+    consensus.presumeDiskCurrent();
+  }
+
+  /** See {@link Consensus#vouchForDisk}. */
+  public boolean vouchForDisk() {
+    return consensus.vouchForDisk();
+  }
+
   /** See {@link Consensus#passedMs}. */
   public LongSupplier passedMs() {
     return consensus.passedMs();

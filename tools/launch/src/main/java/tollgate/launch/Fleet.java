@@ -119,7 +119,7 @@ public final class Fleet {
       }
       if (waited.compareTo(nextNews) > 0) {
         nextNews = waited.plus(PROGRESS_PERIOD);
-        news.accept("waiting for validator " + next.index());
+        news.accept("waiting for validator " + next.index() + whyItWaits(next));
       }
     }
   }
@@ -137,13 +137,23 @@ public final class Fleet {
     return !unheardLogs.containsKey(validator);
   }
 
-  private static SetupException failure(String code, ValidatorProcess validator, String what)
-      throws IOException {
+  private static String whyItWaits(ValidatorProcess validator) throws IOException {
+    List<String> tail = Files.exists(validator.logFile()) ? logTail(validator) : List.of();
+    int at = tail.isEmpty() ? -1 : tail.getLast().indexOf(NodeMain.WAITING);
+    return at < 0 ? "" : ", which is " + tail.getLast().substring(at);
+  }
+
+  private static List<String> logTail(ValidatorProcess validator) throws IOException {
     List<String> lines =
         new String(Files.readAllBytes(validator.logFile()), StandardCharsets.UTF_8)
             .lines()
             .toList();
-    List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
+    return lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
+  }
+
+  private static SetupException failure(String code, ValidatorProcess validator, String what)
+      throws IOException {
+    List<String> tail = logTail(validator);
     return new SetupException(
         code,
         "validator %d %s. The end of %s:\n%s"

@@ -234,6 +234,7 @@ public final class HostFolder {
         Retention.STANDARD,
         false,
         Optional.empty(),
+        false,
         NodeConfig.Development.OFF);
   }
 
@@ -267,7 +268,8 @@ public final class HostFolder {
   /** A validator reads its config only as it starts. */
   private void checkAlreadyHas(String name, NodeConfig kept, Options options) {
     if ((options.archive() && !RetentionMark.keepsAll(kept))
-        || (options.pruneArchive() && RetentionMark.keepsAll(kept))
+        || (options.pruneArchive()
+            && (RetentionMark.keepsAll(kept) || RetentionMark.isUndecided(kept)))
         || (options.regionDelays() && !kept.development().regionDelays())
         || !updated(name, kept.listen(), options.listen())
             .equals(updated(name, kept.listen(), Optional.empty()))) {
@@ -295,6 +297,7 @@ public final class HostFolder {
         options.archive() ? Retention.ARCHIVE : isEnded ? Retention.STANDARD : kept.retention(),
         !options.archive() && (options.pruneArchive() || kept.prunesArchive()),
         kept.switchWait(),
+        kept.outwaitsSilence(),
         new NodeConfig.Development(
             options.regionDelays() || kept.development().regionDelays(),
             kept.development().partitionFile()));

@@ -99,6 +99,7 @@ public final class Simulation {
     nemesis.start(scenario.faultGapMs() * 1000);
     cluster.world().runFor(scenario.seconds() * SECOND);
     nemesis.stop();
+    new Operator(cluster, this::tell).watch();
 
     awaitAllReady();
     cluster.await("every client had an answer", clients::areAllAnswered);

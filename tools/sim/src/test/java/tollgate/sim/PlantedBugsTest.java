@@ -103,6 +103,27 @@ class PlantedBugsTest {
     assertFails("ChangingCommitteeTest", "anOldDiskThatRepeatsAHandoverIsNotReadyAtOnce");
   }
 
+  @Test
+  void silenceThatPassesForConsent() throws Exception {
+    plant(CONSENSUS + "DiskTrust.java", "context.tuning().outwaitsSilence()", "true");
+    assertFails("RestoredDisksTest", "imagesWaitForTheOneWhoKnowsBetterHoweverLongItIsSilent");
+  }
+
+  @Test
+  void aLostDiskThatCountsAsAnAnswer() throws Exception {
+    plant(CONSENSUS + "DiskTrust.java", "standing != Standing.LOST", "true");
+    assertFails("RestoredDisksTest", "itsAnswerIsWorthNothingOnceItHasLostItsDisk");
+  }
+
+  @Test
+  void aHandoverThatCountsAsARestart() throws Exception {
+    plant(
+        "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
+        "return hasServed;",
+        "return false;");
+    assertFails("RestoredDisksTest", "aSlowHandoverWithAMemberDownNeedsNoOperator");
+  }
+
   /** Runs one scripted story on the patched code. */
   private void assertFails(String test, String story) throws ReflectiveOperationException {
     Class<?> stories = new Patching().loadClass("tollgate.sim.stories." + test);

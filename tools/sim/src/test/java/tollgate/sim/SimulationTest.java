@@ -56,8 +56,23 @@ class SimulationTest {
         10);
   }
 
+  /** No validator then waits for an operator, so the simulated one does nothing. */
+  private static Scenario outwaitingSilence(Scenario it) {
+    return new Scenario(
+        it.seed(),
+        it.size(),
+        it.hasRegions(),
+        it.settings().outwaitingSilence(),
+        it.liars(),
+        it.faults(),
+        it.faultGapMs(),
+        it.seconds(),
+        it.rate());
+  }
+
   private static void assertAllPass(Stream<Scenario> scenarios) {
-    assertThat(scenarios.parallel().map(Simulation::run).toList())
+    List<Scenario> both = scenarios.flatMap(it -> Stream.of(it, outwaitingSilence(it))).toList();
+    assertThat(both.parallelStream().map(Simulation::run).toList())
         .allSatisfy(
             outcome -> {
               assertThat(outcome.failure())

@@ -20,6 +20,7 @@ import tollgate.validator.history.Retention;
  * @param prunesArchive whether that holds even then
  * @param switchWait how long to wait for validators that do not announce the next rules, if not as
  *     long as usual
+ * @param outwaitsSilence see {@link tollgate.consensus.Tuning#outwaitsSilence}
  */
 public record NodeConfig(
     Path network,
@@ -29,6 +30,7 @@ public record NodeConfig(
     Retention retention,
     boolean prunesArchive,
     Optional<Duration> switchWait,
+    boolean outwaitsSilence,
     Development development) {
   /** The file's usual name. */
   public static final String NAME = "config.json";
@@ -80,6 +82,7 @@ public record NodeConfig(
         Retention.STANDARD,
         false,
         Optional.empty(),
+        false,
         development);
   }
 
@@ -91,7 +94,15 @@ public record NodeConfig(
 
   public NodeConfig asArchive() {
     return new NodeConfig(
-        network, key, data, listen, Retention.ARCHIVE, false, switchWait, development);
+        network,
+        key,
+        data,
+        listen,
+        Retention.ARCHIVE,
+        false,
+        switchWait,
+        outwaitsSilence,
+        development);
   }
 
   /** The text of the file. */
@@ -126,6 +137,8 @@ public record NodeConfig(
             prunesArchive ? true : null,
             "switchWaitSeconds",
             switchWait.map(Duration::toSeconds),
+            "outwaitSilence",
+            outwaitsSilence ? true : null,
             "development",
             development));
   }
@@ -135,7 +148,7 @@ public record NodeConfig(
     refuseOthers(
         json,
         "format version network key data listen peerListen apiListen apiTls archive historyMiB "
-            + "pruneArchive switchWaitSeconds development");
+            + "pruneArchive switchWaitSeconds outwaitSilence development");
     Listen listen =
         new Listen(
             json.find("listen").map(text -> text.textAs(Addresses::checkHost)),
@@ -150,6 +163,7 @@ public record NodeConfig(
         readRetention(json),
         isSet(json, "pruneArchive"),
         json.find("switchWaitSeconds").map(NodeConfig::readSeconds),
+        isSet(json, "outwaitSilence"),
         json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF));
   }
 

@@ -9,6 +9,7 @@ import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.kernel.Tariff;
 import tollgate.node.host.DataFolder;
+import tollgate.node.host.LaunchToken;
 import tollgate.node.host.SetupException;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
@@ -57,6 +58,10 @@ public record NodeFiles(
     return new VoteMark(config.key(), network.fingerprint(), network.handovers().size());
   }
 
+  public LaunchToken launchToken() {
+    return new LaunchToken(network.fingerprint(), key.identity());
+  }
+
   public DataFolder openData() throws IOException {
     DataFolder data = DataFolder.open(config.data(), network.fingerprint(), key.identity());
     if (!network.handovers().isEmpty() && DataFolder.isUnused(config.data())) {
@@ -74,6 +79,7 @@ public record NodeFiles(
       checkNeverRun();
       Validator.format(EpochDisk.of(data.disk(), network.newCommittee()));
       data.copyWatch().onTrusted();
+      launchToken().issue();
     }
   }
 

@@ -79,11 +79,11 @@ public final class RecoveryOrder {
           "not-a-survivor",
           "this validator is named as a survivor, but its data folder is empty, was lost or damaged, or is an old copy. Approve a recovery without it");
     }
-    if (doubt.isPresent()) {
+    if (doubt.isPresent() || !data.copyWatch().canTell()) {
       throw new SetupException(
           "not-a-survivor",
-          "this validator is named as a survivor, but its data folder is a copy, and may lack final cuts. Approve a recovery without it. Only if it was copied after the original last ran, delete %s and run this again"
-              .formatted(doubt.get()));
+          "this validator is named as a survivor, but its data folder is a copy, or is from before 0.5.0 and may be one. It may lack final cuts, so approve a recovery without it. Only if it is the original, or was copied after the original last ran, delete %s and run this again"
+              .formatted(data.copyWatch().presumeCopy()));
     }
   }
 

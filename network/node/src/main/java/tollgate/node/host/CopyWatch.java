@@ -6,14 +6,11 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.schema.TextFile;
 
@@ -31,9 +28,6 @@ public final class CopyWatch {
   private static final String WRITTEN = "lastModifiedTime";
   private static final String CHANGED = "unix:ctime";
 
-  /** Copying a segment of a log mostly takes less, and writing one takes more. */
-  private static final Duration COPYING_TIME_MAX = Duration.ofMillis(250);
-
   /** A vote log of no more than this has only been formatted. */
   private static final int FORMATTED_BYTES_MAX = 64;
 
@@ -41,10 +35,8 @@ public final class CopyWatch {
   private final FileDisk disk;
   private final FileDisk folder;
   private final Path verdict;
-  private final Supplier<OptionalLong> lastVotedCutMs;
 
-  CopyWatch(Path folder, Supplier<OptionalLong> lastVotedCutMs) {
-    this.lastVotedCutMs = lastVotedCutMs;
+  CopyWatch(Path folder) {
     this.store = folder.resolve("store");
     this.disk = new FileDisk(store);
     this.folder = new FileDisk(folder);
@@ -67,13 +59,22 @@ public final class CopyWatch {
   /** As {@link #isCopy}, with no warning: the file that an operator deletes to vouch for a copy. */
   public Optional<Path> doubt() throws IOException {
     List<String> births = births();
-    if (births.stream().anyMatch(name -> !name.equals(nameFor(name)))
-        || hasBackdatedLog(births)
-        || (births.isEmpty() && isUnmarkedCopy())) {
-      TextFile.replace(verdict, "This folder was copied, and may lack its key's last votes.\n");
-      noteBirth();
+    if (births.stream().anyMatch(name -> !name.equals(nameFor(name))) || hasBackdatedLog(births)) {
+      presumeCopy();
     }
     return Optional.of(verdict).filter(Files::exists);
+  }
+
+  /** Whether a copy would show. Releases before 0.5.0 noted no birth, and times prove nothing. */
+  public boolean canTell() {
+    return !births().isEmpty();
+  }
+
+  /** Treats the folder as a copy from now on, and returns the file that says so. */
+  public Path presumeCopy() throws IOException {
+    TextFile.replace(verdict, "This folder may be a copy that lacks its key's last votes.\n");
+    noteBirth();
+    return verdict;
   }
 
   /** For a store that has just been formatted, or from which this run has come to vote. */
@@ -108,7 +109,7 @@ public final class CopyWatch {
    * would backdate the log's last change too.
    */
   private boolean hasBackdatedLog(List<String> births) {
-    return logs("votes")
+    return voteLogs()
         .max(Comparator.comparing(log -> timeOf(log, WRITTEN)))
         .filter(log -> timeOf(log, WRITTEN).isBefore(timeOf(log, BIRTH)))
         .filter(log -> !timeOf(log, CHANGED).isBefore(timeOf(log, BIRTH)))
@@ -116,27 +117,9 @@ public final class CopyWatch {
         .isPresent();
   }
 
-  /**
-   * Releases before 0.5.0 noted no birth. But a store is older than the last cut that it voted for,
-   * and a copy is younger, however long it took to make. If the original voted meanwhile, the copy
-   * shows only in logs that were written at once.
-   */
-  private boolean isUnmarkedCopy() {
-    // First, since reading the vote log dates it anew.
-    boolean isWrittenAtOnce =
-        logs("votes|cuts")
-            .allMatch(log -> isBornAfter(log, timeOf(log, WRITTEN).minus(COPYING_TIME_MAX)));
-    OptionalLong votedMs = lastVotedCutMs.get();
-    if (votedMs.isEmpty()) {
-      return false;
-    }
-    Instant voted = Instant.ofEpochMilli(votedMs.getAsLong());
-    return isWrittenAtOnce || disk.names().stream().allMatch(name -> isBornAfter(name, voted));
-  }
-
-  private Stream<String> logs(String kinds) {
+  private Stream<String> voteLogs() {
     return disk.names().stream()
-        .filter(name -> name.matches("(.*-)?(" + kinds + ")-v1-[0-9]+"))
+        .filter(name -> name.matches("(.*-)?votes-v1-[0-9]+"))
         .filter(log -> store.resolve(log).toFile().length() > FORMATTED_BYTES_MAX);
   }
 

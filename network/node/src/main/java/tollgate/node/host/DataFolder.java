@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
-import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
 import tollgate.crypto.Committee;
 import tollgate.crypto.PublicKey;
@@ -88,13 +87,19 @@ public final class DataFolder implements AutoCloseable {
                 .sum();
   }
 
+  /** Whether a used folder's history begins with the genesis. */
+  public static boolean hasFirstVolume(Path path) {
+    return new FileDisk(path.resolve("store"))
+        .names().stream().anyMatch(name -> name.matches("history-v[0-9]+-0+([^0-9].*)?"));
+  }
+
   public Disk disk() {
     return store;
   }
 
   /** Tells whether the folder has been copied or restored since its validator last ran. */
   public CopyWatch copyWatch() {
-    return new CopyWatch(path, () -> Consensus.lastVotedCutMs(store));
+    return new CopyWatch(path);
   }
 
   public ReachMark reachMark(Committee committee) {

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.validator.history.Retention;
 
 class RetentionMarkTest {
@@ -41,12 +40,25 @@ class RetentionMarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unmarked-archive-is-pruned.md",
-      withExceptions = AssertionError.class)
   void anEarlierReleasesSmallArchiveOutlivesAWrongConfig() throws IOException {
     leaveHistoryOf(1L << 30);
     assertThat(start("")).isEqualTo(Retention.ARCHIVE);
+  }
+
+  @Test
+  void soDoesOneWithASmallBudgetOrNoBeginningUntilItsOperatorChooses() throws IOException {
+    leaveHistoryOf(1L << 30);
+    assertThat(start(", 'historyMiB': 1")).isEqualTo(Retention.ARCHIVE);
+
+    Path later = data.resolve("store/history-v1-0500");
+    Files.move(data.resolve("store/history-v1-0"), later);
+    try (RandomAccessFile grown = new RandomAccessFile(later.toFile(), "rw")) {
+      grown.setLength(4L << 30);
+    }
+    assertThat(start("")).isEqualTo(Retention.STANDARD.withoutPruning());
+
+    assertThat(start(", 'pruneArchive': true")).isEqualTo(Retention.STANDARD);
+    assertThat(start("")).isEqualTo(Retention.STANDARD);
   }
 
   private void leaveHistoryOf(long bytes) throws IOException {

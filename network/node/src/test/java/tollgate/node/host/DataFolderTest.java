@@ -8,15 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.util.OptionalLong;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
@@ -27,7 +24,6 @@ class DataFolderTest {
   private static final String SLOWLY = "sleep 0.4; touch " + LOG;
 
   @TempDir Path folder;
-  private OptionalLong lastVotedCutMs = OptionalLong.empty();
 
   @Test
   void aMissingFolderOpensAsAnEmptyDiskWithAPinnedStamp() throws IOException {
@@ -77,54 +73,16 @@ class DataFolderTest {
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
   }
 
+  /** A slow copy of an old backup has the very times of a folder made under a fast clock. */
   @ParameterizedTest
-  @ValueSource(strings = {"cp -a backup data", "cp -r backup data", "cp -r backup data; " + SLOWLY})
-  void aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs(String deed) throws Exception {
-    shell("mkdir -p data/store; seq 99 > " + LOG + "; sleep 0.1");
-    lastVotedCutMs = OptionalLong.of(System.currentTimeMillis());
-    shell("sleep 0.4; seq 99 >> " + LOG + "; touch data/store/cuts-v1-0");
+  @ValueSource(strings = {"mv backup data", "cp -r backup data", "cp -r backup data; " + SLOWLY})
+  void anEarlierReleasesFolderIsNeitherCalledACopyNorKnownToBeNone(String deed) throws Exception {
+    shell("mkdir -p data/store; seq 99 > " + LOG + "; mv data backup; " + deed);
+    CopyWatch watch = new CopyWatch(folder.resolve("data"));
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
-    shell("mv data backup; " + deed);
-    assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
-  }
-
-  @Test
-  void soIsOneWhoseOriginalVotedWhileItWasCopied() throws Exception {
-    copyWhileItVotes();
-    dateTheLogAsWrittenAtOnce();
-    // Reading a real log cuts off its reserve, and so dates it anew.
-    Supplier<OptionalLong> reading =
-        () -> {
-          folder.resolve(LOG).toFile().setLastModified(System.currentTimeMillis() + 1_000);
-          return lastVotedCutMs;
-        };
-    assertThat(new CopyWatch(folder.resolve("data"), reading).isCopy()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unmarked-folders-misjudged.md",
-      withExceptions = AssertionError.class)
-  void evenIfItsLogWasCopiedSlowly() throws Exception {
-    copyWhileItVotes();
-    shell(SLOWLY);
-    assertThat(isCopyAtAStart(/* votes= */ false)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unmarked-folders-misjudged.md",
-      withExceptions = AssertionError.class)
-  void anEarlierReleasesFolderThatWasMadeUnderAFastClockIsNoCopy() throws Exception {
-    shell("mkdir -p data/store; seq 99 > " + LOG + "; " + SLOWLY);
-    lastVotedCutMs = OptionalLong.of(System.currentTimeMillis() - 7_200_000);
-    assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
-  }
-
-  private void copyWhileItVotes() throws Exception {
-    shell("mkdir -p data/store; touch data/store/cuts-v1-0; sleep 0.1");
-    lastVotedCutMs = OptionalLong.of(System.currentTimeMillis());
-    shell("seq 99 > " + LOG);
+    assertThat(watch.canTell()).isFalse();
+    assertThat(isCopyAtAStart(/* votes= */ true)).isFalse();
+    assertThat(watch.canTell()).isTrue();
   }
 
   /** As {@code rsync -a --delete} does, which leaves alone the files that are the same. */
@@ -165,7 +123,7 @@ class DataFolderTest {
 
   private boolean isCopyAtAStart(boolean votes) throws IOException {
     try (DataFolder _ = DataFolder.open(folder.resolve("data"), Hash.ZERO, KEY)) {
-      CopyWatch watch = new CopyWatch(folder.resolve("data"), () -> lastVotedCutMs);
+      CopyWatch watch = new CopyWatch(folder.resolve("data"));
       boolean isCopy = watch.isCopy();
       if (votes) {
         watch.onTrusted();

@@ -50,6 +50,9 @@ public final class Succession {
 
     boolean isReadyToVote();
 
+    /** Whether it is ready, or votes on its disk's word. */
+    boolean mayVote();
+
     long savedHeight();
 
     /** See {@link Consensus#carryOn}. */
@@ -86,6 +89,7 @@ public final class Succession {
   private @Nullable Checkpoint signed;
 
   private boolean hasClearedEarlier;
+  private boolean hasServed;
   private @Nullable Handover handover;
   private long signedMicros;
   private long busyMicros;
@@ -160,6 +164,7 @@ public final class Succession {
    * Signs the cut's checkpoint. That of the last waits for the disk: its signers must replay it.
    */
   public void onExecuted(Executed cut) {
+    noteService();
     if (toPropose != null) {
       incumbent.onPayloadWaiting();
     }
@@ -213,7 +218,20 @@ public final class Succession {
     return Optional.ofNullable(handover);
   }
 
+  /**
+   * Whether this process could vote before the epoch ended. No earlier run can then have reached a
+   * later one, so however long the move takes, it may {@link Consensus#presumeDiskCurrent} there.
+   */
+  public boolean hasServed() {
+    return hasServed;
+  }
+
+  private void noteService() {
+    hasServed |= last == null && handover == null && incumbent.mayVote();
+  }
+
   public void tick() {
+    noteService();
     long now = host.loop().nowMicros();
     if (handover != null) {
       incumbent.onEnded(handover.cutHash());

@@ -8,8 +8,9 @@ import java.util.List;
  *
  * @param keepMsMin measured in cut time, back from the newest cut
  * @param budgetBytes for checkpoints and receipts, without their indexes
+ * @param isPruned if not, the other two say only how much to fetch, and nothing is deleted
  */
-public record Retention(long keepMsMin, long budgetBytes) {
+public record Retention(long keepMsMin, long budgetBytes, boolean isPruned) {
   public static final Retention STANDARD = new Retention(60 * 60_000, 2L << 30);
   public static final Retention ARCHIVE = new Retention(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -22,6 +23,14 @@ public record Retention(long keepMsMin, long budgetBytes) {
     }
   }
 
+  public Retention(long keepMsMin, long budgetBytes) {
+    this(keepMsMin, budgetBytes, true);
+  }
+
+  public Retention withoutPruning() {
+    return new Retention(keepMsMin, budgetBytes, false);
+  }
+
   public boolean isArchive() {
     return equals(ARCHIVE);
   }
@@ -32,7 +41,9 @@ public record Retention(long keepMsMin, long budgetBytes) {
   }
 
   boolean mayPrune(Span oldestVolume, Coverage kept) {
-    return kept.bytes() > budgetBytes && ageMs(oldestVolume.untilMs(), kept) > keepMsMin;
+    return isPruned
+        && kept.bytes() > budgetBytes
+        && ageMs(oldestVolume.untilMs(), kept) > keepMsMin;
   }
 
   /** The spans under which more would be kept if it were here, newest first. */

@@ -14,6 +14,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.launch.Fleet;
 import tollgate.launch.HostFolder;
+import tollgate.launch.ValidatorProcess;
 
 @Command(
     name = "host",
@@ -22,6 +23,7 @@ import tollgate.launch.HostFolder;
       HostCommand.Format.class,
       HostCommand.Start.class,
       HostCommand.Status.class,
+      HostCommand.Resume.class,
       HostCommand.Stop.class
     })
 final class HostCommand {
@@ -118,6 +120,16 @@ final class HostCommand {
     @Override
     public int run(Console console) throws IOException {
       return FleetReport.print(console, new HostFolder(dir).fleet(logs));
+    }
+  }
+
+  @Command(name = "resume", description = ResumeCommand.DESCRIPTION)
+  static final class Resume extends WithLogs {
+    @Override
+    public int run(Console console) throws IOException, InterruptedException {
+      List<ValidatorProcess> validators = new HostFolder(dir).fleet(logs).validators();
+      return ResumeCommand.resume(
+          console, validators.stream().map(ValidatorProcess::configFile).toList());
     }
   }
 

@@ -3,11 +3,8 @@ package tollgate.cli.network;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -153,6 +150,7 @@ class RunbooksTest {
   @Test
   void aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld() throws Exception {
     Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
+    ResumeTest.outwaitSilence(devnet);
     devnet.up(_ -> {});
     Path change = approved(3, "--survivors", "0,1,2");
     ValidatorProcess restored = devnet.validator(2);
@@ -171,38 +169,17 @@ class RunbooksTest {
   }
 
   @Test
-  void aFolderWithNoMarksOfThisReleaseIsACopyOnlyOnceItIsCopied() throws Exception {
+  void aFolderFromBeforeTheMarksIsNoSurvivorUntilItsOperatorVouchesForIt() throws Exception {
     Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
     devnet.up(_ -> {});
-    NodeFiles files = NodeFiles.read(NodeConfig.read(devnet.validator(0).configFile()));
-    awaitMarks(files, 3);
+    Path change = approved(1, "--survivors", "0");
     devnet.down();
+    shellIn(devnet.validator(0).folder(), "rm -f data/store/born-* data/store/votes-reach-*");
 
-    shellIn(devnet.validator(0).folder(), "rm data/store/born-* data/store/votes-reach-*");
-    assertThat(isCopy(files)).isFalse();
-    shellIn(devnet.validator(0).folder(), "mv data backup; cp -r backup data");
-    assertThat(isCopy(files)).isTrue();
-
-    // As if it had voted while it was copied: some files are older than its last vote.
-    shellIn(
-        devnet.validator(0).folder(),
-        "rm -r data; cp -r backup data; mv backup/store/history-* data/store");
-    Path store = files.config().data().resolve("store");
-    try (var logs = Files.newDirectoryStream(store, "{votes,cuts}-v1-*")) {
-      for (Path log : logs) {
-        Files.write(log, new byte[4096], StandardOpenOption.APPEND);
-        Files.setLastModifiedTime(log, (FileTime) Files.getAttribute(log, "creationTime"));
-      }
-    }
-    // Longer than copying a log may take.
-    Thread.sleep(300);
-    assertThat(isCopy(files)).isTrue();
-  }
-
-  private static boolean isCopy(NodeFiles files) throws IOException {
-    try (DataFolder data = files.openData()) {
-      return data.copyWatch().isCopy();
-    }
+    assertThat(recover(change, devnet, 0).errorCode()).isEqualTo("not-a-survivor");
+    assertThat(recover(change, devnet, 0).errorCode()).isEqualTo("not-a-survivor");
+    Files.delete(devnet.validator(0).dataFolder().resolve("copied"));
+    ok("committee", "recover", change, "--config", devnet.validator(0).configFile());
   }
 
   private static void awaitMarks(NodeFiles files, int count) throws InterruptedException {
@@ -214,7 +191,7 @@ class RunbooksTest {
     }
   }
 
-  private static void shellIn(Path folder, String script) throws Exception {
+  static void shellIn(Path folder, String script) throws Exception {
     Process shell = new ProcessBuilder("sh", "-ec", script).directory(folder.toFile()).start();
     assertThat(shell.waitFor()).isZero();
   }

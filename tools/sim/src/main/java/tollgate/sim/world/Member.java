@@ -47,6 +47,7 @@ public final class Member {
     this.settings = cluster.settings();
     Validator.format(disk);
     life = launch(cluster.genesis());
+    life.validator().presumeDiskCurrent();
   }
 
   public int index() {

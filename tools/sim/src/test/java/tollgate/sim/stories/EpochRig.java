@@ -41,6 +41,7 @@ import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Cluster;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
+import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
 
@@ -71,6 +72,7 @@ final class EpochRig {
   long longestSilenceMicros;
 
   private final List<Committee> committees = new ArrayList<>();
+  private final Settings settings;
   private final FakeLinks links;
   private final Deployments deployments = new Deployments();
   private final Map<Long, Checkpoint> certified = new HashMap<>();
@@ -84,6 +86,11 @@ final class EpochRig {
   }
 
   EpochRig(long seed, int size, int machineCount) {
+    this(seed, size, machineCount, Rig.SETTINGS);
+  }
+
+  EpochRig(long seed, int size, int machineCount, Settings settings) {
+    this.settings = settings;
     world = new World(seed);
     links = new FakeLinks(world, machineCount);
     links.setConditions(
@@ -287,6 +294,7 @@ final class EpochRig {
       epoch = handovers.size();
       Validator.format(EpochDisk.of(disk, committee()));
       start();
+      validator().presumeDiskCurrent();
     }
 
     void losePower() {
@@ -342,7 +350,7 @@ final class EpochRig {
       Host host = new Host(loop, networkOf(ours), disk, world.random().split());
       Validator started =
           new Validator(
-              host, ours, FakeSignatures.signer(key), GenesisSource.of(GENESIS), Rig.SETTINGS);
+              host, ours, FakeSignatures.signer(key), GenesisSource.of(GENESIS), settings);
       validator = started;
       started.subscribe(
           cut -> {
@@ -445,6 +453,9 @@ final class EpochRig {
         boolean isUnbroken = succession.prepareFor(committee());
         epoch = handovers.size();
         start(null, isUnbroken, validator().passedMs().getAsLong());
+        if (succession.hasServed()) {
+          validator().presumeDiskCurrent();
+        }
       }
     }
   }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message;
@@ -37,7 +36,7 @@ import tollgate.validator.pace.Errands;
 import tollgate.validator.peers.Message.CertificateReply;
 import tollgate.validator.peers.Message.CertificateRequest;
 
-/** Three old disks of seven, which is past the limit. */
+/** Three old disks of seven, which is past the limit, among validators that outwait silence. */
 class ForkTest {
   private static final List<Integer> ALL = List.of(0, 1, 2, 3, 4, 5, 6);
   private static final List<Integer> RESTORED = List.of(2, 3, 4);
@@ -45,7 +44,7 @@ class ForkTest {
   private static final List<Integer> CURRENT = List.of(0, 1);
   private static final List<Integer> SECOND_BRANCH = List.of(2, 3, 4, 5, 6);
 
-  private final Rig rig = new Rig(1, 7, Rig.SETTINGS);
+  private Rig rig = new Rig(1, 7, Rig.SETTINGS.outwaitingSilence());
 
   /** The last is far enough for the first branch to be pruned, and for a snapshot to be fetched. */
   @ParameterizedTest
@@ -157,10 +156,8 @@ class ForkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restored-images-fork.md",
-      withExceptions = AssertionError.class)
   void restoredImagesNeverStartASecondBranch() {
+    rig = new Rig(1, 7, Rig.SETTINGS);
     rollBackAfter(3);
     SECOND_BRANCH.forEach(rig::start);
     rig.world.runFor(30 * SECOND);

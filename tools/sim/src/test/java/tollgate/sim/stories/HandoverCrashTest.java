@@ -51,7 +51,7 @@ final class HandoverCrashTest {
       value = "journal/bugs/doubt-waited-twice.md",
       withExceptions = AssertionError.class)
   void aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent() {
-    EpochRig rig = new EpochRig(1, 4);
+    EpochRig rig = new EpochRig(1, 4, 10, Rig.SETTINGS.outwaitingSilence());
     rig.at(3).losePower();
     rig.world.runFor(2 * SECOND);
     List<Machine> up = rig.machines.subList(0, 3);
@@ -66,7 +66,7 @@ final class HandoverCrashTest {
   /** To these three, all looks as in the test above. The fourth links only in its own epoch. */
   @Test
   void oldImagesThatRepeatAHandoverWaitAgainForOneWhoSawTheirLaterVotes() {
-    EpochRig rig = new EpochRig(1, 4);
+    EpochRig rig = new EpochRig(1, 4, 10, Rig.SETTINGS.outwaitingSilence());
     List<Machine> restored = rig.machines.subList(0, 3);
     runToTheLastCut(rig, restored);
     List<Runnable> restores = restored.stream().map(Machine::backUp).toList();

@@ -25,7 +25,9 @@ class SettledGapTest {
     rig.members().forEach(rig::kill);
 
     List<Integer> left = List.of(0, 1, 2);
-    left.forEach(member -> rig.member(member).restartWith(Rig.SETTINGS.withRetention(larger)));
+    left.forEach(
+        member ->
+            rig.member(member).restartWith(Rig.SETTINGS.outwaitingSilence().withRetention(larger)));
     left.forEach(rig::awaitReady);
   }
 

@@ -108,7 +108,7 @@ class SlowClockTest {
       value = "journal/bugs/slow-clock-after-a-blackout.md",
       withExceptions = AssertionError.class)
   void aSlowClockHoldsNothingBackAfterAPowerCutEverywhere() {
-    Rig rig = new Rig(1);
+    Rig rig = new Rig(1, 4, Rig.SETTINGS.outwaitingSilence());
     rig.payFor(2);
     rig.members().forEach(it -> rig.member(it).losePower());
     rig.world.runFor(HOUR);
@@ -243,7 +243,7 @@ class SlowClockTest {
   /** To every validator, this is a stop of an hour after which one clock is slow. */
   @Test
   void norDoTwoFastClocksAfterAllHaveStopped() {
-    Rig rig = Rig.worldwide(1, 4);
+    Rig rig = Rig.worldwide(1, 4, Rig.SETTINGS.outwaitingSilence());
     rig.payFor(2);
     rig.members().forEach(rig::kill);
     rig.member(0).setClockSkewMicros(HOUR);
@@ -256,7 +256,7 @@ class SlowClockTest {
 
   /** In one place, where a cut is final before the next is made. All but the last start again. */
   private static Rig stoppedWithASlowClock() {
-    Rig rig = new Rig(1);
+    Rig rig = new Rig(1, 4, Rig.SETTINGS.outwaitingSilence());
     rig.payFor(2);
     rig.members().forEach(rig::kill);
     rig.world.runFor(20 * SECOND);

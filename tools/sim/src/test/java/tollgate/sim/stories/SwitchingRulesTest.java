@@ -37,7 +37,10 @@ import tollgate.validator.rules.Announcement;
 class SwitchingRulesTest {
   private static final int WAIT_SECONDS = 60;
   private static final Settings OLD =
-      Rig.SETTINGS.withRulebook(Rulebook.of(Rules3.STANDARD)).withSwitchWaitMs(WAIT_SECONDS * 1000);
+      Rig.SETTINGS
+          .outwaitingSilence()
+          .withRulebook(Rulebook.of(Rules3.STANDARD))
+          .withSwitchWaitMs(WAIT_SECONDS * 1000);
   private static final Settings NEW =
       OLD.withRulebook(Rulebook.of(Rules3.STANDARD, GatedRules.standard(Edition.RULES_4)));
 

@@ -1,0 +1,43 @@
+# When a restarted validator trusts its disk
+
+## The problem
+
+In a stall, a restarted validator used to vote from its log after 12 s of silence from the rest. A third of the disks, restored to an earlier moment, could then certify a second history with the validators that had missed the first.
+The defence was to notice restored folders by their files' times. Model testers got round it [again](bugs/restored-backups-fork.md) and [again](bugs/restored-copy-unnoticed.md), last with `rsync -rc`, and each time a certified payment vanished.
+[An image cannot be noticed at all](bugs/restored-images-fork.md). So a promise had to go: that no number of crashes ever needs an operator.
+
+## The rule
+
+It votes once over a third are ready, or nine-tenths have answered and are not lost, or its operator says so. The argument is in `DiskTrust`. No frame changed, so a network upgrades one validator at a time, and is guarded once those that still outwait silence make no quorum.
+
+| Answers needed, of 300 | Restored disks that fork it | May stay down after a blackout |
+|---|---|---|
+| 201 and 12 s, now `outwaitSilence` | 102 | 99 |
+| **270** | **171** | **30** |
+| All | 201 | 0 |
+
+Waiting for all would call operators after every large blackout, since some machine always stays down. Under ten validators, nine-tenths is all.
+The old rule also went on once everyone had answered. That forks if the only witness has lost its disk, so lost disks do not count. The price is that a blackout of four which destroys one disk needs operators.
+
+## Where no one is ready
+
+These are within the fault limit, or already have the operators' word. They keep the old wait of 10 s.
+
+| Case | What says so | Rejected |
+|---|---|---|
+| A launch, or a joiner's first start | A name in shared memory, from `format` to the first vote | A disk that has never voted: an image taken after formatting would start a second history from the genesis. A flag on the first start: it breaks every launch script, and ends up in a unit file |
+| A handover | The process could vote before the epoch ended | The age of the epoch alone: a move that takes over 10 s, with one of four down, then waits for ever. `PlantedBugsTest` shows it |
+| A recovery | Every named survivor has answered | The order alone, which is a file, and so comes back with a backup |
+
+## The operator's word
+
+`tollgate resume` renames a file whose random name the waiting process chose, so one that a backup brings back means nothing. An API route would need authentication that the API lacks.
+A socket in the data folder limits its path to 108 bytes, and trips tools that copy it. A signal cannot answer that the folder is a copy.
+
+## What was deleted
+
+[The two guesses about folders with no mark](bugs/unmarked-folders-misjudged.md). The mark of birth stays, and so does the check for a log older than its own birth: `outwaitSilence` and `committee recover` have no other guard.
+
+## What remains
+
+Over half restored at once and unnoticed, while all who saw more are silent. Operators who resume restored disks. Only memory outside the disk, such as a signer that keeps its last vote, could stop those.

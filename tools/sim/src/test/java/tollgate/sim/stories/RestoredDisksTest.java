@@ -1,0 +1,117 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.host.fake.MemoryDisk;
+
+/** When a restarted validator votes on its disk's word, under the default settings. */
+class RestoredDisksTest {
+  private Rig rig;
+
+  @Test
+  void imagesWaitForTheOneWhoKnowsBetterHoweverLongItIsSilent() {
+    restoreTwoOfFour();
+    range(1, 4).forEach(rig::start);
+    assertWait(range(1, 4), List.of(0));
+  }
+
+  @Test
+  void itsAnswerIsWorthNothingOnceItHasLostItsDisk() {
+    restoreTwoOfFour();
+    rig.member(0).rollBack(new MemoryDisk());
+    rig.members().forEach(rig::start);
+    assertWait(range(1, 4), List.of(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "4, 4", "10, 9", "21, 19"})
+  void nineTenthsComeBackWithNoOperator(int size, int back) {
+    blackOut(size);
+    range(0, back).forEach(rig::start);
+    range(0, back).forEach(rig::assertHasAllSaved);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 3", "9, 8", "10, 8", "21, 18"})
+  void fewerNeedTheirOperatorsWordAtEachRestart(int size, int back) {
+    blackOut(size);
+    for (int round = 0; round < 2; round++) {
+      range(0, back).forEach(rig::start);
+      assertWait(range(0, back), range(back, size));
+      range(0, back).forEach(it -> assertThat(rig.at(it).vouchForDisk()).isTrue());
+      range(0, back).forEach(rig::assertHasAllSaved);
+    }
+  }
+
+  @Test
+  void aReadyThirdBearsOutThoseWhoRestartWhileAThirdIsDown() {
+    rig = new Rig(3, 7, Rig.SETTINGS);
+    rig.payFor(1);
+    range(5, 7).forEach(rig::kill);
+    range(3, 5).forEach(rig::start);
+    range(0, 5).forEach(rig::assertHasAllSaved);
+  }
+
+  @Test
+  void knownCopiesWaitForTheLastTenthWhateverAnOperatorSays() {
+    blackOut(10);
+    range(0, 9).forEach(rig::start);
+    range(0, 9).forEach(it -> rig.at(it).doubtDisk());
+    rig.world.runFor(10 * SECOND);
+    range(0, 9).forEach(it -> assertThat(rig.at(it).vouchForDisk()).isFalse());
+    assertWait(range(0, 9), List.of(9));
+    rig.start(9);
+    rig.members().forEach(rig::assertHasAllSaved);
+  }
+
+  @Test
+  void aSlowHandoverWithAMemberDownNeedsNoOperator() {
+    EpochRig epochs = new EpochRig(1, 4);
+    epochs.at(3).losePower();
+    epochs.propose(0, epochs.change(List.of(1, 0, 2, 3)));
+    epochs.await("the epoch ends", () -> epochs.at(0).hasSeenTheEnd());
+    range(0, 3).forEach(it -> epochs.at(it).loop().pause());
+    epochs.world.runFor(30 * SECOND);
+    range(0, 3).forEach(it -> epochs.at(it).loop().resume());
+    epochs.awaitEpoch(1);
+    epochs.audit();
+  }
+
+  private void blackOut(int size) {
+    rig = new Rig(size, size, Rig.SETTINGS);
+    rig.payFor(1);
+    rig.members().forEach(it -> rig.member(it).losePower());
+  }
+
+  /** Of the three that made the last cuts, only validator 0 remembers them. */
+  private void restoreTwoOfFour() {
+    rig = new Rig(2);
+    rig.payFor(1);
+    rig.kill(1);
+    List<MemoryDisk> images = rig.members().mapToObj(it -> rig.member(it).disk().copy()).toList();
+    rig.payFor(4);
+    rig.members().forEach(rig::kill);
+    rig.world.runFor(SECOND);
+    range(2, 4).forEach(it -> rig.member(it).rollBack(images.get(it)));
+    // So that the story's own assertion is what fails.
+    rig.cluster.expectFork();
+  }
+
+  private void assertWait(List<Integer> members, List<Integer> awaited) {
+    rig.world.runFor(60 * SECOND);
+    for (int member : members) {
+      assertThat(rig.at(member).status().consensus().votedView()).isZero();
+      assertThat(rig.at(member).status().warnings().awaited()).isEqualTo(awaited);
+    }
+  }
+
+  private static List<Integer> range(int from, int to) {
+    return IntStream.range(from, to).boxed().toList();
+  }
+}
