@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tollgate</groupId>
-      <artifactId>tollgate-machine</artifactId>
+      <artifactId>tollgate-service-runtime</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -30,10 +30,10 @@ import tollgate.machine.value.Fault;
  * The real machine with the least of a ledger around it. After every cut it throws {@link Unsound}
  * if a hand ran dry, the supply changed, or the tokens spent differ from the reductions.
  */
-final class Exchange {
+public final class Exchange {
   private static final int CUTS_MAX = 100_000;
 
-  final List<Progress> progress = new ArrayList<>();
+  public final List<Progress> progress = new ArrayList<>();
 
   private final Budget budget;
   private final Map<Hash, byte[]> records = new TreeMap<>();
@@ -47,7 +47,7 @@ final class Exchange {
   private long height;
   private long timeMs;
 
-  Exchange(Budget budget) {
+  public Exchange(Budget budget) {
     this.budget = budget;
     machine =
         new Machine(budget, Tariff.DEVELOPMENT, RecordSource.of(records), Machine.CACHE_BYTES);
@@ -87,7 +87,7 @@ final class Exchange {
   }
 
   /** Debits a deployment for the next cut. Its user pays for everything, and signs alone. */
-  Hash submit(String user, VerifiedProgram program, List<Data> arguments) {
+  public Hash submit(String user, VerifiedProgram program, List<Data> arguments) {
     Header header = program.program().header();
     List<Hash> purses = header.purses().stream().map(_ -> address(user)).toList();
     Instance instance = program.instantiate(arguments, purses).instanceOrThrow();
@@ -100,7 +100,7 @@ final class Exchange {
     return id;
   }
 
-  void cut(long elapsedMs) {
+  public void cut(long elapsedMs) {
     timeMs += elapsedMs;
     Outcome outcome = machine.run(++height, timeMs, List.copyOf(accepted), _ -> Long.MAX_VALUE / 2);
     accepted.clear();
@@ -140,15 +140,15 @@ final class Exchange {
   }
 
   /** What a user's purse has gained, which is negative for one that has only paid. */
-  long gain(String user) {
+  public long gain(String user) {
     return gains.getOrDefault(address(user), 0L);
   }
 
-  List<String> output() {
+  public List<String> output() {
     return progress.stream().flatMap(each -> each.output().stream()).toList();
   }
 
-  List<Notice> notices() {
+  public List<Notice> notices() {
     return progress.stream().flatMap(each -> each.notices().stream()).toList();
   }
 

@@ -1,0 +1,336 @@
+package tollgate.soundness.services;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.Binder;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
+import tollgate.soundness.services.Values.Coins;
+import tollgate.soundness.services.Values.Failure;
+import tollgate.soundness.services.Values.Tuple;
+
+/** One call in the {@link Model}: the meaning of each {@link Term}. */
+final class Activation {
+  private record Frame(Model.Party party, Hash caller, Object[] slots) {}
+
+  private record RowId(Hash service, int table, Object key) {}
+
+  /** A return, or with no result an abort. */
+  private static final class Exit extends RuntimeException {
+    private final transient Object result;
+
+    Exit(Object result) {
+      super(null, null, false, false);
+      this.result = result;
+    }
+  }
+
+  private final Model model;
+  private final Hash payer;
+  private final Map<RowId, Hash> depositors = new HashMap<>();
+  private final Map<Model.Party, Long> newEnds = new HashMap<>();
+  private Frame frame;
+  private long steps;
+  private int events;
+
+  Activation(Model model, Hash payer) {
+    this.model = model;
+    this.payer = payer;
+  }
+
+  Model.Effect run(Model.Party party, Routine routine, List<Object> arguments) {
+    try {
+      call(party, routine, arguments, null);
+    } catch (Exit _) {
+      return new Model.Effect(true, steps, 0);
+    }
+    newEnds.forEach((service, endMs) -> service.endMs = endMs);
+    return new Model.Effect(false, steps, events);
+  }
+
+  private Object call(Model.Party party, Routine routine, List<Object> arguments, Hash caller) {
+    steps++;
+    requireFit(routine, arguments);
+    Frame outer = frame;
+    frame = new Frame(party, caller, Arrays.copyOf(arguments.toArray(), routine.slots()));
+    Object result;
+    try {
+      result = eval(routine.body());
+    } catch (Exit exit) {
+      result = exit.result;
+    }
+    require(result != null && Values.fits(routine.signature().result(), result));
+    frame = outer;
+    return result;
+  }
+
+  private Object eval(Term term) {
+    Model.Party party = frame.party();
+    return switch (term) {
+      case Term.Given it -> Values.of(party.call.instance().valueOf(it));
+      case Term.WideLiteral it -> it.value();
+      case Term.Local it -> frame.slots()[it.slot()];
+      case Term.Cell it -> party.cells.get(it.index());
+      case Term.Block it -> it.terms().isEmpty() ? Values.UNIT : all(it.terms()).getLast();
+      case Term.Let it -> bind(it.binder(), eval(it.value()));
+      case Term.Assign it -> assign(it.place(), step(eval(it.value())));
+      case Term.Fit it -> {
+        Object value = eval(it.value());
+        yield orElse(Values.fits(it.type(), value) ? value : Failure.FAILED, it.otherwise());
+      }
+      case Term.Blank it -> Values.blank(it.type());
+      case Term.Select it -> Values.items(eval(it.tuple())).get(it.index());
+      case Term.If it -> eval((Boolean) step(eval(it.condition())) ? it.then() : it.otherwise());
+      case Term.Each it -> each(it);
+      case Term.Return it -> throw new Exit(eval(it.value()));
+      case Term.Abort it -> {
+        eval(it.text());
+        throw new Exit(null);
+      }
+      case Term.Apply it -> orElse(apply(it.op(), it.operands()), it.otherwise());
+      case Term.Put it -> put(it.table(), eval(it.key()), step(eval(it.value())));
+      case Term.Lookup it -> orElse(lookUp(it, step(eval(it.key()))), it.otherwise());
+      case Term.Scan it -> orElse(scan(it), it.otherwise());
+      case Term.Call it ->
+          call(
+              party, party.service.methods().get(it.method()), all(it.arguments()), frame.caller());
+      case Term.Invoke it -> invoke(it, all(it.arguments()));
+      case Term.Schedule it ->
+          orElse(schedule(it, all(it.arguments()), step(eval(it.timeMs()))), it.otherwise());
+    };
+  }
+
+  private List<Object> all(List<Term> terms) {
+    return terms.stream().map(this::eval).toList();
+  }
+
+  private Object step(Object value) {
+    steps++;
+    return value;
+  }
+
+  private Object orElse(Object value, Term otherwise) {
+    require(value != Failure.FAILED || otherwise != null);
+    return value == Failure.FAILED ? eval(otherwise) : value;
+  }
+
+  private Object bind(Binder binder, Object value) {
+    if (binder instanceof Binder.Bind(int slot)) {
+      frame.slots()[slot] = value;
+    } else if (binder instanceof Binder.Fields(List<Binder> fields)) {
+      for (int i = 0; i < fields.size(); i++) {
+        bind(fields.get(i), Values.items(value).get(i));
+      }
+    }
+    return Values.UNIT;
+  }
+
+  private Object assign(Term place, Object value) {
+    if (place instanceof Term.Cell(int index)) {
+      require(Values.fits(frame.party().service.cells().get(index).type(), value));
+      frame.party().cells.set(index, value);
+    } else {
+      frame.slots()[((Term.Local) place).slot()] = value;
+    }
+    return Values.UNIT;
+  }
+
+  private Object each(Term.Each loop) {
+    List<?> items = Values.items(eval(loop.list()));
+    require(items.size() <= loop.limit());
+    List<Object> values = new ArrayList<>();
+    for (Object item : items) {
+      bind(loop.binder(), step(item));
+      values.add(eval(loop.body()));
+    }
+    return loop.collects() ? values : Values.UNIT;
+  }
+
+  private Object apply(Primitive op, List<Term> operands) {
+    List<Object> values = all(operands.subList(op.places(), operands.size()));
+    steps += Prices.steps(op);
+    if (op.places() > 0) {
+      return onStack(op, operands, values.isEmpty() ? null : values.getFirst());
+    }
+    Model.Party party = frame.party();
+    return switch (op) {
+      case NOW -> BigInteger.valueOf(model.timeMs);
+      case HEIGHT -> BigInteger.valueOf(model.height);
+      case CALLER -> Values.of(frame.caller());
+      case SELF -> Values.of(party.address);
+      case ENDS_AT -> BigInteger.valueOf(newEnds.getOrDefault(party, party.endMs));
+      case END_AT -> {
+        if (model.timeMs < party.endMs) {
+          newEnds.put(party, Values.clamp(values.getFirst(), party.latestMs()));
+        }
+        yield Values.UNIT;
+      }
+      case EMIT, ANNOUNCE -> {
+        boolean isHeard = op == Primitive.ANNOUNCE || Values.fits(Type.ADDRESS, values.getFirst());
+        events += isHeard ? 1 : 0;
+        yield isHeard ? Values.UNIT : Failure.FAILED;
+      }
+      case COLLECT ->
+          new Coins(
+              Objects.requireNonNullElse(model.collectable.remove(party.address), 0L),
+              party.address);
+      default -> Values.apply(op, values);
+    };
+  }
+
+  private Object onStack(Primitive op, List<Term> places, Object operand) {
+    Coins stack = (Coins) eval(places.getFirst());
+    return switch (op) {
+      case COUNT -> Values.counted(stack);
+      case HOME -> stack.count() == 0 ? Failure.FAILED : Values.of(stack.home());
+      case ASSET -> Values.of(Hash.ZERO);
+      case MOVE -> take(places.getFirst(), stack.count());
+      case SPLIT -> {
+        long count = Values.clamp(operand, stack.count());
+        boolean hasEnough = operand.equals(BigInteger.valueOf(count));
+        yield hasEnough ? take(places.getFirst(), count) : Failure.FAILED;
+      }
+      default -> {
+        if (!Values.fits(Type.ADDRESS, operand)) {
+          yield Failure.FAILED;
+        }
+        Hash home = Hash.read(((Bytes) operand).array(), 0);
+        long count = 0;
+        for (Term place : places.subList(0, op.places())) {
+          count += give(take(place, ((Coins) eval(place)).count()), home).count();
+        }
+        yield op == Primitive.DEPOSIT ? Values.UNIT : new Coins(count, home);
+      }
+    };
+  }
+
+  private Coins take(Term place, long count) {
+    Coins stack = (Coins) eval(place);
+    assign(place, new Coins(stack.count() - count, stack.home()));
+    return new Coins(count, stack.home());
+  }
+
+  private Coins give(Coins stack, Hash home) {
+    model.worth.merge(stack.home(), -stack.count(), Long::sum);
+    model.worth.merge(home, stack.count(), Long::sum);
+    if (stack.count() > 0 && model.purses.add(home)) {
+      model.worth.merge(payer, -Market.UNIT_TOKENS, Long::sum);
+    }
+    return new Coins(stack.count(), home);
+  }
+
+  private Object giveAll(Object value, Hash home) {
+    return switch (value) {
+      case Coins it -> give(it, home);
+      case Tuple it -> new Tuple(it.fields().stream().map(each -> giveAll(each, home)).toList());
+      default -> value;
+    };
+  }
+
+  private Object put(int table, Object key, Object value) {
+    Service.Table declared = frame.party().service.tables().get(table);
+    require(Values.fits(declared.key(), key) && Values.fits(declared.value(), value));
+    remove(table, key);
+    Hash depositor = depositors.getOrDefault(new RowId(frame.party().address, table, key), payer);
+    frame.party().tables.get(table).put(key, new Model.Row(value, depositor));
+    return Values.UNIT;
+  }
+
+  private Object remove(int table, Object key) {
+    Model.Row row = frame.party().tables.get(table).remove(key);
+    if (row != null) {
+      depositors.put(new RowId(frame.party().address, table, key), row.depositor());
+    }
+    return row == null ? Failure.FAILED : row.value();
+  }
+
+  private Object lookUp(Term.Lookup lookup, Object key) {
+    Model.Row row = frame.party().tables.get(lookup.table()).get(key);
+    return switch (lookup.mode()) {
+      case GET -> row == null ? Failure.FAILED : Values.counted(row.value());
+      case HAS -> row != null;
+      case TAKE -> remove(lookup.table(), key);
+      case REMOVE -> {
+        remove(lookup.table(), key);
+        yield Values.UNIT;
+      }
+    };
+  }
+
+  private Object scan(Term.Scan scan) {
+    List<Object> under = all(scan.under());
+    Object after = scan.after() == null ? null : eval(scan.after());
+    steps++;
+    Type keyType = frame.party().service.tables().get(scan.table()).key();
+    require(after == null || Values.fits(keyType, after));
+    Map<Object, Model.Row> table = frame.party().tables.get(scan.table());
+    List<Tuple> rows =
+        table.keySet().stream()
+            .filter(key -> after == null || Values.compare(key, after) > 0)
+            .filter(
+                key -> under.isEmpty() || under.equals(Values.items(key).subList(0, under.size())))
+            .limit(scan.limit())
+            .map(key -> new Tuple(List.of(key, table.get(key).value())))
+            .toList();
+    steps += Math.max(0, rows.size() - 1);
+    if (scan.mode() == Term.Scan.Mode.ROWS) {
+      return rows.stream().map(Values::counted).toList();
+    }
+    if (rows.isEmpty() || scan.mode() == Term.Scan.Mode.FIRST) {
+      return rows.isEmpty() ? Failure.FAILED : Values.counted(rows.getFirst());
+    }
+    remove(scan.table(), rows.getFirst().fields().getFirst());
+    return rows.getFirst();
+  }
+
+  private Object invoke(Term.Invoke invoke, List<Object> arguments) {
+    Model.Party from = frame.party();
+    Model.Party callee = model.services.get(from.call.imports().get(invoke.service()));
+    require(model.timeMs < callee.endMs);
+    String name = from.code().imports().get(invoke.service()).get(invoke.method()).name();
+    Routine method = callee.service.methods().get(callee.service.indexOf(name));
+    Hash caller =
+        invoke.purse() < 0 ? from.address : from.call.instance().purses().get(invoke.purse());
+    return giveAll(call(callee, method, arguments, caller), caller);
+  }
+
+  private Object schedule(Term.Schedule timer, List<Object> arguments, Object time) {
+    Routine method = frame.party().service.methods().get(timer.method());
+    requireFit(method, arguments);
+    long dueMs = Values.clamp(time, Long.MAX_VALUE);
+    long price = Model.tokens(Prices.timer(method.signature()));
+    if (!Values.fits(Type.INT, time)
+        || dueMs > frame.party().latestMs()
+        || (timer.fuel() != null && ((Coins) eval(timer.fuel())).count() < price)) {
+      return Failure.FAILED;
+    }
+    Hash sponsor = timer.fuel() == null ? payer : take(timer.fuel(), price).home();
+    frame.party().timers.add(new Model.Timer(dueMs, method, arguments, sponsor));
+    return Values.UNIT;
+  }
+
+  private static void requireFit(Routine routine, List<Object> arguments) {
+    List<Field> parameters = routine.signature().parameters();
+    for (int i = 0; i < parameters.size(); i++) {
+      require(Values.fits(parameters.get(i).type(), arguments.get(i)));
+    }
+  }
+
+  private static void require(boolean holds) {
+    if (!holds) {
+      throw new Exit(null);
+    }
+  }
+}

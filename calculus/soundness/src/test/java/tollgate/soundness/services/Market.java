@@ -1,0 +1,156 @@
+package tollgate.soundness.services;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.Instance;
+import tollgate.machine.Census;
+import tollgate.machine.state.RecordSource;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.DirectCall;
+import tollgate.runtime.Query;
+import tollgate.runtime.Reply;
+import tollgate.runtime.Result;
+import tollgate.runtime.ServiceCut;
+import tollgate.runtime.Services;
+import tollgate.runtime.World;
+import tollgate.runtime.storage.Family;
+
+/**
+ * The real evaluator with the least of a ledger around it. After every cut it checks the supply
+ * against a recount of the state, and that the tokens spent are the steps taken.
+ */
+final class Market {
+  static final List<Hash> USERS = Stream.of("ann", "bob", "cy").map(Hash::ofText).toList();
+  static final long WEALTH = 1L << 50;
+  static final Map<Hash, Long> GENESIS =
+      Map.of(USERS.get(0), WEALTH, USERS.get(1), WEALTH, USERS.get(2), WEALTH);
+
+  /** Not 1, so that tokens and units of room cannot be confused. */
+  static final long UNIT_TOKENS = 3;
+
+  private static final Tariff TARIFF = new Tariff(UNIT_TOKENS, Tariff.CAPACITY_BYTES_DEFAULT);
+
+  private record Purses(Map<Hash, Long> balances) implements World {
+    @Override
+    public long balance(Hash address) {
+      return balances.getOrDefault(address, 0L);
+    }
+
+    @Override
+    public boolean hasPurse(Hash address) {
+      return balances.containsKey(address);
+    }
+  }
+
+  final Map<Hash, Long> balances = new HashMap<>(GENESIS);
+
+  /** Those of timers and ends too. */
+  final List<Result> results = new ArrayList<>();
+
+  private final Map<Hash, byte[]> records = new TreeMap<>();
+  private Services services = new Services(TARIFF, RecordSource.of(records));
+  private long reductions;
+  private long purseDeposits;
+  private int deployments;
+  private long height;
+  private long timeMs;
+
+  /** A deployment that its last purse's owner signs. */
+  DirectCall sign(Instance instance, List<Hash> imports) {
+    Hash id = Hash.ofText("deployment " + deployments++);
+    return new DirectCall(id, instance, instance.purses().getLast(), imports, Bytes.EMPTY);
+  }
+
+  /** Runs what is due and then the calls, and gives the calls' results. */
+  List<Result> cut(long elapsedMs, List<DirectCall> calls) {
+    timeMs += elapsedMs;
+    ServiceCut cut = services.begin(++height, timeMs, new Purses(balances));
+    List<Result> due = cut.runDue(Long.MAX_VALUE);
+    List<Result> called = calls.stream().map(cut::run).toList();
+    cut.finish().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));
+    for (var opened : cut.openedPurses()) {
+      assertThat(balances.put(opened.address(), 0L)).as("a purse is opened once").isNull();
+      purseDeposits += UNIT_TOKENS;
+    }
+    Map<Hash, Long> moved = new HashMap<>(balances);
+    moved.replaceAll((purse, before) -> before + cut.moved(purse));
+    calls.forEach(this::debit);
+    Stream.concat(due.stream(), called.stream()).forEach(this::enter);
+    assertThat(balances).as("the balances that the receipts give").isEqualTo(moved);
+    checkSupply();
+    return called;
+  }
+
+  /** Forgets all that is cached. */
+  void restart() {
+    services = new Services(TARIFF, RecordSource.of(records));
+  }
+
+  boolean has(Hash service) {
+    return services.find(service).isPresent();
+  }
+
+  Data read(Hash service, Query query) {
+    Reply reply = services.read(services.find(service).orElseThrow(), query, height, timeMs);
+    assertThat(reply).isInstanceOf(Reply.Answer.class);
+    return ((Reply.Answer) reply).value();
+  }
+
+  /** Every record but that of the running totals. */
+  Map<Hash, Bytes> state() {
+    Map<Hash, Bytes> state = new HashMap<>();
+    records.forEach((key, bytes) -> state.put(key, Bytes.wrap(bytes.clone())));
+    state.remove(Family.TOTALS.key());
+    return state;
+  }
+
+  /** The machine holds each call to its constants, so a wrong one shows as one of these faults. */
+  void checkNoneRanOut() {
+    assertThat(results)
+        .flatExtracting(result -> result.progress().notices())
+        .noneMatch(it -> it.reason() == Fault.Reason.RAN_DRY)
+        .noneMatch(it -> it.reason() == Fault.Reason.WORK_LIMIT);
+  }
+
+  private void debit(DirectCall call) {
+    Instance instance = call.instance();
+    instance.demand().forEach(claim -> move(claim.purse(), -claim.amount()));
+    long units = DirectCall.depositUnits(instance, call.intent());
+    move(instance.purses().getFirst(), -UNIT_TOKENS * units);
+  }
+
+  private void enter(Result result) {
+    results.add(result);
+    reductions += result.progress().reductions();
+    result.collected().forEach(claim -> move(claim.purse(), -claim.amount()));
+    result.progress().credits().forEach(credit -> move(credit.purse(), credit.amount()));
+  }
+
+  private void move(Hash purse, long tokens) {
+    assertThat(balances).as("going home never needs room").containsKey(purse);
+    assertThat(balances.merge(purse, tokens, Long::sum)).as("a balance").isNotNegative();
+  }
+
+  private void checkSupply() {
+    Census census = services.census(new Census(new TreeMap<>(), 0, 0, 0, 0, 0, 0));
+    assertThat(services.totals().held()).as("the tokens held").isEqualTo(census.held());
+    long free = balances.values().stream().mapToLong(Long::longValue).sum();
+    assertThat(free + census.held() + purseDeposits + reductions)
+        .as("the supply")
+        .isEqualTo(WEALTH * USERS.size());
+    assertThat(services.totals().spent()).isEqualTo(reductions);
+    for (Hash purse : balances.keySet()) {
+      assertThat(services.held(purse)).isEqualTo(census.heldByPurse().getOrDefault(purse, 0L));
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package tollgate.soundness.services;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
+import tollgate.runtime.DirectCall;
+import tollgate.soundness.services.Values.Coins;
+
+/**
+ * What services mean, with no thought for speed. An abort puts back a copy of everything.
+ *
+ * <p>It keeps no balances, but each address's <b>worth</b>: all that would be in its purse if
+ * everything went home. So a dropped stack needs no rule here, and checks the machine's.
+ */
+final class Model {
+  /** What a call did. One that aborts has no events. */
+  record Effect(boolean isAborted, long steps, int events) {}
+
+  record Row(Object value, Hash depositor) {}
+
+  record Timer(long dueMs, Routine method, List<Object> arguments, Hash payer) {}
+
+  /** A service, or a block while it runs. */
+  static final class Party {
+    final DirectCall call;
+    final Service service;
+    final Hash address;
+    final List<Object> cells = new ArrayList<>();
+    final List<NavigableMap<Object, Row>> tables = new ArrayList<>();
+    final List<Timer> timers = new ArrayList<>();
+    long endMs;
+    boolean isGone;
+
+    Party(DirectCall call, Hash address) {
+      this.call = call;
+      this.service = call.instance().program().program().service();
+      this.address = address;
+    }
+
+    Direct code() {
+      return call.instance().program().program().direct();
+    }
+
+    Hash payer() {
+      return call.instance().purses().getFirst();
+    }
+
+    /** The deposit for the service itself, and what its end holds. */
+    long prepaid() {
+      Instance instance = call.instance();
+      Cost entry = code().entry().cost();
+      long room = DirectCall.depositUnits(instance, call.intent()) - entry.room();
+      long fuel = instance.fuel() - instance.unwrapSteps() - entry.steps();
+      return tokens(new Cost(fuel, room, 0));
+    }
+
+    long latestMs() {
+      Service.Ending ending = service.ending();
+      return ending == null ? Long.MAX_VALUE : call.instance().valueOf(ending.latestMs()).size();
+    }
+
+    private Party copy() {
+      Party copy = new Party(call, address);
+      copy.cells.addAll(cells);
+      tables.forEach(table -> copy.tables.add(new TreeMap<>(table)));
+      copy.timers.addAll(timers);
+      copy.endMs = endMs;
+      copy.isGone = isGone;
+      return copy;
+    }
+  }
+
+  Map<Hash, Party> services = new LinkedHashMap<>();
+  Map<Hash, Long> worth = new HashMap<>(Market.GENESIS);
+  Set<Hash> purses = new HashSet<>(Market.GENESIS.keySet());
+  Map<Hash, Long> collectable = new HashMap<>();
+  long height;
+  long timeMs;
+
+  /** Fires what is due, ends what has ended, and then runs the calls. */
+  List<Effect> cut(long elapsedMs, List<DirectCall> calls) {
+    height++;
+    timeMs += elapsedMs;
+    collectable = balances();
+    for (Hash id : List.copyOf(services.keySet())) {
+      catchUp(id);
+    }
+    return calls.stream().map(this::run).toList();
+  }
+
+  /** Each address's worth, less what services hold for it. */
+  Map<Hash, Long> balances() {
+    Map<Hash, Long> free = new HashMap<>(worth);
+    services.values().stream()
+        .filter(party -> !party.isGone)
+        .flatMap(party -> held(party).stream())
+        .flatMap(Values::stacks)
+        .forEach(coins -> free.merge(coins.home(), -coins.count(), Long::sum));
+    return free;
+  }
+
+  /** The heir of a service that has gone, and any other address as it is. */
+  Hash successor(Hash address) {
+    return services.values().stream()
+        .filter(party -> party.isGone && party.address.equals(address))
+        .map(party -> heir(party.call.instance()))
+        .findFirst()
+        .orElse(address);
+  }
+
+  private static List<Object> held(Party party) {
+    List<Object> held = new ArrayList<>(party.cells);
+    held.add(new Coins(party.prepaid(), party.payer()));
+    for (int i = 0; i < party.tables.size(); i++) {
+      long deposit = Market.UNIT_TOKENS * Prices.rowRoom(party.service.tables().get(i));
+      for (Row row : party.tables.get(i).values()) {
+        held.addAll(List.of(row.value(), new Coins(deposit, row.depositor())));
+      }
+    }
+    for (Timer timer : party.timers) {
+      held.addAll(timer.arguments());
+      held.add(new Coins(tokens(Prices.timer(timer.method().signature())), timer.payer()));
+    }
+    return held;
+  }
+
+  static long tokens(Cost cost) {
+    return cost.steps() + Market.UNIT_TOKENS * cost.room();
+  }
+
+  private void catchUp(Hash id) {
+    for (Party party = services.get(id); !party.isGone; party = services.get(id)) {
+      Timer next = party.timers.stream().min(Comparator.comparing(Timer::dueMs)).orElse(null);
+      if (next != null && next.dueMs() <= Math.min(timeMs, party.endMs)) {
+        party.timers.remove(next);
+        attempt(party, next.method(), next.arguments(), next.payer());
+      } else {
+        if (timeMs >= party.endMs) {
+          attempt(party, party.service.ending().onEnd(), List.of(), party.payer());
+          services.get(id).isGone = true;
+        }
+        return;
+      }
+    }
+  }
+
+  private Effect run(DirectCall call) {
+    Instance instance = call.instance();
+    Hash address = new Encoder().u8('S').hash(call.id()).nat(height).hash(heir(instance)).digest();
+    Party party = new Party(call, address);
+    if (party.service != null) {
+      party.service.cells().forEach(cell -> party.cells.add(Values.blank(cell.type())));
+      party.service.tables().forEach(_ -> party.tables.add(new TreeMap<>(Values::compare)));
+      party.endMs = party.latestMs();
+    }
+    List<Object> draws = new ArrayList<>();
+    for (Header.Draw draw : instance.program().program().header().draws()) {
+      draws.add(new Coins(instance.drawAmount(draws.size()), instance.purses().get(draw.purse())));
+    }
+    worth.merge(party.payer(), -instance.unwrapSteps(), Long::sum);
+    Effect effect = attempt(party, party.code().entry(), draws, party.payer());
+    return new Effect(effect.isAborted(), instance.unwrapSteps() + effect.steps(), effect.events());
+  }
+
+  private Effect attempt(Party party, Routine routine, List<Object> arguments, Hash payer) {
+    var oldServices = new LinkedHashMap<>(services);
+    oldServices.replaceAll((_, each) -> each.copy());
+    var oldWorth = new HashMap<>(worth);
+    var oldPurses = new HashSet<>(purses);
+    var oldCollectable = new HashMap<>(collectable);
+    if (party.service != null) {
+      services.put(party.call.id(), party);
+    }
+    Effect effect = new Activation(this, payer).run(party, routine, arguments);
+    if (effect.isAborted()) {
+      services = oldServices;
+      worth = oldWorth;
+      purses = oldPurses;
+      collectable = oldCollectable;
+    }
+    worth.merge(payer, -effect.steps(), Long::sum);
+    return effect;
+  }
+
+  private static Hash heir(Instance instance) {
+    Service service = instance.program().program().service();
+    return service == null || service.ending() == null
+        ? Hash.ZERO
+        : Hash.read(((Data.Blob) instance.valueOf(service.ending().heir())).value().array(), 0);
+  }
+}
