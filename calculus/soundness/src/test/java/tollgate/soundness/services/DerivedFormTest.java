@@ -136,7 +136,8 @@ class DerivedFormTest {
     Map<Hash, String> answers = new TreeMap<>();
     for (Progress it : progress) {
       it.output().forEach(line -> answers.merge(it.deployment(), line, String::concat));
-      it.notices().forEach(why -> answers.merge(it.deployment(), '"' + why.detail() + '"', String::concat));
+      it.notices()
+          .forEach(why -> answers.merge(it.deployment(), '"' + why.detail() + '"', String::concat));
     }
     return answers;
   }
