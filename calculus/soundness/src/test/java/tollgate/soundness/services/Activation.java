@@ -23,6 +23,7 @@ import tollgate.soundness.services.Values.Tuple;
 
 /** One call in the {@link Model}: the meaning of each {@link Term}. */
 final class Activation {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Frame(Model.Party party, Hash caller, Object[] slots) {}
 
   private record RowId(Hash service, int table, Object key) {}

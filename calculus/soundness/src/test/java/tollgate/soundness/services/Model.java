@@ -147,7 +147,7 @@ final class Model {
 
   private void catchUp(Hash id) {
     for (Party party = services.get(id); !party.isGone; party = services.get(id)) {
-      Timer next = party.timers.stream().min(Comparator.comparing(Timer::dueMs)).orElse(null);
+      Timer next = party.timers.stream().min(Comparator.comparingLong(Timer::dueMs)).orElse(null);
       if (next != null && next.dueMs() <= Math.min(timeMs, party.endMs)) {
         party.timers.remove(next);
         attempt(party, next.method(), next.arguments(), next.payer());
