@@ -1,6 +1,7 @@
 import { Batcher } from "./batch.js";
 import { Decoder, demand, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
+import type { Data } from "./data.js";
 import type { Deployment, Import, Name, Window } from "./deployment.js";
 import { type News, pathOf, type Subject } from "./events.js";
 import { carry, delayOf, type Job } from "./failover.js";
@@ -23,6 +24,16 @@ import {
 import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
 import { Roster } from "./roster.js";
 import { follows, hasEarlier, type Run, runOf } from "./run.js";
+import {
+  forCells,
+  forRows,
+  forView,
+  type Question,
+  readAnswer,
+  type Row,
+  type RowsQuery,
+  type ServiceAnswer,
+} from "./service.js";
 import { type ContractState, queryText, readState, type StateQuery } from "./state.js";
 import { Agreement, type Tally } from "./tally.js";
 import { gistOfTerms, readTerms, type Terms } from "./terms.js";
@@ -285,6 +296,32 @@ export class Client {
   }
 
   /**
+   * Runs a service's view, free and unsigned, until two or three validators agree. If it aborts,
+   * the error has that as its reason, and the service's text.
+   */
+  async view(
+    service: Name,
+    view: string,
+    values: readonly Data[] = [],
+    minHeight = 0,
+  ): Promise<ServiceAnswer<Data>> {
+    return this.#query(service, forView(view, values), minHeight);
+  }
+
+  /** All of a service's cells, at one height. */
+  async cells(
+    service: Name,
+    minHeight = 0,
+  ): Promise<ServiceAnswer<Readonly<Record<string, Data>>>> {
+    return this.#query(service, forCells, minHeight);
+  }
+
+  /** A page of a service's table, in the order of its keys. */
+  async rows(service: Name, table: string, query: RowsQuery = {}): Promise<ServiceAnswer<Row[]>> {
+    return this.#query(service, forRows(table, query), query.minHeight ?? 0);
+  }
+
+  /**
    * The receipts about a purse or a name as they come. They are put together as
    * {@link history} is.
    *
@@ -296,6 +333,19 @@ export class Client {
     signal: AbortSignal = new AbortController().signal,
   ): AsyncGenerator<News> {
     return this.#followers.follow(subject, new Leg(String(after), true), signal);
+  }
+
+  #query<T>(service: Name, question: Question<T>, minHeight: number): Promise<ServiceAnswer<T>> {
+    const request = {
+      path: `${pathOf(service)}/query?minHeight=${minHeight}`,
+      accept: "application/json",
+      body: new TextEncoder().encode(JSON.stringify(question.body)),
+    };
+    return this.#borneOut(async (peer, signal) => {
+      const answer = readAnswer(parseJson(await peer.fetch(request, signal)), question);
+      demand(answer.height >= minHeight, "the answer is older than was asked for");
+      return answer;
+    });
   }
 
   #batcherOf(peer: Peer): Batcher {

@@ -22,6 +22,7 @@ export {
   verifyReceipt,
 } from "./proofs.js";
 export { hasEarlier, type Run } from "./run.js";
+export type { Row, RowsQuery, ServiceAnswer } from "./service.js";
 export type { ContractState, Field, StateQuery } from "./state.js";
 export type { Terms } from "./terms.js";
 export { type Owner, Purse } from "./purse.js";

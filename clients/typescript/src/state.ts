@@ -62,7 +62,7 @@ export function readState(json: Json): ContractState {
   };
 }
 
-function toJson(data: Data): unknown {
+export function toJson(data: Data): unknown {
   if (typeof data === "bigint") return { int: String(data) };
   if (data === null || typeof data !== "object" || "uri" in data) return data;
   if (data instanceof Uint8Array) return { bytes: hex.encode(data) };
@@ -70,6 +70,10 @@ function toJson(data: Data): unknown {
   if ("tuple" in data) return { tuple: toJson(data.tuple) };
   if ("set" in data) return { set: toJson(data.set) };
   return { map: toJson(data.map) };
+}
+
+export function readValue(json: Json): Data {
+  return readData(json, 1, { nodes: NODES_MAX });
 }
 
 function spend(budget: Budget): void {

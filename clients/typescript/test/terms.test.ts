@@ -72,3 +72,33 @@ test("terms that do not hash to the id are not believed, though all validators g
     await assert.rejects(client.terms(real.id));
   }
 });
+
+test("a service shows its terms, views, cells and rows, whatever one validator says", async (t) => {
+  const source = `param first: Nat
+    service "squares" ends never {
+      cell base: Nat = first
+      table squares: Nat -> Nat
+      view of(n: Nat): Nat { return squares.get(n) else abort "no such square" }
+      on start { squares.put(1, 1); squares.put(2, 4); squares.put(3, 9) }
+    }`;
+  const program = await net.build("squares", net.write("squares.rho", source));
+  const { id, height } = await net.deploy(program, {
+    signers: [shipper],
+    arguments: { first: 7n },
+  });
+  const squares = { publisher: name.publisher, label: "squares" };
+  const lie = JSON.stringify({ height, deployment: id, value: { int: "5" }, more: false });
+  for (const liar of [sending(lie), saying(400, "bad-request", "aborted", "closed")]) {
+    const { client } = await clientOf(net.network, t, [onlyAt(/query$/, liar)]);
+    assert.equal((await client.view(squares, "of", [2n], height)).value, 4n);
+    await assert.rejects(client.view(squares, "of", [8n]), {
+      reason: "aborted",
+      message: /no such square/,
+    });
+    assert.deepEqual((await client.cells(squares)).value, { base: 7n });
+    const page = await client.rows(squares, "squares", { after: 1n, limit: 1 });
+    assert.deepEqual([page.value, page.more], [[[2n, 4n]], true]);
+    const terms = await client.terms(squares);
+    assert.deepEqual([terms.arguments, terms.uncheckedSource], [{ first: 7n }, source]);
+  }
+});

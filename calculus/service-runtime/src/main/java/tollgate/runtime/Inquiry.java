@@ -78,14 +78,14 @@ final class Inquiry {
 
   private Reply rows(int table, Query.Rows query) {
     Type key = service.tables().get(table).key();
-    if (query.under().size() > key.parts().size()) {
+    List<Type> fields = Rows.fieldsOf(key);
+    if (query.under().size() > fields.size()) {
       throw new Fault(
           Fault.Reason.WRONG_TYPE, "a key is " + key + ", so it cannot start with those fields");
     }
     Value[] under = new Value[query.under().size()];
     Arrays.setAll(
-        under,
-        i -> valueOf(query.under().get(i), key.parts().get(i), "field " + (i + 1) + " of a key"));
+        under, i -> valueOf(query.under().get(i), fields.get(i), "field " + (i + 1) + " of a key"));
     Value after =
         query.after() == null ? null : valueOf(query.after(), key, "the key to start after");
     Rows rows = new Rows(scope, table, under, after);

@@ -13,7 +13,7 @@ public sealed interface Query {
   /**
    * A list of pairs of key and value, in order. It may be cut short of the limit.
    *
-   * @param under the first fields of a key that is a tuple
+   * @param under the whole key, or the first fields of one that is a tuple
    * @param after a key that all the rows are above
    */
   record Rows(String table, List<Data> under, @Nullable Data after, int limit) implements Query {

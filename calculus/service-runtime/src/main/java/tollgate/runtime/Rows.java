@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Type;
 import tollgate.runtime.storage.OrderedMap;
@@ -23,21 +24,30 @@ final class Rows {
    */
   Rows(Scope scope, int table, Value[] under, @Nullable Value after) {
     Type key = scope.service().tables().get(table).key();
+    List<Type> fields = fieldsOf(key);
     boolean fits = true;
     for (int i = 0; i < under.length; i++) {
-      fits &= scope.fits(key.parts().get(i), under[i]);
+      fits &= scope.fits(fields.get(i), under[i]);
     }
     this.map = scope.state().deployed.state();
-    this.prefix =
-        fits
-            ? ValueCodec.writePrefix(key.parts().size(), under, Layout.rowsOf(table)).toArray()
-            : null;
+    this.prefix = fits ? prefixOf(table, key, under) : null;
     if (after != null) {
       if (!scope.fits(key, after)) {
         throw Scope.misfit("the key to start after", key, after);
       }
       from = OrderedMap.successor(Layout.rowKey(table, after));
     }
+  }
+
+  /** A key that is no tuple is its own one field. */
+  static List<Type> fieldsOf(Type key) {
+    return key.kind() == Type.Kind.TUPLE ? key.parts() : List.of(key);
+  }
+
+  private static byte[] prefixOf(int table, Type key, Value[] under) {
+    return key.kind() != Type.Kind.TUPLE && under.length > 0
+        ? Layout.rowKey(table, under[0])
+        : ValueCodec.writePrefix(key.parts().size(), under, Layout.rowsOf(table)).toArray();
   }
 
   OrderedMap.@Nullable Entry next() {

@@ -22,6 +22,8 @@ import tollgate.protocol.Receipt;
 import tollgate.schema.ContractState;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.ServiceAnswer;
+import tollgate.schema.ServiceQuery;
 import tollgate.schema.Terms;
 
 /** A connection to a whole network. Any thread may use it, and one is enough for a process. */
@@ -158,6 +160,19 @@ public final class Client implements AutoCloseable {
             dispatch::fewWitnesses,
             it -> List.of(it.deployment(), it.messages(), it.cursor()),
             BinaryOperator.minBy(Comparator.comparingLong(ContractState::height))));
+  }
+
+  /**
+   * A service's answer, as two or three validators give it, with the lowest of their heights. If a
+   * view aborts, the problem has that as its reason, and the service's text.
+   */
+  public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, long minHeight) {
+    return readUntil(
+        validator -> validator.query(service, query, minHeight),
+        new Agreement<>(
+            dispatch::fewWitnesses,
+            it -> List.of(it.deployment(), it.value(), it.more()),
+            BinaryOperator.minBy(Comparator.comparingLong(ServiceAnswer::height))));
   }
 
   /** See {@link ValidatorApi#dryRun}. Two or three validators must foretell the same. */

@@ -34,8 +34,11 @@ import tollgate.schema.ContractState;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.History;
+import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.Problem;
+import tollgate.schema.ServiceAnswer;
+import tollgate.schema.ServiceQuery;
 import tollgate.schema.Status;
 import tollgate.schema.Terms;
 
@@ -275,7 +278,12 @@ public final class ValidatorApi {
 
   /** By this validator's word. See {@link Client#published}. */
   public CompletableFuture<Published> published(Name name) {
-    return json(Call.get(Subject.name(name).path())).thenApplyAsync(this::publishedIn, desk);
+    return published(name, 0);
+  }
+
+  public CompletableFuture<Published> published(Name name, long minHeight) {
+    return json(Call.get(Subject.name(name).path() + "?minHeight=" + minHeight))
+        .thenApplyAsync(this::publishedIn, desk);
   }
 
   /** Reads this validator's answer for a name, and checks any terms in it against their id. */
@@ -327,6 +335,14 @@ public final class ValidatorApi {
     return json(Call.get(query.target(minHeight)))
         .thenApply(ContractState::fromJson)
         .thenApply(state -> believe(state, state.height() >= minHeight));
+  }
+
+  /** A service's answer, by this validator's word. */
+  public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, long minHeight) {
+    String target = Subject.name(service).path() + "/query?minHeight=" + minHeight;
+    return json(Call.post(target, Json.toBytes(query.toJson())))
+        .thenApply(ServiceAnswer::fromJson)
+        .thenApply(answer -> believe(answer, answer.height() >= minHeight));
   }
 
   /** The type of an open name such as {@code @"x"} while it is in use, by this validator's word. */

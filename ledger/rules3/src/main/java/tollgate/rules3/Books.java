@@ -101,6 +101,7 @@ record Books(
                     found.type(),
                     found.program(),
                     found.signers(),
+                    Optional.empty(),
                     Optional.empty()));
   }
 

@@ -169,7 +169,8 @@ record Books(
                     found.type(),
                     found.program(),
                     found.signers(),
-                    machine.upgradeOf(found)))
+                    machine.upgradeOf(found),
+                    Optional.empty()))
         .or(() -> service(name).map(Books::nameOf));
   }
 
@@ -181,7 +182,15 @@ record Books(
   private static PublishedName nameOf(Deployed service) {
     Parties parties = Parties.of(Decoder.whole(service.intent().array(), Intent::decode));
     return new PublishedName(
-        service.id(), ChannelType.PLAIN, service.program(), parties.signers(), Optional.empty());
+        service.id(),
+        ChannelType.PLAIN,
+        service.program(),
+        parties.signers(),
+        Optional.empty(),
+        Optional.of(
+            new PublishedName.Standing(
+                service.address(),
+                Optional.ofNullable(service.service().ending()).map(_ -> service.endMs()))));
   }
 
   @Override

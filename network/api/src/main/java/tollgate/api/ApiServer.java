@@ -114,6 +114,7 @@ public final class ApiServer implements AutoCloseable {
     LedgerReads reads = new LedgerReads(validator, watchers);
     new LedgerRoutes(reads).addTo(router);
     new TermsRoutes(reads, validator).addTo(router);
+    new ServiceRoute(reads).addTo(router);
     new DryRunRoute(reads, network.domain()).addTo(router);
     new HistoryRoutes(validator, watchers).addTo(router);
     new StatusRoutes(validator, network, watchers).addTo(router);

@@ -42,6 +42,8 @@ final class LedgerRoutes {
   static final Cost LOOKUP = new Cost(LOOKUP_MICROS, 16 << 10);
   private static final Cost STATE = new Cost(500, 512 << 10);
 
+  private record State(Optional<Contents> page, boolean isPublished) {}
+
   private record Purse(BalanceProof proof, long held, List<Holding> holdings) {}
 
   private final LedgerReads reads;
@@ -127,25 +129,27 @@ final class LedgerRoutes {
         STATE,
         () -> {
           Contents.Query query = StatePages.query(request);
-          return ledger -> ledger.contents(name, query);
+          return ledger -> new State(ledger.contents(name, query), ledger.isPublished(name));
         },
-        reading -> {
-          Checkpoint at = reading.certified().checkpoint();
-          reading
-              .value()
-              .ifPresentOrElse(
-                  found ->
-                      exchange.reply(
-                          Replies.json(
-                              StatePages.weigh(found),
-                              () -> StatePages.of(found, at.height()).toJson())),
-                  () ->
-                      exchange.fail(
-                          ErrorCode.UNKNOWN,
-                          at.rules() < 4
-                              ? "a contract's state is shown once the network runs rules 4"
-                              : notPublished(name)));
-        });
+        reading -> replyWith(reading.value(), name, reading.certified().checkpoint(), exchange));
+  }
+
+  private static void replyWith(State state, Name name, Checkpoint at, Exchange exchange) {
+    if (state.page().isPresent()) {
+      Contents page = state.page().get();
+      exchange.reply(
+          Replies.json(StatePages.weigh(page), () -> StatePages.of(page, at.height()).toJson()));
+    } else if (at.rules() < 4) {
+      exchange.fail(ErrorCode.UNKNOWN, "a contract's state is shown once the network runs rules 4");
+    } else if (state.isPublished()) {
+      exchange.fail(
+          new Problem(
+              ErrorCode.BAD_REQUEST,
+              Problem.IS_SERVICE,
+              "that is a service: query its cells and tables"));
+    } else {
+      exchange.fail(ErrorCode.UNKNOWN, notPublished(name));
+    }
   }
 
   static String notPublished(Name name) {

@@ -80,6 +80,8 @@ final class TermsRoutes {
   private static Map<String, @Nullable Object> toJson(Name name, Named found) {
     PublishedName published = found.published();
     Map<String, @Nullable Object> json = Interfaces.of(name, published.type(), published.upgrade());
+    json.put("address", published.service().map(PublishedName.Standing::address));
+    json.put("endsAtMs", published.service().flatMap(PublishedName.Standing::endsAtMs));
     json.putAll(
         found
             .terms()

@@ -129,6 +129,49 @@ class ApiTest {
   }
 
   @Test
+  void aServiceAnswersQueries() throws Exception {
+    String source =
+        """
+        param text: String<8>
+        service "notes" ends never {
+          cell note: String<8> = text
+          table lengths: String<8> -> Nat
+          view twice(n: Nat): Nat { require n < 9 else "too many"; return 2 * n }
+          on start { lengths.put("a", 1); lengths.put("ab", 2) }
+        }""";
+    api.post(SUBMIT, body(call(32, source, "hello")));
+    String path = "/v1/names/" + purse(32) + "/notes";
+    Map<String, String> answers =
+        Map.of(
+            "{'view': 'twice', 'arguments': [{'int': '4'}]}", "{'int': '8'}",
+            "{'cells': ['note']}", "{'map': [['note', 'hello']]}",
+            "{'table': 'lengths', 'under': ['a']}", "[{'tuple': ['a', {'int': '1'}]}]",
+            "{'table': 'lengths', 'after': 'a'}", "[{'tuple': ['ab', {'int': '2'}]}]");
+    Map<String, String> errors =
+        Map.of(
+            "{'view': 'twice', 'arguments': [{'int': '9'}]}", "400 aborted",
+            "{'view': 'twice', 'arguments': ['4']}", "400 wrong-type",
+            "{'cells': ['nope']}", "400 no-member");
+
+    for (var each : answers.entrySet()) {
+      assertThat(api.post(path + "/query", json(each.getKey())).json().get("value").plain())
+          .isEqualTo(json(each.getValue()));
+    }
+    for (var each : errors.entrySet()) {
+      assertThat(api.post(path + "/query", json(each.getKey())).error()).isEqualTo(each.getValue());
+    }
+    assertThat(api.post(path + "2/query", json("{'cells': []}")).error())
+        .isEqualTo("404 no-contract");
+    assertThat(api.get(path + "/state").error()).isEqualTo("400 is-service");
+    assertThat(api.get(path).json().get("program").get("service").get("cells").plain())
+        .isEqualTo(json("[{'name': 'note', 'type': 'String<8>'}]"));
+  }
+
+  private static Object json(String text) {
+    return JsonValue.parse(text.replace('\'', '"')).plain();
+  }
+
+  @Test
   void noAnswerMayBeCached() throws Exception {
     for (String path :
         List.of("status", "checkpoints/1", "deployments/" + Hash.ZERO, "live", "nothing")) {

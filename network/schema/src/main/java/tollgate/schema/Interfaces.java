@@ -4,14 +4,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
 import tollgate.kernel.Notation;
+import tollgate.kernel.Program;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Signature;
 import tollgate.protocol.Name;
 
 /** What a caller needs to know of a program or a published name, in the language's own words. */
@@ -24,11 +29,15 @@ public final class Interfaces {
     return Json.object(
         "hash", verified.hash(),
         "bytes", verified.bytes().length,
-        "parameters", header.parameters().stream().map(Interfaces::of).toList(),
+        "parameters",
+            IntStream.range(0, header.parameters().size())
+                .mapToObj(i -> parameterOf(verified.program(), i))
+                .toList(),
         "purses", header.purses(),
         "imports", header.imports().stream().map(Interfaces::of).toList(),
         "publications", header.publications().stream().map(each -> of(each, parameter)).toList(),
         "fuel", Notation.of(verified.program().fuel(), parameter),
+        "service", Optional.ofNullable(verified.program().service()).map(Interfaces::of),
         "source", verified.program().source());
   }
 
@@ -54,8 +63,38 @@ public final class Interfaces {
     return out.toArray();
   }
 
-  private static Object of(Header.Parameter parameter) {
-    return Json.object("name", parameter.name(), "sort", Notation.of(parameter.sort()));
+  private static Object parameterOf(Program program, int index) {
+    Header.Parameter parameter = program.header().parameters().get(index);
+    return Json.object(
+        "name", parameter.name(),
+        "sort", Notation.of(parameter.sort()),
+        "type",
+            Optional.ofNullable(program.direct()).map(it -> it.parameters().get(index).toString()));
+  }
+
+  private static Object of(Service service) {
+    return Json.object(
+        "cells", Json.each(service.cells(), Interfaces::of),
+        "tables", Json.each(service.tables(), Interfaces::of),
+        "methods", Json.each(service.published(), Interfaces::of));
+  }
+
+  private static Object of(Field field) {
+    return Json.object("name", field.name(), "type", field.type().toString());
+  }
+
+  private static Object of(Service.Table table) {
+    return Json.object(
+        "name", table.name(), "key", table.key().toString(), "value", table.value().toString());
+  }
+
+  private static Object of(Signature method) {
+    return Json.object(
+        "name", method.name(),
+        "isView", method.isView(),
+        "parameters", Json.each(method.parameters(), Interfaces::of),
+        "result", method.result().toString(),
+        "cost", method.cost());
   }
 
   private static Object of(Header.Import wanted) {

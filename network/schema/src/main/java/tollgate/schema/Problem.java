@@ -21,6 +21,9 @@ public record Problem(ErrorCode code, String reason, String message) {
   /** The reason for {@code pruned} from a validator that has older heights than those it lacks. */
   public static final String GAP = "gap";
 
+  /** The reason for {@code bad-request} if a service is asked for a plain contract's state. */
+  public static final String IS_SERVICE = "is-service";
+
   private static final int TEXT_BYTES_MAX = 1 << 16;
 
   public Problem(ErrorCode code, String message) {

@@ -31,7 +31,7 @@
  * @property {string} [earlierReceipts]
  * @property {Pick<Receipt, "debits" | "credits" | "output" | "errorOutput" | "events"> & {earlier: Receipt[]}} [wholeRun]
  *
- * @typedef {{hash: string, parameters: {name: string, sort: string}[], purses: string[], imports: unknown[], publications: unknown[], fuel: string, source: string}} Program
+ * @typedef {{hash: string, parameters: {name: string, sort: string, type?: string}[], purses: string[], imports: unknown[], publications: unknown[], fuel: string, source: string}} Program
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
  * @typedef {{address: string, balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
  * @typedef {import("./terms.js").Terms} Terms

@@ -9,22 +9,23 @@ import { card, el, hashLink, link, table } from "./dom.js";
  */
 
 /**
- * A value as source would spell it, with 32 bytes as an address.
+ * A value as source would spell it.
  * @param {unknown} value
+ * @param {boolean} hasAddresses whether any 32 bytes in it are taken for one
  * @returns {string}
  */
-function written(value) {
+function written(value, hasAddresses) {
   /** @param {unknown[]} items */
-  const all = (items) => items.map(written).join(", ");
+  const all = (items, between = ", ") => items.map((it) => written(it, hasAddresses)).join(between);
   if (value === null) return "Nil";
   if (typeof value !== "object") return JSON.stringify(value);
   if (Array.isArray(value)) return `[${all(value)}]`;
   const { int, uri, bytes, tuple, set, map } = /** @type {Tagged} */ (value);
   if (bytes !== undefined)
-    return bytes.length === 64 ? formatAddress(bytes) : `"${bytes}".hexToBytes()`;
+    return hasAddresses && bytes.length === 64 ? formatAddress(bytes) : `"${bytes}".hexToBytes()`;
   if (tuple) return `(${all(tuple)}${tuple.length === 1 ? "," : ""})`;
   if (set) return `Set(${all(set)})`;
-  if (map) return `{${map.map((entry) => entry.map(written).join(": ")).join(", ")}}`;
+  if (map) return `{${map.map((entry) => all(entry, ": ")).join(", ")}}`;
   return int ?? `\`${(uri ?? "").replace(/[`\\]/g, "\\$&")}\``;
 }
 
@@ -56,7 +57,7 @@ export function termsCard(terms) {
         ...(terms.arguments ?? []).map((value, i) => [
           "Argument",
           program.parameters[i]?.name,
-          el("code", written(value)),
+          el("code", written(value, !/Wide|Asset|Bytes/.test(program.parameters[i]?.type ?? ""))),
         ]),
         ...signers.map((signer, i) => ["Signer", i === 0 && "deployer", purseLink(signer)]),
         ...purses.map((purse, i) => ["Purse", program.purses[i], purseLink(purse)]),

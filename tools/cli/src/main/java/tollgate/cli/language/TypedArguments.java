@@ -19,7 +19,7 @@ import tollgate.kernel.service.Type.Kind;
 import tollgate.prover.Literals;
 
 /** The arguments of a service or a block, whose types say more than a sort does. */
-final class TypedArguments {
+public final class TypedArguments {
   private static final Pattern HEX = Pattern.compile("(?:\\p{XDigit}{2})*+");
   private static final Pattern LONG_NUMBER = Pattern.compile("-?[1-9]\\d{18,76}");
 
@@ -29,7 +29,7 @@ final class TypedArguments {
 
   private TypedArguments() {}
 
-  static Data parse(String name, Type type, String text, Arguments.Addresses addresses)
+  public static Data parse(String name, Type type, String text, Arguments.Addresses addresses)
       throws IOException {
     Data value =
         type.kind() == Kind.TEXT ? new Data.Text(text) : read(type, text.strip(), addresses);
@@ -39,7 +39,8 @@ final class TypedArguments {
     return value;
   }
 
-  private static Data read(Type type, String text, Arguments.Addresses addresses)
+  /** The value need not fit the type. */
+  public static Data read(Type type, String text, Arguments.Addresses addresses)
       throws IOException {
     Kind kind = type.kind();
     if (kind == Kind.ADDRESS) {

@@ -21,6 +21,7 @@ public final class Commands {
           new Entry("name", NameCommand.class),
           new Entry("terms", TermsCommand.class),
           new Entry("state", StateCommand.class),
+          new Entry("view", ViewCommand.class),
           new Entry("status", StatusCommand.class),
           new Entry("committee", CommitteeCommand.class),
           new Entry("address", AddressCommand.class),

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.cli.Console;
 import tollgate.cli.language.Cautions;
@@ -19,6 +19,7 @@ import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.service.Direct;
 import tollgate.load.workload.Example;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
@@ -103,7 +104,7 @@ final class DeploymentFile {
             "window",
             intent.window(),
             "arguments",
-            arguments(call, Shown::inJson),
+            arguments(call, (value, _) -> Shown.inJson(value)),
             "purses",
             call.parties().purses(),
             "imports",
@@ -170,7 +171,12 @@ final class DeploymentFile {
   static List<String> inputsOf(Call call) {
     Intent intent = call.intent();
     List<String> lines = new ArrayList<>();
-    arguments(call, Shown::of).forEach(each -> lines.add(row("argument", each)));
+    Direct direct = call.program().program().direct();
+    arguments(
+            call,
+            (value, i) ->
+                direct == null ? Shown.of(value) : Shown.of(value, direct.parameters().get(i)))
+        .forEach(each -> lines.add(row("argument", each)));
     for (int i = 0; i < intent.purses().size(); i++) {
       Purse purse = intent.purses().get(i);
       String name = Shown.name(call.program().program().header().purses().get(i));
@@ -199,12 +205,13 @@ final class DeploymentFile {
     return JsonValue.read(file, json -> json.find("deposit").map(JsonValue::nat));
   }
 
-  private static List<String> arguments(Call call, Function<Data, String> notation) {
+  private static List<String> arguments(Call call, BiFunction<Data, Integer, String> notation) {
     List<Header.Parameter> parameters = call.program().program().header().parameters();
     List<Data> values = call.instance().arguments();
     List<String> arguments = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {
-      arguments.add(Shown.name(parameters.get(i).name()) + " = " + notation.apply(values.get(i)));
+      arguments.add(
+          Shown.name(parameters.get(i).name()) + " = " + notation.apply(values.get(i), i));
     }
     return arguments;
   }

@@ -3,6 +3,8 @@ package tollgate.cli.user;
 import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -22,7 +24,6 @@ import tollgate.codec.TextForm;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Shape;
 import tollgate.protocol.Name;
-import tollgate.schema.Interfaces;
 import tollgate.schema.JsonValue;
 
 @Command(
@@ -62,11 +63,10 @@ final class NameCommand implements Action {
               .upgrade()
               .flatMap(id -> RunningContract.find(id, 0, session))
               .map(it -> TermsReport.of(it, session));
-      Map<String, @Nullable Object> json = Interfaces.of(name, found.type(), found.upgrade());
-      json.put("height", answer.json().get("height").nat());
+      Map<String, @Nullable Object> json = new LinkedHashMap<>(answer.json().fields());
       json.putAll(first.toJson());
       json.put("upgradeTerms", upgrade.map(TermsReport::toJson));
-      console.result(json, describe(name, found, first, upgrade));
+      console.result(json, describe(name, answer, first, upgrade));
     }
     return OK;
   }
@@ -78,10 +78,19 @@ final class NameCommand implements Action {
   }
 
   private static String describe(
-      Name name, Published found, TermsReport first, Optional<TermsReport> upgrade) {
+      Name name, Answer answer, TermsReport first, Optional<TermsReport> upgrade) {
+    Published found = answer.published();
     StringJoiner lines = new StringJoiner("\n").add(name.label());
     lines.add(row("publisher", TextForm.ADDRESS.format(name.publisher())));
     found.type().shapes().forEach(shape -> lines.add(row("takes", describe(shape))));
+    answer
+        .json()
+        .find("address")
+        .ifPresent(it -> lines.add(row("address", TextForm.ADDRESS.format(it.hash()))));
+    answer
+        .json()
+        .find("endsAtMs")
+        .ifPresent(it -> lines.add(row("open until", Instant.ofEpochMilli(it.nat()))));
     lines.add(first.rows());
     if (found.type().isUpgradable()) {
       lines.add(row("upgradable", "its publisher can replace its code, and so take what it holds"));

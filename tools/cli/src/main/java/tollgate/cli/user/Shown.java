@@ -1,14 +1,18 @@
 package tollgate.cli.user;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
 import tollgate.kernel.Notation;
+import tollgate.kernel.service.Type;
 
 /** What a stranger wrote, as a signer is shown it: no two values look alike. */
 final class Shown {
@@ -21,6 +25,27 @@ final class Shown {
   /** 32 bytes are shown as an address, which is the form that a signer has to compare with. */
   static String of(Data data) {
     return of(data, true);
+  }
+
+  /**
+   * A service's value, whose type tells an address from a long number, and a stack from a count.
+   */
+  static String of(Data data, Type type) {
+    List<Data> items = data.children();
+    return switch (type.kind()) {
+      case STACK -> of(data) + (type.equals(Type.TOKENS) ? " tokens" : " of its asset");
+      case WIDE ->
+          data instanceof Data.Blob(Bytes bytes)
+              ? new BigInteger(bytes.array()).toString()
+              : of(data);
+      case ASSET, BYTES -> inJson(data);
+      case LIST -> joined("[", items, item -> of(item, type.item()), "]");
+      case TUPLE ->
+          IntStream.range(0, items.size())
+              .mapToObj(i -> of(items.get(i), type.parts().get(i)))
+              .collect(Collectors.joining(", ", "(", ")"));
+      case INT, NAT, BOOL, ADDRESS, TEXT -> of(data);
+    };
   }
 
   /** Between programs, bytes stay hexadecimal. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import tollgate.cli.language.ServiceTerms;
 import tollgate.codec.TextForm;
 import tollgate.protocol.Call;
 import tollgate.prover.SourceCheck;
@@ -29,12 +30,15 @@ record TermsReport(RunningContract contract, Review review) {
 
   String rows() {
     StringJoiner lines = new StringJoiner("\n");
+    Optional.ofNullable(contract.program().program().service())
+        .ifPresent(service -> LiveService.describe(service).forEach(lines::add));
     lines.add(row("deployment", contract.id()));
     lines.add(row("program", contract.program().hash()));
     contract.signers().forEach(it -> lines.add(row("signer", TextForm.ADDRESS.format(it))));
     if (contract.terms().isPresent()) {
       Call call = Call.of(contract.terms().get().intent(), contract.program()).orThrow();
       DeploymentFile.inputsOf(call).forEach(lines::add);
+      ServiceTerms.of(call.instance()).rows(Shown::name).forEach(lines::add);
       lines.add(row("verified", "these terms and the program hash to the deployment's id"));
     } else {
       String unknown = contract.signers().isEmpty() ? "signers and arguments" : "arguments";

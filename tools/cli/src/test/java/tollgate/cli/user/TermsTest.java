@@ -152,6 +152,58 @@ class TermsTest {
   }
 
   @Test
+  void aServiceShowsItsTermsViewsAndCells() throws IOException {
+    deploy("examples/services/auction.rho --arg lot=7 --arg reserve=5 --arg closeAt=4000000000000");
+    deploy("examples/services/bid.rho --arg lot=7 --arg amount=30");
+    String bidder = TextForm.ADDRESS.format(address(0));
+
+    assertThat(desk.run("name dev:0 lot/7").out())
+        .contains(
+            "reserve = 5",
+            "bid(offer: Stack)",
+            "leading(): (Address, Nat)",
+            "open until  2096",
+            "its source proves")
+        .doesNotContain("warning");
+    assertThat(desk.run("view dev:0 lot/7 leading").out()).contains("(" + bidder + ", 30)");
+    assertThat(desk.run("state dev:0 lot/7").out()).contains(bidder, "30 tokens");
+    assertThat(desk.run("view dev:0 lot/7 close --json").errorCode()).isEqualTo("no-member");
+    assertThat(desk.run("view dev:0 lot/7 leading --arg n=1").exitCode()).isEqualTo(2);
+    assertThat(desk.run("state dev:0 lot/7 --channel best").exitCode()).isEqualTo(2);
+
+    Files.copy(Desk.ROOT.resolve("examples/services/auction.rho"), folder.resolve("lot.rho"));
+    deploy(
+        write(
+            """
+            import service lot = "lot/7" from "lot.rho"
+            service "ticker" ends never {
+              view times(n: Wide): Wide { let (_, best) = lot.leading(); return best * n }
+            }"""));
+    assertThat(sourceCheckIn(desk.run("name dev:0 ticker --json").json())).isEqualTo("matches");
+    assertThat(desk.run("view dev:0 ticker times --arg n=-100000000000000000000").out().strip())
+        .isEqualTo("-3000000000000000000000");
+  }
+
+  @Test
+  void aTableIsReadByKeyAndInPages() throws IOException {
+    deploy(
+        write(
+            """
+            service "fares" ends never {
+              table fares: (String<8>, Int) -> Nat
+              on start { fares.put(("a", 1), 10); fares.put(("a", -2), 20); fares.put(("ab", 1), 30) }
+            }"""));
+    String read = "state dev:0 fares --table fares --key \"a\"";
+
+    assertThat(desk.run(read).out().lines().skip(1))
+        .containsExactly("  (\"a\", -2) -> 20", "  (\"a\", 1) -> 10");
+    String cursor = desk.run(read + " --limit 1 --json").json().get("cursor").text();
+    for (String more : List.of(" --cursor " + cursor, " --key 1")) {
+      assertThat(desk.run(read + more).out().lines().skip(1)).containsExactly("  (\"a\", 1) -> 10");
+    }
+  }
+
+  @Test
   void aLiarCanNeitherForgeNorHideTerms() throws IOException {
     Hash id = deploy(ESCROW + " --arg shipment=real --arg carrier=dev:1");
     Hash decoy = deploy(ESCROW + " --arg shipment=decoy --arg carrier=dev:2");

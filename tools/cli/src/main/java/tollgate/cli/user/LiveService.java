@@ -1,0 +1,83 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.row;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import tollgate.cli.Failure;
+import tollgate.client.Published;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Type;
+import tollgate.protocol.Name;
+import tollgate.schema.ServiceAnswer;
+import tollgate.schema.ServiceQuery;
+
+/** A service on a network, with the declarations by which its values are read and shown. */
+record LiveService(Name name, Hash id, Service declared, long minHeight, Session session) {
+  static LiveService find(Name name, long minHeight, Session session) {
+    Published found =
+        Session.await(
+            session.client().borneOut(it -> it.published(name, minHeight), Function.identity()));
+    Service service =
+        found
+            .program()
+            .map(it -> it.program().service())
+            .orElseThrow(
+                () ->
+                    Failure.of(
+                        "no-service",
+                        "that is a plain contract, which has no views, cells or tables"));
+    return new LiveService(name, found.deployment(), service, minHeight, session);
+  }
+
+  ServiceAnswer ask(ServiceQuery query) {
+    ServiceAnswer answer = Session.await(session.client().query(name, query, minHeight));
+    if (!answer.deployment().equals(id)) {
+      throw Failure.of("replaced", "another service has just taken that name. Ask again");
+    }
+    return answer;
+  }
+
+  static <T> T member(String kind, String wanted, List<T> members, Function<T, String> nameOf) {
+    List<String> names = members.stream().map(nameOf).toList();
+    if (!names.contains(wanted)) {
+      String others = names.stream().map(Shown::name).collect(Collectors.joining(", "));
+      throw Failure.of(
+          "no-member",
+          "the service has no %s %s. It has %s"
+              .formatted(kind, wanted, names.isEmpty() ? "none" : others));
+    }
+    return members.get(names.indexOf(wanted));
+  }
+
+  /** A row for each cell, table, method and view. */
+  static List<String> describe(Service service) {
+    List<String> rows = new ArrayList<>();
+    service.cells().forEach(cell -> rows.add(row("cell", describe(cell))));
+    service
+        .tables()
+        .forEach(
+            it ->
+                rows.add(
+                    row("table", Shown.name(it.name()) + ": " + it.key() + " -> " + it.value())));
+    service.published().forEach(it -> rows.add(row(it.isView() ? "view" : "method", describe(it))));
+    return rows;
+  }
+
+  static String describe(Signature method) {
+    return Shown.name(method.name())
+        + method.parameters().stream()
+            .map(LiveService::describe)
+            .collect(Collectors.joining(", ", "(", ")"))
+        + (method.result().equals(Type.UNIT) ? "" : ": " + method.result());
+  }
+
+  private static String describe(Field field) {
+    return Shown.name(field.name()) + ": " + field.type();
+  }
+}

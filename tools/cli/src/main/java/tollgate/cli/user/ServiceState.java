@@ -1,0 +1,105 @@
+package tollgate.cli.user;
+
+import static tollgate.cli.ReceiptText.row;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.cli.language.TypedArguments;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.kernel.Data;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Type;
+import tollgate.schema.DataJson;
+import tollgate.schema.Json;
+import tollgate.schema.ServiceAnswer;
+import tollgate.schema.ServiceQuery;
+
+/** What {@code state} shows of a service: all its cells, or a page of one table. */
+record ServiceState(LiveService service, Console console) {
+  void showCells() {
+    ServiceAnswer answer = service.ask(new ServiceQuery.Cells(List.of()));
+    StringJoiner lines = StateCommand.heading(answer.deployment(), answer.height());
+    Map<Data, Data> values =
+        ((Data.MapOf) answer.value())
+            .entries().stream().collect(Collectors.toMap(Data.Entry::key, Data.Entry::value));
+    Map<String, @Nullable Object> cells = Json.object();
+    for (Field cell : service.declared().cells()) {
+      Data value = Objects.requireNonNull(values.get(new Data.Text(cell.name())));
+      cells.put(cell.name(), DataJson.of(value));
+      lines.add(row(Shown.name(cell.name()), Shown.of(value, cell.type())));
+    }
+    List<String> tables = service.declared().tables().stream().map(Service.Table::name).toList();
+    tables.forEach(table -> lines.add("For a table's rows, add: --table " + Shown.name(table)));
+    console.result(
+        Json.object(
+            "height",
+            answer.height(),
+            "deployment",
+            answer.deployment(),
+            "cells",
+            cells,
+            "tables",
+            tables),
+        lines.toString());
+  }
+
+  /** {@code key} has the text of each of a key's first fields. */
+  void showRows(String name, List<String> key, Optional<String> cursor, int limit)
+      throws IOException {
+    Service.Table table =
+        LiveService.member("table", name, service.declared().tables(), Service.Table::name);
+    Optional<Data> after = cursor.map(it -> Decoder.whole(Bytes.fromHex(it).array(), Data::read));
+    ServiceAnswer answer =
+        service.ask(new ServiceQuery.Rows(name, fieldsOf(key, table.key()), after, limit));
+    StringJoiner lines = StateCommand.heading(answer.deployment(), answer.height());
+    List<List<Data>> rows = answer.value().children().stream().map(Data::children).toList();
+    for (List<Data> row : rows) {
+      lines.add(
+          "  "
+              + Shown.of(row.getFirst(), table.key())
+              + " -> "
+              + Shown.of(row.getLast(), table.value()));
+    }
+    Optional<String> next =
+        answer.more() ? Optional.of(cursorAt(rows.getLast().getFirst())) : Optional.empty();
+    next.ifPresent(it -> lines.add(StateCommand.MORE + it));
+    console.result(
+        Json.object(
+            "height", answer.height(),
+            "deployment", answer.deployment(),
+            "rows", Json.each(rows, row -> Json.each(row, DataJson::of)),
+            "cursor", next),
+        lines.toString());
+  }
+
+  private static List<Data> fieldsOf(List<String> texts, Type key) throws IOException {
+    List<Type> types = key.kind() == Type.Kind.TUPLE ? key.parts() : List.of(key);
+    if (texts.size() > types.size()) {
+      throw Failure.usage("give --key at most once for each field of " + key);
+    }
+    List<Data> fields = new ArrayList<>();
+    for (String text : texts) {
+      fields.add(TypedArguments.read(types.get(fields.size()), text, References::address));
+    }
+    return fields;
+  }
+
+  private static String cursorAt(Data key) {
+    Encoder out = new Encoder();
+    key.write(out);
+    return HexFormat.of().formatHex(out.toArray());
+  }
+}
