@@ -5,7 +5,7 @@
 - Found by: a model, from the list of known bugs
 - Test: [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail
 - Exposed: contracts deployed from an earlier release's bytes
-- Meanwhile: prove the source with this release: if it is refused or gets another hash, close the contract and deploy it again
+- Meanwhile: run `tollgate name`: if it warns, close the contract and deploy it again
 
 **How it shows.** As the bugs of callers, pools, direct debits, counts and faults in this folder, in contracts that were deployed before they were mended.
 
@@ -13,3 +13,4 @@
 Any new guess would change contracts that work, and validators do not have the source's word for it.
 
 **What was done.** `deploy` applies the prover's checks to a built program's bytes, so those that they catch are not deployed again by mistake. Rules 5 mend what the machine can: time, keys, and an upgrade's state after a fault.
+`name`, `terms`, and `deploy` of a call apply those checks to the running contract, prove its source again, and warn ([`TermsTest`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java)). The checks that need arguments are skipped for a contract from before rules 6. `sign`, `submit` and the libraries do not warn.

@@ -11,4 +11,4 @@
 
 **Fix.** It also pairs the words after `keeps` with the names that the contract hands to its successor. No cut computes anything else.
 
-**Left.** By reading, the pairing needs a name that the first activation makes outside a branch, and a `keeps` within 2,000 characters of its `upgradable`.
+**Left.** By reading, the pairing needs a `keeps` within 2,000 characters of its `upgradable`.

@@ -22,7 +22,10 @@ class SourceCheckTest {
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         Imports beside = Imports.fromSources(name -> read(file.resolveSibling(name)));
-        assertThat(SourceCheck.of(prove(read(file), beside), Imports.NONE))
+        Imports ledger =
+            Imports.NONE.withPublishers(
+                spec -> Optional.of(prove(read(file.resolveSibling(spec.file())), beside)));
+        assertThat(SourceCheck.of(prove(read(file), beside), ledger))
             .as("%s", file)
             .isEqualTo(SourceCheck.MATCHES);
       }

@@ -28,6 +28,7 @@ import tollgate.schema.ErrorCode;
 import tollgate.schema.Interfaces;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 import tollgate.state.Ledger;
 
