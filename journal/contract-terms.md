@@ -17,7 +17,7 @@ is still stored at the end of its first cut, is paid with the program's deposit,
 
 An auction's intent has 174 bytes, and its deposit goes from 34 units to 35. Each figure is one run in memory, in cuts of 100, by the thread's CPU time on a busy host. The third row was a four-line patch that only wrote the bytes.
 
-On the freight workload, where few deployments stay, no cost to the rate could be told from the noise. RATES
+On the freight workload, where few deployments stay, no cost to the rate could be told from the noise. Over five seeds of `bench ledger --seconds 30`, one thread of a crowded host did 8,400 to 13,700 a second without the record (median 11,435), and 9,800 to 12,000 with it (median 11,354). A state on disk was not measured.
 
 ## The source
 
