@@ -103,7 +103,7 @@ final class Calls {
         method.result());
   }
 
-  Value timer(Node.Timer timer) {
+  Value timer(Node.Timer timer, Fallback fallback) {
     Node.Call call = timer.call();
     Declaration.Method declared = body.globals.methods.declared.get(call.name());
     if (declared == null || call.receiver() != null || call.speaker() != null) {
@@ -115,26 +115,26 @@ final class Calls {
     }
     Methods.Compiled method = body.globals.methods.get(declared, call.at());
     String where = "the timer of line " + timer.at().line();
-    method.effects().refuseCallers(body.errors, where, "Pass the address as an argument.");
-    if (!timer.mayAbort()) {
+    if (body.globals.methods.timed.add(call.name())) {
+      method.effects().refuseCallers(body.errors, where, "Pass the address as an argument.");
+    }
+    if (!timer.mayAbort() && body.globals.methods.timedWithoutTry.add(call.name())) {
       method
           .effects()
           .refuseAborts(
               body.errors, where, " To let it abort, write `try " + call.name() + "(...) at ...`.");
     }
     body.effects.change(timer, "setting a timer");
-    if (body.globals.hasEnd) {
-      body.effects.mayAbort(timer, "a timer that is past the latest end");
-    }
+
     List<Term> arguments = arguments(call, method.type());
-    return Value.statement(
-        new Term.Schedule(
-            Terms.at(timer),
-            method.index(),
-            arguments,
-            body.expect(timer.time(), SourceType.INT),
-            null,
-            null));
+    Term time = body.expect(timer.time(), SourceType.INT);
+    Fallback.Operation operation =
+        otherwise ->
+            new Term.Schedule(Terms.at(timer), method.index(), arguments, time, null, otherwise);
+    return body.globals.hasEnd
+        ? fallback.optional(
+            timer, "a timer that is past the latest end", SourceType.UNIT, operation)
+        : Value.statement(operation.with(null));
   }
 
   private List<Term> arguments(Node.Call call, MethodType method) {

@@ -38,6 +38,10 @@ final class Diagnostics {
   }
 
   <T> Optional<T> attempt(Supplier<T> work) {
+    if (all.size() >= SHOWN_MAX) {
+      rejections++;
+      return Optional.empty();
+    }
     try {
       return Optional.of(work.get());
     } catch (Rejected rejected) {

@@ -36,7 +36,8 @@ final class Expressions {
       case Name it -> body.variables.read(it);
       case Node.Column it -> body.variables.column(it);
       case Node.Unary it -> new Operators(body).unary(it);
-      case Node.Binary _, Node.Index _, Node.Call _ -> fallible(node, new Fallback(body, null));
+      case Node.Binary _, Node.Index _, Node.Call _, Node.Timer _ ->
+          fallible(node, new Fallback(body, null));
       case Node.Else it -> body.branches.attempt(it);
       case Node.If it -> body.branches.conditional(it, use);
       case Node.Each it -> body.branches.loop(it, use);
@@ -46,7 +47,7 @@ final class Expressions {
       case Node.Require it -> body.statements.require(it);
       case Node.Abort it -> body.statements.abort(it);
       case Node.Return it -> body.statements.exit(it);
-      case Node.Timer it -> body.calls.timer(it);
+
       case Node.Bound it ->
           throw Rejected.invalid(
               it.at(),
@@ -61,6 +62,7 @@ final class Expressions {
       case Node.Binary it -> new Operators(body).binary(it, fallback);
       case Node.Index it -> new Operators(body).index(it, fallback);
       case Node.Call it -> body.calls.call(it, fallback);
+      case Node.Timer it -> body.calls.timer(it, fallback);
       default -> value(node, null);
     };
   }

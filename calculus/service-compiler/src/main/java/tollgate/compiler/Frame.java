@@ -99,9 +99,14 @@ final class Frame {
       }
       slots = firstSlot;
       while (stacks.size() > firstStack) {
-        moves.fill(stacks.removeLast());
+        moves.forget(stacks.removeLast());
       }
     }
+  }
+
+  /** The stacks in scope, oldest first. */
+  List<Variable.Single> stacks() {
+    return List.copyOf(stacks);
   }
 
   private void requireRead(int firstSlot) {
@@ -127,6 +132,8 @@ final class Frame {
                   + "` is never paid or kept, so all of it would go back to its home",
               "Write `deposit(%s, address)`, keep it in a cell or a row, or say so with `refund(%<s)`."
                   .formatted(stack.name())));
+    } else {
+      globals.errors.passes(() -> moves.requireSettled(stack, stack.at()));
     }
   }
 }

@@ -26,6 +26,11 @@ final class Methods {
   final Map<String, Declaration.Method> declared = new LinkedHashMap<>();
   final Map<String, Compiled> compiled = new LinkedHashMap<>();
 
+  /** Those whose effects have been held to the rules of timers. */
+  final Set<String> timed = new HashSet<>();
+
+  final Set<String> timedWithoutTry = new HashSet<>();
+
   private final Globals globals;
   private final Set<String> begun = new HashSet<>();
   private final List<String> open = new ArrayList<>();

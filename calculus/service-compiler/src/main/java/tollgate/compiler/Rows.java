@@ -21,6 +21,11 @@ final class Rows {
     this.fallback = fallback;
   }
 
+  static boolean isTaking(Term term) {
+    return (term instanceof Term.Lookup one && one.mode() == Term.Lookup.Mode.TAKE)
+        || (term instanceof Term.Scan first && first.mode() == Term.Scan.Mode.TAKE_FIRST);
+  }
+
   Value compile() {
     if (List.of("put", "remove", "take", "takeFirst").contains(call.name())) {
       body.effects.change(call, "`" + call.name() + "`");

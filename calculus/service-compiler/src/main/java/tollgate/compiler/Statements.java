@@ -19,6 +19,9 @@ final class Statements {
 
   private final Body body;
 
+  /** After an error in the routine, some of its moves are unknown. */
+  private int rejectionsBefore;
+
   Statements(Body body) {
     this.body = body;
   }
@@ -27,7 +30,7 @@ final class Statements {
   Term routine(Map<Name, SourceType> parameters, Node.Block block) {
     SourceType result = body.result;
     boolean hasResult = result != null && !result.isUnit();
-    int rejections = body.errors.rejections();
+    rejectionsBefore = body.errors.rejections();
     Value value =
         body.frame.scoped(
             () -> {
@@ -40,7 +43,7 @@ final class Statements {
               return sequence(result == null || hasResult ? returning(block) : block, Use.NONE);
             });
     boolean givesValue = hasResult || body.returned.stream().anyMatch(it -> !it.isUnit());
-    if (givesValue && !value.exits() && body.errors.rejections() == rejections) {
+    if (givesValue && !value.exits() && body.errors.rejections() == rejectionsBefore) {
       body.errors.report(
           Rejected.type(
               block.at(),
@@ -131,9 +134,7 @@ final class Statements {
               .assumed()
               .get(it.method())
               .isView();
-      case Term.Lookup it -> it.mode() == Term.Lookup.Mode.TAKE;
-      case Term.Scan it -> it.mode() == Term.Scan.Mode.TAKE_FIRST;
-      default -> false;
+      default -> Rows.isTaking(term);
     };
   }
 
@@ -154,12 +155,18 @@ final class Statements {
 
   Value abort(Node.Abort abort) {
     body.effects.mayAbort(abort, "`abort`");
+    body.frame.moves.abort();
     return Value.exit(
         new Term.Abort(Terms.at(abort), body.expect(abort.reason(), SourceType.ANY_TEXT)));
   }
 
   Value exit(Node.Return exit) {
     Term result = body.errors.attempt(() -> result(exit)).orElse(Term.UNIT);
+    if (body.errors.rejections() == rejectionsBefore) {
+      body.frame
+          .stacks()
+          .forEach(it -> body.errors.passes(() -> body.frame.moves.requireSettled(it, exit.at())));
+    }
     return Value.exit(new Term.Return(Terms.at(exit), result));
   }
 

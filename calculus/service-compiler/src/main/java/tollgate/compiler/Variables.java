@@ -152,7 +152,11 @@ final class Variables {
         !let.isVariable()
             ? Variable.Access.CONSTANT
             : stated == null ? Variable.Access.INFERRED : Variable.Access.DECLARED;
+    int older = body.frame.stacks().size();
     Binder binder = bind(let.pattern(), type, access);
+    if (Rows.isTaking(value.term())) {
+      body.frame.stacks().stream().skip(older).forEach(body.frame.moves::takenFromRow);
+    }
     Variable variable = find(let.pattern());
     if (!let.isVariable() && variable != null && value.formula() != null) {
       body.frame.formulas.put(variable, value.formula());

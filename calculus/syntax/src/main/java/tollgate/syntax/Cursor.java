@@ -41,8 +41,8 @@ public final class Cursor {
     return index == 0 || peek(-1).at().line() < here().line();
   }
 
-  /** Goes back to a token, to read on from there after an error. */
-  public void rewind(Position to) {
+  /** Goes to a token, to read on from there after an error. */
+  public void moveTo(Position to) {
     index = to.token();
   }
 

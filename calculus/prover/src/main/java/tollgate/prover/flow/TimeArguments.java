@@ -17,6 +17,7 @@ import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
 import tollgate.prover.draft.Disassembly;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
@@ -28,7 +29,7 @@ public final class TimeArguments {
   private static final long DECADE_MS = 3_652L * 86_400_000;
 
   /** A literal this large may itself be the time to which a parameter is added. */
-  private static final long DURATION_MS_MAX = 3 * DECADE_MS;
+  static final long DURATION_MS_MAX = 3 * DECADE_MS;
 
   private static final Set<Op> COMPARISONS =
       Set.of(Op.LESS, Op.LESS_OR_EQUAL, Op.GREATER, Op.GREATER_OR_EQUAL);
@@ -53,12 +54,19 @@ public final class TimeArguments {
 
   public static List<Use> usesIn(VerifiedProgram program) {
     Flow flow = Flow.of(new Disassembly(program).draft());
-    return List.copyOf(new TimeArguments(flow, Routes.ofBuilt(flow)).uses);
+    return usesIn(program, flow, Routes.ofBuilt(flow));
+  }
+
+  private static List<Use> usesIn(VerifiedProgram program, Flow flow, Routes routes) {
+    Direct code = program.program().direct();
+    return code == null
+        ? List.copyOf(new TimeArguments(flow, routes).uses)
+        : ServiceTimes.usesIn(program.program().header(), code);
   }
 
   static void check(Flow flow, Routes routes, Instance deployment, long nowMs) {
     List<Data> arguments = deployment.arguments();
-    for (Use use : new TimeArguments(flow, routes).uses) {
+    for (Use use : usesIn(deployment.program(), flow, routes)) {
       int latest =
           Collections.max(use.parameters(), Comparator.comparingLong(i -> msOf(arguments.get(i))));
       long timeMs = msOf(arguments.get(latest));

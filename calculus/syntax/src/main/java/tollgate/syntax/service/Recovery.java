@@ -1,8 +1,10 @@
 package tollgate.syntax.service;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import tollgate.syntax.Cursor;
@@ -21,6 +23,9 @@ final class Recovery {
 
   private final Cursor cursor;
   private final Set<Integer> lines = new HashSet<>();
+
+  /** Where each part that has been read ends, so that no error around it reads it again. */
+  private final Map<Position, Position> ends = new HashMap<>();
 
   Recovery(Cursor cursor) {
     this.cursor = cursor;
@@ -63,9 +68,11 @@ final class Recovery {
     } catch (SyntaxException error) {
       report(error);
       int reached = Math.max(cursor.here().token(), start.token() + 1);
-      cursor.rewind(start);
+      cursor.moveTo(start);
       skip(reached, start.column(), canStart);
       return false;
+    } finally {
+      ends.put(start, cursor.here());
     }
   }
 
@@ -80,6 +87,11 @@ final class Recovery {
               || (braces <= 0 && cursor.at("}"))
               || (isOutside && canStart.getAsBoolean()))) {
         return;
+      }
+      Position end = ends.get(cursor.here());
+      if (end != null && end.token() > cursor.here().token()) {
+        cursor.moveTo(end);
+        continue;
       }
       Token token = cursor.next();
       braces += token.is("{") ? 1 : token.is("}") ? -1 : 0;

@@ -97,7 +97,7 @@ final class StatementParser {
     boolean mayAbort = cursor.accept("try");
     Node value = values.expression();
     if (value instanceof Node.Call call && !cursor.startsLine() && cursor.acceptWord("at")) {
-      return new Node.Timer(first.at(), call, values.operand(), mayAbort);
+      return values.withFallback(new Node.Timer(first.at(), call, values.operand(), mayAbort));
     }
     if (mayAbort) {
       throw new SyntaxException(

@@ -53,7 +53,7 @@ final class ValueParser {
     return cursor.nested(() -> binary(0));
   }
 
-  private Node withFallback(Node attempt) {
+  Node withFallback(Node attempt) {
     Position at = cursor.here();
     if (!cursor.accept("else")) {
       return attempt;

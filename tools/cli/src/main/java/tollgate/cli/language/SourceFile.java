@@ -41,9 +41,13 @@ public record SourceFile(Path path, String text) {
     Imports imports = options.imports().withSources(this::sibling);
     return switch (Prover.prove(text, options.withImports(imports))) {
       case Proof proof -> proof;
-      case Unproved why ->
-          throw Failure.ofAll(
-              Stream.concat(Stream.of(why), why.others().stream()).map(this::failure).toList());
+      case Unproved why -> {
+        List<String> lines = lines();
+        throw Failure.ofAll(
+            Stream.concat(Stream.of(why), why.others().stream())
+                .map(it -> failure(it, lines))
+                .toList());
+      }
     };
   }
 
@@ -61,18 +65,18 @@ public record SourceFile(Path path, String text) {
     return text.lines().toList();
   }
 
-  private Failure failure(Unproved why) {
+  private Failure failure(Unproved why, List<String> lines) {
     Failure failure = Failure.of(why.code(), why.message()).at(path, why.line(), why.column());
-    if (why.line() <= lines().size()) {
-      failure.explained(excerpt(why.line(), why.column()));
+    if (why.line() <= lines.size()) {
+      failure.explained(excerpt(lines, why.line(), why.column()));
     }
     return why.advice().isEmpty()
         ? failure
         : failure.with("advice", why.advice()).explained(why.advice());
   }
 
-  private String excerpt(int line, int column) {
-    int[] points = lines().get(line - 1).replace('\t', ' ').codePoints().toArray();
+  private static String excerpt(List<String> lines, int line, int column) {
+    int[] points = lines.get(line - 1).replace('\t', ' ').codePoints().toArray();
     int from = Math.clamp(column - EXCERPT_COLUMNS_MAX * 3 / 4, 0, points.length);
     String part = new String(points, from, Math.min(points.length - from, EXCERPT_COLUMNS_MAX));
     String indent = " ".repeat(Math.max(0, column - 1 - from));

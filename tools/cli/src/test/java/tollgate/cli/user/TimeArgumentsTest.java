@@ -36,7 +36,12 @@ class TimeArgumentsTest {
         "a!() at t * 1000; seconds; false",
         "a!(now() < t); seconds; true",
         "a!(now() < t); yesterday; false",
-        "a!(t); seconds; false"
+        "a!(t); seconds; false",
+        "service \"s\" ends by t to p {}; seconds; true",
+        "service \"s\" ends by t + grace to p {}; seconds; true",
+        "service \"s\" ends by t to p {}; tomorrow; false",
+        "atomic { require now() < t }; seconds; true",
+        "atomic { now() + t }; seconds; false"
       })
   void deployRefusesOnlyWhatCannotBeMeant(String body, String given, boolean isRefused)
       throws IOException {
@@ -53,7 +58,11 @@ class TimeArgumentsTest {
     Desk desk = new Desk(folder);
     Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
     Files.writeString(
-        folder.resolve("it.rho"), "param grace: Int, t: Int\nnew a, b in { " + body + " }");
+        folder.resolve("it.rho"),
+        "param grace: Int, t: Int\n"
+            + (body.matches("(service|atomic) .*")
+                ? "purse p\n" + body
+                : "new a, b in { " + body + " }"));
     Call call = desk.run("deploy it.rho --json --out out.json --arg grace=9 --arg t=" + time);
     assertThat(call.exitCode() == 0 ? "signed" : call.errorCode())
         .isEqualTo(isRefused ? "bad-time" : "signed");
