@@ -41,4 +41,16 @@ An import from a file first assumed its methods' costs from before pricing, whic
 
 ## Measured
 
-MEASURED
+`tollgate prove`, whole command, three runs on 8 cores of a busy host:
+
+| Source | Seconds |
+|---|---|
+| The auction, 0.9 KB | 0.6 to 0.7 |
+| 60 methods, 41 KB | 0.7 to 0.8 |
+| 1 MB, refused as too large | 2.0 to 2.3 |
+| 1 MB with an error in every line, or nested past the limit | 1.4 to 2.3 |
+| 30,000 timers of a method with 30,000 `require`s | 1.0 to 1.1. It was over 20 while each timer listed its method's faults again |
+| 1 MB inside 120 nested statements that each end wrongly | 1.6 to 2.0. It was 4.4 to 4.8 while each error skipped its text again |
+
+`FuzzTest` ran 300,000 mutants on each of two more seeds, 77 and 4242. None crashed the compiler, and the checker refused none but for size.
+
