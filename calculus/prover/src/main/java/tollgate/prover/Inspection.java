@@ -3,17 +3,24 @@ package tollgate.prover;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.Map;
+import tollgate.kernel.Data;
+import tollgate.prover.check.Conditions;
+import tollgate.prover.check.ConditionSearch;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.prover.check.Checks;
+import tollgate.prover.check.Subject;
+import tollgate.prover.check.TimeArguments;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Places;
-import tollgate.prover.flow.Audit;
 import tollgate.prover.flow.Handouts;
 import tollgate.prover.flow.Lockups;
-import tollgate.prover.flow.TimeArguments;
 
 /** What a signer should know of a program, read from its bytes and not from its source. */
 public final class Inspection {
@@ -53,28 +60,49 @@ public final class Inspection {
    */
   public static Optional<Unproved> objectionToBuilt(
       VerifiedProgram program, List<VerifiedProgram> imported) {
-    return objection(() -> Audit.checkBuilt(program, imported));
+    return objection(() -> Subject.built(program, imported));
   }
 
   /** Why a program should not be deployed with these arguments, given the tokens and the time. */
   public static Optional<Unproved> objectionToArguments(
       Instance deployment, LongSupplier supply, long nowMs) {
-    return objection(() -> Audit.checkArguments(deployment, supply, nowMs));
+    return objection(() -> Subject.withArguments(deployment, supply, nowMs));
   }
 
   /** Why it should not be deployed with its imports pinned to these deployments, in order. */
   public static Optional<Unproved> objectionToPins(VerifiedProgram program, List<Hash> pins) {
-    return objection(() -> Audit.checkPins(program, pins));
+    return Set.copyOf(pins).size() == pins.size()
+        ? Optional.empty()
+        : objection(() -> Subject.pinned(program, pins));
   }
 
-  private static Optional<Unproved> objection(Runnable check) {
+  private static Optional<Unproved> objection(Supplier<Subject> subject) {
     return DeepStack.call(
         () -> {
           try {
-            check.run();
+            Checks.apply(subject.get());
             return Optional.empty();
           } catch (Objection e) {
             return Optional.of(Prover.unproved(e, Places.NONE));
+          }
+        });
+  }
+
+  /** The conditions that were found, or why the program fails the checks. */
+  public record Clearance(Conditions conditions, Optional<Unproved> objection) {}
+
+  /** Ranges of arguments, around any that are given, with which it passes every check. */
+  public static Clearance clearance(
+      VerifiedProgram program, Map<String, Data> given, long supply, long nowMs) {
+    return DeepStack.call(
+        () -> {
+          try {
+            Checks.apply(Subject.built(program, List.of()));
+            return new Clearance(
+                ConditionSearch.around(program, given, supply, nowMs), Optional.empty());
+          } catch (Objection e) {
+            return new Clearance(
+                new Conditions(Map.of(), List.of()), Optional.of(Prover.unproved(e, Places.NONE)));
           }
         });
   }

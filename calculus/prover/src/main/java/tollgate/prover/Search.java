@@ -5,6 +5,7 @@ import static tollgate.prover.toll.Tactic.PRODUCTS;
 import static tollgate.prover.toll.Tactic.STATE_AT_ITS_LIMIT;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,27 +26,22 @@ import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.Verdict;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.prover.check.Checks;
+import tollgate.prover.check.Publisher;
+import tollgate.prover.check.Publishers;
+import tollgate.prover.check.Subject;
 import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Places;
-import tollgate.prover.flow.Absences;
 import tollgate.prover.flow.Balances;
 import tollgate.prover.flow.Boxes;
-import tollgate.prover.flow.CallerFaults;
 import tollgate.prover.flow.CallerFields;
-import tollgate.prover.flow.CertainFaults;
 import tollgate.prover.flow.Declines;
-import tollgate.prover.flow.Deputies;
 import tollgate.prover.flow.Flow;
-import tollgate.prover.flow.Handovers;
-import tollgate.prover.flow.LostCallers;
-import tollgate.prover.flow.PooledRefunds;
-import tollgate.prover.flow.Publishers;
 import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
 import tollgate.prover.flow.Sorts;
 import tollgate.prover.flow.StatedSorts;
-import tollgate.prover.flow.TakenItems;
 import tollgate.prover.lower.Lowering;
 import tollgate.prover.lower.Rewrites;
 import tollgate.prover.toll.Tactic;
@@ -106,16 +102,16 @@ final class Search {
     Declines.check(found.flow(), found.routes(), options.allowsFaults());
     if (!options.allowsFaults()) {
       Tolls.Solution solution = found.solution();
-      LostCallers.check(written);
-      Publishers publishers = (name, test) -> linker.publisher(name).map(test::test).orElse(true);
-      PooledRefunds.check(found.flow(), found.routes(), publishers);
-      TakenItems.check(found.flow(), found.routes());
+      Map<Integer, Optional<Publisher>> known = new HashMap<>();
+      Publishers publishers =
+          (name, test) ->
+              known
+                  .computeIfAbsent(name, it -> linker.publisher(it).map(Publisher::new))
+                  .map(test::test)
+                  .orElse(true);
       IntFunction<ChannelType> imports = it -> Objects.requireNonNull(linker.types.get(it));
-      CertainFaults.check(found.flow(), found.routes(), solution::shape, imports);
-      CallerFaults.check(found.flow(), found.routes(), solution::shape, imports, publishers);
-      Absences.check(found.flow(), found.routes(), publishers);
-      Handovers.check(found.flow(), found.routes(), solution::shape, imports, publishers);
-      Deputies.check(found.flow(), found.routes(), imports, publishers);
+      Checks.apply(
+          new Subject(written, found.flow(), found.routes(), solution::shape, imports, publishers));
       found.routes().strangers().check(solution::shape, solution::cost);
     }
     return found.proof();

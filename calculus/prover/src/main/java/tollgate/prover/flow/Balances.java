@@ -44,7 +44,7 @@ public final class Balances {
   /** The look-ups that each split's activation may have made by then, in order. */
   private final IdentityHashMap<Proc.Split, List<Expr.Apply>> lookUps = new IdentityHashMap<>();
 
-  Balances(Flow flow, Routes routes) {
+  public Balances(Flow flow, Routes routes) {
     this.flow = flow;
     this.routes = routes;
     this.entries = new Books(flow, routes);
@@ -89,7 +89,7 @@ public final class Balances {
   }
 
   /** The variable that holds a receive's caller, if it asks for that and has no other payer. */
-  @Nullable Expr callerOf(Proc.Receive receive) {
+  public @Nullable Expr callerOf(Proc.Receive receive) {
     List<Expr> found = new ArrayList<>();
     Terms.forEachInActivation(
         receive.body().proc(),
@@ -103,11 +103,11 @@ public final class Balances {
     return found.isEmpty() || !hasOneSender ? null : found.getFirst();
   }
 
-  boolean mayRunShort(Proc.Split split) {
+  public boolean mayRunShort(Proc.Split split) {
     return entries.mayRunShort(split);
   }
 
-  boolean tellWhose(Proc.Split split) {
+  public boolean tellWhose(Proc.Split split) {
     return isKeptInStep(split) && findsTheBooks(split);
   }
 

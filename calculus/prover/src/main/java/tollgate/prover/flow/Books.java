@@ -24,7 +24,7 @@ import tollgate.prover.flow.Origins.Site;
  * party has. A payout within such an entry touches no one else's tokens. One that may be more takes
  * what the other entries leave spare, and the machine reads each of those as a number of tokens.
  */
-final class Books {
+public final class Books {
   /**
    * A {@code set} or a {@code delete} that goes with a payment into the pool, or with a split of
    * it.
@@ -55,7 +55,7 @@ final class Books {
   private final Numbers numbers;
   private final Map<Expr, Column> columns = new HashMap<>();
 
-  Books(Flow flow, Routes routes) {
+  public Books(Flow flow, Routes routes) {
     this.flow = flow;
     this.nesting = flow.nesting();
     this.numbers = new Numbers(flow, new Origins(flow, routes));
@@ -84,7 +84,7 @@ final class Books {
   }
 
   /** False if a split's amount is known not to exceed its stack's count. */
-  boolean mayRunShort(Proc.Split split) {
+  public boolean mayRunShort(Proc.Split split) {
     return ceilings(split).stream()
         .map(this::scaled)
         .noneMatch(it -> it.factor() <= 1 && counts(it.base(), nesting.resolve(split.stack())));

@@ -157,7 +157,7 @@ public final class CallerFields {
    * The index of a join's published name, if it uses only an outer receive's caller. Release 0.3.0
    * built such joins by mistake, and the machine corrects them unless that name comes first.
    */
-  static int lateBind(Proc proc, Flow flow) {
+  public static int lateBind(Proc proc, Flow flow) {
     if (!(proc instanceof Proc.Receive join)
         || join.binds().size() == 1
         || CallerPaths.readIn(join) != null) {

@@ -19,7 +19,7 @@ import tollgate.prover.draft.Terms;
  * receives that other deployments call.
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-final class CallerPaths {
+public final class CallerPaths {
   /** Where a receive gets its caller. */
   sealed interface Source {}
 
@@ -30,7 +30,7 @@ final class CallerPaths {
   record Forwarded(int variable) implements Source {}
 
   /** With the message on one of its private names. */
-  record Carried(Proc.Bind bind) implements Source {
+  public record Carried(Proc.Bind bind) implements Source {
     boolean isOn(Proc.Bind other) {
       return bind == other;
     }
@@ -40,25 +40,25 @@ final class CallerPaths {
   record Kept() implements Source {}
 
   /** Several of its messages may be calls. */
-  record Unclear(List<Proc.Bind> binds) implements Source {}
+  public record Unclear(List<Proc.Bind> binds) implements Source {}
 
   final Flow flow;
-  final Routes routes;
+  public final Routes routes;
   final Nesting nesting;
-  final Triggers triggers;
+  public final Triggers triggers;
 
   /** The receives whose callers are needed, in the order in which they were found. */
-  final List<Proc.Receive> needed = new ArrayList<>();
+  public final List<Proc.Receive> needed = new ArrayList<>();
 
   /** The routes whose messages must say whom they are from. */
-  final Set<Route> carrying = new LinkedHashSet<>();
+  public final Set<Route> carrying = new LinkedHashSet<>();
 
   /** The program's own sends to receives that ask the machine. */
-  final List<Proc.Send> ownCalls = new ArrayList<>();
+  public final List<Proc.Send> ownCalls = new ArrayList<>();
 
   private final IdentityHashMap<Proc.Receive, Source> sources = new IdentityHashMap<>();
 
-  CallerPaths(Flow flow) {
+  public CallerPaths(Flow flow) {
     this.flow = flow;
     this.routes = Routes.of(flow, false);
     this.nesting = flow.nesting();
@@ -85,16 +85,16 @@ final class CallerPaths {
     return found.isEmpty() ? null : found.getFirst();
   }
 
-  boolean isNeeded(Proc.Receive receive) {
+  public boolean isNeeded(Proc.Receive receive) {
     return sources.containsKey(receive);
   }
 
-  Source source(Proc.Receive receive) {
+  public Source source(Proc.Receive receive) {
     return Objects.requireNonNull(sources.get(receive));
   }
 
   /** The nearest receive on a published name, or else the nearest contract, or else {@code for}. */
-  Proc.@Nullable Receive anchor(Proc proc) {
+  public Proc.@Nullable Receive anchor(Proc proc) {
     List<Proc.Receive> takers = nesting.takers(proc);
     return takers.stream()
         .filter(this::isEntry)
@@ -105,7 +105,7 @@ final class CallerPaths {
   }
 
   /** Whether it is on a published name, or succeeds a contract that is. */
-  boolean isEntry(Proc.Receive receive) {
+  public boolean isEntry(Proc.Receive receive) {
     return isPublished(receive) || flow.successions().callerOf(receive) != null;
   }
 
@@ -114,7 +114,7 @@ final class CallerPaths {
   }
 
   /** The machine keeps the caller of a receive that asks for it, and sends on its own name. */
-  boolean isRecursion(Proc.Send send) {
+  public boolean isRecursion(Proc.Send send) {
     Proc.Receive anchor = anchor(send);
     return anchor != null
         && flow.isPublishedName(send.channel())
@@ -208,7 +208,7 @@ final class CallerPaths {
   }
 
   /** Whether a receive's caller, or with none the root's, can only be the deployer. */
-  boolean isDeployer(Proc.@Nullable Receive receive) {
+  public boolean isDeployer(Proc.@Nullable Receive receive) {
     return isDeployer(receive, Collections.newSetFromMap(new IdentityHashMap<>()));
   }
 
@@ -224,7 +224,7 @@ final class CallerPaths {
   }
 
   /** The processes that use the caller which a receive has read. */
-  List<Proc> usesOf(Proc.Receive receive) {
+  public List<Proc> usesOf(Proc.Receive receive) {
     Proc.Match read = readIn(receive);
     List<Proc> uses = new ArrayList<>();
     if (read != null) {
@@ -246,7 +246,7 @@ final class CallerPaths {
     return needed.stream().allMatch(this::isPlain);
   }
 
-  boolean isPlain(Proc.Receive receive) {
+  public boolean isPlain(Proc.Receive receive) {
     return switch (source(receive)) {
       case Asked _ ->
           readIn(receive) != null

@@ -23,7 +23,7 @@ import tollgate.prover.draft.Terms;
  * too. A caller's own message is not state: if its contract faults, it just bounces.
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-final class Custody {
+public final class Custody {
   /**
    * What a place in the code answers for.
    *
@@ -32,7 +32,7 @@ final class Custody {
    * @param returned those that this activation sends on, whichever way it goes from here
    * @param local the names made since the call began
    */
-  record Place(Set<Route> held, Set<Route> earlier, Set<Route> returned, Set<Value> local) {
+  public record Place(Set<Route> held, Set<Route> earlier, Set<Route> returned, Set<Value> local) {
     static final Place EMPTY = new Place(Set.of(), Set.of(), Set.of(), Set.of());
 
     Place inner(Set<Route> taken, Set<Route> handed) {
@@ -43,7 +43,7 @@ final class Custody {
       return new Place(all, before, Set.of(), local);
     }
 
-    Set<Route> stillHeld() {
+    public Set<Route> stillHeld() {
       Set<Route> rest = new LinkedHashSet<>(held);
       rest.removeAll(returned);
       return rest;
@@ -65,7 +65,7 @@ final class Custody {
   /** Outside every contract, where a new name outlives all calls. */
   private boolean isAtRoot = true;
 
-  Custody(Flow flow, Routes routes) {
+  public Custody(Flow flow, Routes routes) {
     this.flow = flow;
     this.routes = routes;
     while (hasGrown) {
@@ -74,16 +74,16 @@ final class Custody {
     }
   }
 
-  Place at(Proc proc) {
+  public Place at(Proc proc) {
     return places.getOrDefault(proc, Place.EMPTY);
   }
 
-  boolean isState(Route route) {
+  public boolean isState(Route route) {
     return state.contains(route);
   }
 
   /** Whether each receive is on a name of its own call's. One helper may answer on several. */
-  boolean isAnswer(Route route) {
+  public boolean isAnswer(Route route) {
     return route.listeners.stream()
         .allMatch(
             it ->
@@ -93,7 +93,7 @@ final class Custody {
   }
 
   /** State does, and so does what is only peeked at. */
-  boolean outlastsACall(Route route) {
+  public boolean outlastsACall(Route route) {
     return isState(route) || route.binds().stream().anyMatch(Proc.Bind::peek);
   }
 
@@ -140,7 +140,7 @@ final class Custody {
   }
 
   /** What a process sends whichever way it goes, but for entries beside the one in hand. */
-  List<Proc.Send> sentBy(Proc proc) {
+  public List<Proc.Send> sentBy(Proc proc) {
     if (proc instanceof Proc.Par || proc instanceof Proc.New) {
       return Terms.children(proc).stream().flatMap(it -> sentBy(it).stream()).toList();
     }
@@ -169,13 +169,13 @@ final class Custody {
   }
 
   /** Whether a value is what a bind took in a field. */
-  boolean isAsTaken(Expr sent, Proc.Bind taken, int field) {
+  public boolean isAsTaken(Expr sent, Proc.Bind taken, int field) {
     Expr key = Terms.matched(taken.patterns().get(field));
     return Terms.fieldOf(flow.nesting().resolve(sent), taken) == field
         || (key != null && flow.nesting().isSame(key, sent));
   }
 
-  boolean differ(List<Pattern> keys, List<Expr> sent, boolean countsLiterals) {
+  public boolean differ(List<Pattern> keys, List<Expr> sent, boolean countsLiterals) {
     return IntStream.range(0, Math.min(keys.size(), sent.size()))
         .anyMatch(i -> differs(keys.get(i), sent.get(i), countsLiterals));
   }
@@ -199,11 +199,11 @@ final class Custody {
    * Whether a call has sent a message of its own on a route, to take the older of that and any
    * other. What a fault or a declined debit puts back would come behind the one that is left.
    */
-  boolean hasAStandIn(Proc.Receive receive, Route route) {
+  public boolean hasAStandIn(Proc.Receive receive, Route route) {
     return !standInsFor(receive, route).isEmpty();
   }
 
-  List<Proc.Send> standInsFor(Proc.Receive receive, Route route) {
+  public List<Proc.Send> standInsFor(Proc.Receive receive, Route route) {
     List<Proc.Send> found = new ArrayList<>();
     List<Nesting.Step> around = flow.nesting().around(receive);
     for (Nesting.Step step : around) {

@@ -35,7 +35,7 @@ import tollgate.prover.lower.Constants;
  */
 public final class Flow {
   /** A bind, with its place in the list of all of them. */
-  record Listener(int site, Proc.Receive receive, Proc.Bind bind) {}
+  public record Listener(int site, Proc.Receive receive, Proc.Bind bind) {}
 
   /** Each takes at least 8 bytes, so more could not be encoded. */
   private static final int SITES_MAX = Limits.PROGRAM_BYTES_MAX / 8;
@@ -44,11 +44,11 @@ public final class Flow {
   static final long ALLOWANCE = 100;
 
   final Draft draft;
-  final Trust trust = new Trust(this);
-  final List<Proc> procs = new ArrayList<>();
+  public final Trust trust = new Trust(this);
+  public final List<Proc> procs = new ArrayList<>();
   final List<Proc.Send> sends = new ArrayList<>();
-  final List<Listener> listeners = new ArrayList<>();
-  final Set<Value> published = new HashSet<>();
+  public final List<Listener> listeners = new ArrayList<>();
+  public final Set<Value> published = new HashSet<>();
 
   /** What other deployments may get hold of. */
   final Set<Value> escaped = new LinkedHashSet<>();
@@ -84,8 +84,8 @@ public final class Flow {
     return of(draft, List.of());
   }
 
-  /** The same for one deployment's arguments and the values of its formulas, if there are any. */
-  static Flow of(Draft draft, List<Data> arguments) {
+  /** The same for some deployments' arguments and the values of their formulas. */
+  public static Flow of(Draft draft, List<List<Data>> arguments) {
     Flow flow = new Flow(draft);
     flow.seed(arguments);
     Terms.forEachProc(draft.body(), flow::collect);
@@ -102,17 +102,17 @@ public final class Flow {
     return flow;
   }
 
-  private void seed(List<Data> arguments) {
-    knowsArguments = !arguments.isEmpty();
+  private void seed(List<List<Data>> arguments) {
+    knowsArguments = !arguments.isEmpty() && !draft.inputs().isEmpty();
     for (List<Integer> inputs : List.of(draft.inputs(), draft.purses())) {
       for (int input : inputs) {
-        int parameter = arguments.isEmpty() ? -1 : draft.inputs().indexOf(input);
-        store
-            .variable(input)
-            .add(
-                parameter < 0
-                    ? new Value.Computed(Kind.of(draft.variables().declared(input)))
-                    : new Value.Constant(arguments.get(parameter)));
+        int parameter = knowsArguments ? draft.inputs().indexOf(input) : -1;
+        Set<Value> values = store.variable(input);
+        if (parameter < 0) {
+          values.add(new Value.Computed(Kind.of(draft.variables().declared(input))));
+        } else {
+          arguments.forEach(it -> values.add(new Value.Constant(it.get(parameter))));
+        }
       }
     }
     draft.imports().forEach(each -> escaped.add(name(each.variable())));
@@ -240,7 +240,7 @@ public final class Flow {
     }
   }
 
-  static boolean isFromCaller(Value value) {
+  public static boolean isFromCaller(Value value) {
     return value instanceof Value.Foreign foreign && foreign.origin().isCaller();
   }
 
@@ -251,19 +251,19 @@ public final class Flow {
   }
 
   /** Without the Nil that a map gives for a missing key, unless that is all there is. */
-  static Set<Value> present(Set<Value> values) {
+  public static Set<Value> present(Set<Value> values) {
     Set<Value> rest = new LinkedHashSet<>(values);
     rest.remove(new Value.Constant(Data.NIL));
     return rest.isEmpty() ? values : rest;
   }
 
   /** Whether a channel is told from others by where it came from, and not by its contents. */
-  static boolean hasIdentity(Value channel) {
+  public static boolean hasIdentity(Value channel) {
     return channel.kind() == Kind.NAME || Store.mayBeAnyName(channel);
   }
 
   /** Whether other deployments may both send and listen on a channel. */
-  boolean isShared(Value channel) {
+  public boolean isShared(Value channel) {
     return channel instanceof Value.Name
         ? escaped.contains(channel)
         : channel != Value.Given.PRINTER;
@@ -295,7 +295,7 @@ public final class Flow {
   }
 
   /** Whether a send's fields may match a bind's patterns. */
-  boolean reaches(Proc.Send send, Proc.Bind bind) {
+  public boolean reaches(Proc.Send send, Proc.Bind bind) {
     boolean reaches = send.arguments().size() == bind.patterns().size();
     for (int i = 0; i < bind.patterns().size() && reaches; i++) {
       Pattern pattern = bind.patterns().get(i);
@@ -307,7 +307,7 @@ public final class Flow {
     return reaches;
   }
 
-  Set<Value> values(Expr expr) {
+  public Set<Value> values(Expr expr) {
     return agenda.watch(
         expr instanceof Expr.Var variable
             ? store.variable(variable.slot())
@@ -315,7 +315,7 @@ public final class Flow {
   }
 
   /** The same, for an expression that may be a literal which the draft does not have. */
-  Set<Value> valuesOrLiteral(Expr expr) {
+  public Set<Value> valuesOrLiteral(Expr expr) {
     return expr instanceof Expr.Const(Data literal)
         ? Set.of(new Value.Constant(literal))
         : values(expr);
@@ -331,7 +331,7 @@ public final class Flow {
     return draft;
   }
 
-  Nesting nesting() {
+  public Nesting nesting() {
     if (nesting == null) {
       nesting = new Nesting(draft.body());
     }
@@ -344,25 +344,25 @@ public final class Flow {
   }
 
   /** Whether it publishes a name, or takes over the calls on one. */
-  boolean servesCallers() {
+  public boolean servesCallers() {
     return !published.isEmpty() || !successions().upgraded.isEmpty();
   }
 
-  boolean isImport(int variable) {
+  public boolean isImport(int variable) {
     return draft.imports().stream().anyMatch(it -> it.variable() == variable);
   }
 
-  boolean isBox(Value value) {
+  public boolean isBox(Value value) {
     return value instanceof Value.Name(int variable) && draft.variables().isBox(variable);
   }
 
-  boolean uses(Op op) {
+  public boolean uses(Op op) {
     return procs.stream()
         .flatMap(it -> Terms.parts(it).stream())
         .anyMatch(it -> it instanceof Expr.Apply apply && apply.op() == op);
   }
 
-  Successions successions() {
+  public Successions successions() {
     if (successions == null) {
       successions = new Successions(this);
     }
@@ -427,7 +427,7 @@ public final class Flow {
   }
 
   /** The bind that a value from another deployment came to, if it is known. */
-  @Nullable Listener listenerOf(Value value) {
+  public @Nullable Listener listenerOf(Value value) {
     return value instanceof Value.Foreign foreign && foreign.origin().site() >= 0
         ? listeners.get(foreign.origin().site())
         : null;
@@ -467,17 +467,17 @@ public final class Flow {
   }
 
   /** Whether an expression may be of a kind. Nothing is known of one that never has a value. */
-  boolean mayBe(Expr expr, Kind kind) {
+  public boolean mayBe(Expr expr, Kind kind) {
     return values(expr).isEmpty() || values(expr).stream().anyMatch(it -> it.mayBe(kind));
   }
 
-  boolean isWithin(Expr expr, Kind kind) {
+  public boolean isWithin(Expr expr, Kind kind) {
     return !values(expr).isEmpty()
         && values(expr).stream().allMatch(it -> it.kind().isWithin(kind));
   }
 
   /** Whether a {@code try} would catch a process's fault. */
-  boolean isTried(Proc proc) {
+  public boolean isTried(Proc proc) {
     return tried.contains(proc);
   }
 
@@ -491,11 +491,11 @@ public final class Flow {
   }
 
   /** The values of some expressions, and all that is inside those. */
-  Set<Value> within(List<Expr> exprs) {
+  public Set<Value> within(List<Expr> exprs) {
     return closure(exprs.stream().flatMap(it -> values(it).stream()).toList());
   }
 
-  static Set<Value> closure(Collection<Value> outermost) {
+  public static Set<Value> closure(Collection<Value> outermost) {
     Set<Value> all = new LinkedHashSet<>();
     for (Deque<Value> due = new ArrayDeque<>(outermost); !due.isEmpty(); ) {
       Value value = due.remove();

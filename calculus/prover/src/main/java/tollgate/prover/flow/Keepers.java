@@ -20,7 +20,7 @@ import tollgate.prover.draft.Terms;
  * out of reach. Each is parked whenever its name is made, with no test on the way.
  */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-final class Keepers {
+public final class Keepers {
   private final Flow flow;
   private final Routes routes;
   private final Map<Value, Proc> makers = new HashMap<>();
@@ -28,7 +28,7 @@ final class Keepers {
   /** The root's contracts that anyone can call, and those that they call in turn. */
   private final Set<Proc.Receive> standing = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  Keepers(Flow flow, Routes routes) {
+  public Keepers(Flow flow, Routes routes) {
     this.flow = flow;
     this.routes = routes;
     for (Proc proc : flow.procs) {
@@ -50,12 +50,12 @@ final class Keepers {
     }
   }
 
-  static boolean isContract(Proc.Receive receive) {
+  public static boolean isContract(Proc.Receive receive) {
     return receive.persistent() && receive.binds().size() == 1 && receive.deadline() == null;
   }
 
   /** Whether a contract takes a message as soon as it arrives. */
-  boolean isTakenAtOnce(Proc.Send send) {
+  public boolean isTakenAtOnce(Proc.Send send) {
     Route route = routes.of(send);
     return flow.values(send.channel()).stream()
         .allMatch(
@@ -71,7 +71,7 @@ final class Keepers {
   }
 
   /** Whether a contract could take a route's messages for as long as the program runs. */
-  boolean isKept(Route route) {
+  public boolean isKept(Route route) {
     return route.listeners.stream()
         .filter(it -> isOnItsOneName(it.bind().channel(), route))
         .map(Flow.Listener::receive)
@@ -79,7 +79,7 @@ final class Keepers {
   }
 
   /** The receives that could take any of a route's messages, until they have fired once. */
-  List<Proc.Receive> lastTakers(Route route) {
+  public List<Proc.Receive> lastTakers(Route route) {
     return route.listeners.stream()
         .filter(it -> isOnItsOneName(it.bind().channel(), route) && takesAny(it.bind()))
         .map(Flow.Listener::receive)
@@ -87,7 +87,7 @@ final class Keepers {
         .toList();
   }
 
-  boolean isInAStandingContract(Proc proc) {
+  public boolean isInAStandingContract(Proc proc) {
     return flow.nesting().around(proc).stream().allMatch(it -> it.quote() == null)
         && flow.nesting().takers(proc).stream().anyMatch(standing::contains);
   }

@@ -8,7 +8,7 @@ import tollgate.kernel.Sort;
  * What sort of thing a value is. {@code NAT} is within {@code INT}, and {@code ADDRESS} within
  * {@code BYTES}.
  */
-enum Kind {
+public enum Kind {
   ANY,
   NIL,
   BOOL,
@@ -25,7 +25,7 @@ enum Kind {
   NAME,
   CODE;
 
-  static Kind of(Data data) {
+  public static Kind of(Data data) {
     return switch (data) {
       case Data.Nil _ -> NIL;
       case Data.Bool _ -> BOOL;
@@ -40,13 +40,13 @@ enum Kind {
     };
   }
 
-  static Kind of(Sort sort) {
+  public static Kind of(Sort sort) {
     return sort instanceof Sort.Basic basic && basic != Sort.Basic.STACK
         ? valueOf(basic.name())
         : ANY;
   }
 
-  boolean isWithin(Kind wider) {
+  public boolean isWithin(Kind wider) {
     return wider == ANY || wider == this || wider == widened();
   }
 
@@ -54,11 +54,11 @@ enum Kind {
     return isWithin(other) || other.isWithin(this);
   }
 
-  Kind widened() {
+  public Kind widened() {
     return this == NAT ? INT : this == ADDRESS ? BYTES : this;
   }
 
-  boolean isCollection() {
+  public boolean isCollection() {
     return this == LIST || this == TUPLE || this == SET || this == MAP;
   }
 }

@@ -14,14 +14,14 @@ import tollgate.kernel.Op;
 import tollgate.prover.flow.Origins.Site;
 
 /** What a map can hold under a key, going by the terms that made the map. */
-final class Lookups {
+public final class Lookups {
   /**
    * What a look-up may find.
    *
    * @param isComplete whether the values are all that a caller can bring about
    * @param isAllSeen whether no argument or import adds any either
    */
-  record Found(List<Site> values, boolean mayBeMissing, boolean isComplete, boolean isAllSeen) {}
+  public record Found(List<Site> values, boolean mayBeMissing, boolean isComplete, boolean isAllSeen) {}
 
   private final Flow flow;
 
@@ -39,7 +39,7 @@ final class Lookups {
   }
 
   /** For a {@code get} or a {@code getOrElse}, without its default. */
-  static Found of(Flow flow, Origins origins, Site lookUp) {
+  public static Found of(Flow flow, Origins origins, Site lookUp) {
     Lookups lookups = new Lookups(flow, lookUp.operand(1).expr());
     for (Deque<Site> due = new ArrayDeque<>(List.of(lookUp.operand(0))); !due.isEmpty(); ) {
       origins.of(due.remove()).forEach(map -> lookups.read(map, due));

@@ -16,13 +16,13 @@ import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Origins.Site;
 
 /** What can be shown of a number from the way it was made, and from the tests that it passed. */
-final class Numbers {
+public final class Numbers {
   /** A longer chain of reasons is not followed. */
   private static final int DEPTH_MAX = 64;
 
   private static final int STEPS_MAX = 4096;
 
-  static final Set<Op> ORDERS = Set.of(Op.LESS, Op.LESS_OR_EQUAL, Op.EQUAL);
+  public static final Set<Op> ORDERS = Set.of(Op.LESS, Op.LESS_OR_EQUAL, Op.EQUAL);
 
   private final Flow flow;
   private final Nesting nesting;
@@ -35,7 +35,7 @@ final class Numbers {
   private int depth;
   private int steps;
 
-  Numbers(Flow flow, Origins origins) {
+  public Numbers(Flow flow, Origins origins) {
     this(flow, origins, true);
   }
 
@@ -46,22 +46,22 @@ final class Numbers {
     this.origins = origins;
   }
 
-  boolean isNatural(Site site) {
+  public boolean isNatural(Site site) {
     return isAtLeast(site, 0);
   }
 
   /** The same, where an argument too needs its sort or a test to show that. */
-  boolean isNaturalForAllArguments(Site site) {
+  public boolean isNaturalForAllArguments(Site site) {
     return new Numbers(flow, origins, false).isNatural(site);
   }
 
-  boolean isNotZero(Site site) {
+  public boolean isNotZero(Site site) {
     return isTestedAgainst(site, Op.NOT_EQUAL, new Expr.Const(new Data.Int(0)))
         || isAtLeast(site, 1);
   }
 
   /** The most that tests let a value's length be, if that is within a limit. Otherwise -1. */
-  long mostLength(Site site, long limit) {
+  public long mostLength(Site site, long limit) {
     Expr length = new Expr.Apply(Position.NONE, Op.LENGTH, List.of(site.expr()));
     // A text has no more characters than bytes.
     Expr bytes = new Expr.Apply(Position.NONE, Op.TO_UTF8_BYTES, List.of(site.expr()));
@@ -74,7 +74,7 @@ final class Numbers {
    * keeps the collection short or a set's items few, or the key is fixed. An argument's members
    * count as 0.
    */
-  long mostAdditions(Site adding) {
+  public long mostAdditions(Site adding) {
     Site added = adding.operand(1);
     Op op = flow.op((Expr.Apply) adding.expr());
     long few = op == Op.INSERT ? mostValues(added) : -1;
@@ -134,7 +134,7 @@ final class Numbers {
   }
 
   /** Whether a test has shown that one value is less than another, or at most that. */
-  boolean isBelow(Site low, Predicate<Expr> high, boolean mayBeEqual) {
+  public boolean isBelow(Site low, Predicate<Expr> high, boolean mayBeEqual) {
     return nesting.facts(low.proc()).stream()
         .anyMatch(
             it ->
@@ -144,12 +144,12 @@ final class Numbers {
   }
 
   /** Whether a test against a literal has shown that. */
-  boolean isBelow(Site site, long bound) {
+  public boolean isBelow(Site site, long bound) {
     long most = ceiling(site, bound, it -> nesting.isSame(it, site.expr()));
     return most >= 0 && most < bound;
   }
 
-  boolean isTestedAgainst(Site site, Op op, Expr other) {
+  public boolean isTestedAgainst(Site site, Op op, Expr other) {
     return nesting.facts(site.proc()).stream()
         .anyMatch(
             it ->

@@ -19,19 +19,19 @@ import tollgate.kernel.Sort;
 import tollgate.prover.draft.Terms;
 
 /** Follows a value back through patterns and private messages, to the terms that made it. */
-final class Origins {
+public final class Origins {
   /** An expression, and the process that works it out. */
-  record Site(Expr expr, Proc proc) {
-    Site operand(int index) {
+  public record Site(Expr expr, Proc proc) {
+    public Site operand(int index) {
       return new Site(((Expr.Apply) expr).operands().get(index), proc);
     }
 
     @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-    boolean isSameTerm(Site other) {
+    public boolean isSameTerm(Site other) {
       return expr == other.expr;
     }
 
-    List<Site> operands() {
+    public List<Site> operands() {
       return ((Expr.Apply) expr).operands().stream().map(it -> new Site(it, proc)).toList();
     }
   }
@@ -55,7 +55,7 @@ final class Origins {
 
   private final IdentityHashMap<Expr, List<Site>> behind = new IdentityHashMap<>();
 
-  Origins(Flow flow, Routes routes) {
+  public Origins(Flow flow, Routes routes) {
     this.flow = flow;
     for (Proc proc : flow.procs) {
       if (proc instanceof Proc.Match match) {
@@ -97,17 +97,17 @@ final class Origins {
   }
 
   /** The terms that may have made a value. A variable among them is an input, or is not known. */
-  List<Site> of(Site site) {
+  public List<Site> of(Site site) {
     return of(site, _ -> false);
   }
 
   /** The same, but for the values that pass a test anywhere on their way. */
-  List<Site> of(Site site, Predicate<Site> isSettled) {
+  public List<Site> of(Site site, Predicate<Site> isSettled) {
     return follow(site, isSettled, false);
   }
 
   /** The same, and for what is read from a collection, the terms that made what was put in. */
-  List<Site> behind(Site site) {
+  public List<Site> behind(Site site) {
     return site.expr() instanceof Expr.Var || Part.isRead(site.expr())
         ? behind.computeIfAbsent(site.expr(), _ -> follow(site, _ -> false, true))
         : List.of(site);
@@ -159,7 +159,7 @@ final class Origins {
   }
 
   /** The values that an origin holds some of: its operands, or what a pattern took it from. */
-  List<Site> contentsOf(Site origin) {
+  public List<Site> contentsOf(Site origin) {
     if (origin.expr() instanceof Expr.Var(int variable)) {
       return parts.getOrDefault(variable, List.of()).stream().map(Part::whole).toList();
     }
@@ -178,12 +178,12 @@ final class Origins {
   }
 
   /** Whether the deployment alone gives each value that it may be. */
-  boolean isOneOfFixed(Site site) {
+  public boolean isOneOfFixed(Site site) {
     return of(site).stream().allMatch(it -> flow.trust.isFixed(it.expr()));
   }
 
   /** Whether the deployment alone gives it, or each value that it may have been taken out of. */
-  boolean isGiven(Site site) {
+  public boolean isGiven(Site site) {
     Set<Expr> seen = new HashSet<>();
     for (Deque<Site> due = new ArrayDeque<>(List.of(site)); !due.isEmpty(); ) {
       Expr next = due.remove().expr();
@@ -198,14 +198,14 @@ final class Origins {
   }
 
   /** Whether no call has any bearing on a value, not even by a choice among fixed ones. */
-  boolean isFixed(Site site) {
+  public boolean isFixed(Site site) {
     return isOneOfFixed(site) && of(site).stream().map(Site::expr).distinct().count() <= 1;
   }
 
   /**
    * The terms of some kind that a value was made by, and those that made their operands in turn.
    */
-  List<Site> beneath(List<Site> values, Predicate<Site> isOfKind) {
+  public List<Site> beneath(List<Site> values, Predicate<Site> isOfKind) {
     List<Site> found = new ArrayList<>();
     Set<Expr> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Deque<Site> due = new ArrayDeque<>(values); !due.isEmpty(); ) {

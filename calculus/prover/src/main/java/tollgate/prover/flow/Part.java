@@ -13,7 +13,7 @@ import tollgate.kernel.Pattern;
 import tollgate.prover.flow.Origins.Site;
 
 /** What lies at the end of a path into a term's value, such as a column of a map's entries. */
-record Part(Site whole, List<Step> path) {
+public record Part(Site whole, List<Step> path) {
   sealed interface Step {}
 
   /** Of a list, a tuple or a set. A negative index stands for any. */
@@ -60,7 +60,7 @@ record Part(Site whole, List<Step> path) {
   }
 
   /** Whether a term takes a part out of a collection. */
-  static boolean isRead(Expr term) {
+  public static boolean isRead(Expr term) {
     return term instanceof Expr.Apply(_, Op op, _)
         && (op == Op.GET || op == Op.GET_OR_ELSE || op == Op.NTH);
   }

@@ -11,10 +11,10 @@ import tollgate.kernel.Sort;
 
 /** Sends and receives that may meet, and so must agree on one shape. */
 public final class Route {
-  final List<Proc.Send> sends = new ArrayList<>();
-  final List<Flow.Listener> listeners = new ArrayList<>();
-  final Set<Value> channels = new LinkedHashSet<>();
-  final List<Sort> sorts = new ArrayList<>();
+  public final List<Proc.Send> sends = new ArrayList<>();
+  public final List<Flow.Listener> listeners = new ArrayList<>();
+  public final Set<Value> channels = new LinkedHashSet<>();
+  public final List<Sort> sorts = new ArrayList<>();
 
   /** For each field, whether it holds Ints and perhaps unknown values, but nothing else. */
   final List<Boolean> mayCount = new ArrayList<>();
@@ -73,7 +73,7 @@ public final class Route {
   }
 
   /** Its shape, in a finished program. */
-  Shape builtShape() {
+  public Shape builtShape() {
     return listeners.isEmpty() ? sends.getFirst().shape() : binds().getFirst().shape();
   }
 

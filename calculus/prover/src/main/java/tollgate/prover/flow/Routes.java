@@ -60,7 +60,7 @@ public final class Routes {
   }
 
   /** Those of a finished program, whose fields all have their sorts. */
-  static Routes ofBuilt(Flow flow) {
+  public static Routes ofBuilt(Flow flow) {
     Routes routes = of(flow, false);
     routes.all.forEach(it -> Collections.copy(it.sorts, it.builtShape().fields()));
     Sorts.noteStacks(flow, routes);
@@ -225,11 +225,11 @@ public final class Routes {
     return Objects.requireNonNull(strangers);
   }
 
-  boolean isStack(int variable) {
+  public boolean isStack(int variable) {
     return stacks.get(variable);
   }
 
-  boolean handleTokens() {
+  public boolean handleTokens() {
     return flow.draft.draws().stream().anyMatch(it -> it.amount() != null)
         || all.stream().anyMatch(it -> it.sorts.contains(Sort.Basic.STACK));
   }
@@ -246,7 +246,7 @@ public final class Routes {
     return Objects.requireNonNull(bySite.get(bind));
   }
 
-  List<Route> on(Value channel) {
+  public List<Route> on(Value channel) {
     return byChannel.getOrDefault(channel, List.of());
   }
 

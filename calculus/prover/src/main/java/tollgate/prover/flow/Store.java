@@ -10,7 +10,7 @@ import java.util.Set;
 import tollgate.kernel.Data;
 
 /** The sets of values found so far, which only grow, and how to look inside a value. */
-final class Store {
+public final class Store {
   /** Deeper than this, two collections may be equal. */
   private static final int COMPARISON_DEPTH_MAX = 3;
 
@@ -71,7 +71,7 @@ final class Store {
   }
 
   /** The items of a collection, or a map's values. */
-  static Set<Value> items(Value value) {
+  public static Set<Value> items(Value value) {
     if (value instanceof Value.Constant(Data data)) {
       return constants(
           data instanceof Data.MapOf map
@@ -102,7 +102,7 @@ final class Store {
   }
 
   /** The length of a list or tuple, or -1 if it is not known. */
-  static int length(Value value) {
+  public static int length(Value value) {
     if (value instanceof Value.Collection collection && !collection.positions.isEmpty()) {
       return collection.positions.size();
     }
@@ -169,7 +169,7 @@ final class Store {
     return same;
   }
 
-  static boolean mayBeAnyName(Value value) {
+  public static boolean mayBeAnyName(Value value) {
     return value.kind() == Kind.ANY && !(value instanceof Value.Computed);
   }
 

@@ -20,14 +20,14 @@ import tollgate.prover.draft.Terms;
  * The contracts by which a program succeeds others' upgradable ones. Each is on a name that it
  * offers in the widest message to an import, and gets each call with the caller as a first field.
  */
-final class Successions {
+public final class Successions {
   /** The send by which it asks to succeed an import's contract. */
-  record Request(Proc.Send send, int imported) {}
+  public record Request(Proc.Send send, int imported) {}
 
-  final List<Request> requests = new ArrayList<>();
+  public final List<Request> requests = new ArrayList<>();
 
   /** The imports that are upgraded. */
-  final List<Draft.Import> upgraded = new ArrayList<>();
+  public final List<Draft.Import> upgraded = new ArrayList<>();
 
   private final IdentityHashMap<Proc.Receive, Integer> callers = new IdentityHashMap<>();
 
@@ -37,7 +37,7 @@ final class Successions {
   private final Map<Value, Integer> kept = new HashMap<>();
 
   /** The sends by which its own upgradable contracts hand their names over. */
-  final List<Proc.Send> handovers = new ArrayList<>();
+  public final List<Proc.Send> handovers = new ArrayList<>();
 
   private final Set<Value> offered = new HashSet<>();
 
@@ -78,42 +78,26 @@ final class Successions {
   }
 
   /** The variable that holds a successor's caller, if the receive is one. */
-  @Nullable Integer callerOf(Proc.Receive receive) {
+  public @Nullable Integer callerOf(Proc.Receive receive) {
     return callers.get(receive);
   }
 
   /** Whether its name stands after `keeps`, in a first version or in an upgrade. */
-  boolean isKept(Route route) {
+  public boolean isKept(Route route) {
     return route.channels.stream().anyMatch(it -> kept.containsKey(it) || offered.contains(it));
   }
 
   /** The import whose publisher handed over a route's name, if one did. */
-  @Nullable Integer keeperOf(Route route) {
+  public @Nullable Integer keeperOf(Route route) {
     return route.channels.stream().map(kept::get).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
-  /**
-   * Whether the first version may use a kept route's field for pools, or else for single stacks.
-   */
-  boolean mayKeep(boolean pools, Route route, int field, Publishers publishers) {
-    for (Value name : route.channels) {
-      Integer keeper = kept.get(name);
-      if (keeper != null && name instanceof Value.Foreign handed) {
-        var place = new Handouts.KeptField(handed.origin().field(), route.arity(), field);
-        if (publishers.mayBe(keeper, it -> it.keepsSingleStacks(place) != pools)) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  @Nullable Integer keeperOf(Value name) {
+  public @Nullable Integer keeperOf(Value name) {
     return kept.get(name);
   }
 
   /** The variable of the import that a successor takes the calls of. */
-  int succeeded(Proc.Receive successor) {
+  public int succeeded(Proc.Receive successor) {
     return Objects.requireNonNull(imports.get(successor));
   }
 

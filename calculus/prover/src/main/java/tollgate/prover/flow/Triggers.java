@@ -15,7 +15,7 @@ import tollgate.prover.draft.Nesting;
 
 /** Which code another party can set off, and which of a program's own messages are its state. */
 @SuppressWarnings("ReferenceEquality") // Equal terms in two places are different code.
-final class Triggers {
+public final class Triggers {
   private final Flow flow;
   private final Routes routes;
   private final Nesting nesting;
@@ -30,7 +30,7 @@ final class Triggers {
    *
    * @param vouches whether the code in a branch runs on the program's own authority
    */
-  Triggers(Flow flow, Routes routes, Predicate<Nesting.Step> vouches) {
+  public Triggers(Flow flow, Routes routes, Predicate<Nesting.Step> vouches) {
     this.flow = flow;
     this.routes = routes;
     this.nesting = flow.nesting();
@@ -54,12 +54,12 @@ final class Triggers {
     return setOff.contains(route);
   }
 
-  boolean isForOthers(Proc proc) {
+  public boolean isForOthers(Proc proc) {
     return firstByOthers(proc) != null;
   }
 
   /** The innermost receive or quote around a process by which another party can set it off. */
-  Nesting.@Nullable Step firstByOthers(Proc proc) {
+  public Nesting.@Nullable Step firstByOthers(Proc proc) {
     for (Nesting.Step step : nesting.around(proc)) {
       if (vouches.test(step)) {
         return null;
@@ -73,7 +73,7 @@ final class Triggers {
   }
 
   /** The binds on private names on which others' calls may come. */
-  List<Proc.Bind> privateCalls(Proc.Receive receive) {
+  public List<Proc.Bind> privateCalls(Proc.Receive receive) {
     boolean isContract = receive.persistent() && receive.binds().size() == 1;
     return receive.binds().stream()
         .filter(it -> isClosed(it) && isSentForOthers(routes.of(it)))
@@ -82,14 +82,14 @@ final class Triggers {
   }
 
   /** The binds on which other deployments may call. An answer is no call, nor is kept state. */
-  List<Proc.Bind> outsideCalls(Proc.Receive receive) {
+  public List<Proc.Bind> outsideCalls(Proc.Receive receive) {
     return receive.binds().stream()
         .filter(it -> !isClosed(it) && (receive.persistent() || !isAnswer(it)))
         .filter(it -> flow.successions().keeperOf(routes.of(it)) == null)
         .toList();
   }
 
-  boolean takesOthersMessages(Proc.Receive receive) {
+  public boolean takesOthersMessages(Proc.Receive receive) {
     if (!privateCalls(receive).isEmpty() || !outsideCalls(receive).isEmpty()) {
       return true;
     }
@@ -119,12 +119,12 @@ final class Triggers {
   }
 
   /** Whether a message there sets off a contract, or a repeating join whose state it is not. */
-  boolean isCall(Route route) {
+  public boolean isCall(Route route) {
     return route.receives().stream()
         .anyMatch(it -> Keepers.isContract(it) || (it.persistent() && !isState(route)));
   }
 
-  boolean isState(Route route) {
+  public boolean isState(Route route) {
     return state.computeIfAbsent(
         route,
         _ ->

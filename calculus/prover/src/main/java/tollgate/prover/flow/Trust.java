@@ -11,7 +11,7 @@ import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Terms;
 
 /** What a program has from its own deployment, whom it has checked, and what it gives to anyone. */
-final class Trust {
+public final class Trust {
   private final Flow flow;
   private @Nullable Set<Value> givenToAnyone;
 
@@ -20,7 +20,7 @@ final class Trust {
   }
 
   /** Whether an expression is a receive's caller, as the machine or a message gave it. */
-  boolean isCaller(Expr expr) {
+  public boolean isCaller(Expr expr) {
     return Terms.isCaller(expr)
         || (expr instanceof Expr.Var(int variable)
             && (flow.draft.variables().isCaller(variable)
@@ -28,7 +28,7 @@ final class Trust {
   }
 
   /** Whether an expression is made of nothing but literals and what the deployment gives. */
-  boolean isFixed(Expr expr) {
+  public boolean isFixed(Expr expr) {
     return switch (flow.nesting().resolve(expr)) {
       case Expr.Var(int variable) ->
           flow.draft.inputs().contains(variable) || flow.draft.purses().contains(variable);
@@ -49,12 +49,12 @@ final class Trust {
   }
 
   /** Whether the source lets the code in a branch act in the deployer's name. */
-  boolean speaksForTheDeployer(Nesting.Step step) {
+  public boolean speaksForTheDeployer(Nesting.Step step) {
     return Terms.isAsDeployer(step.around()) || checksItsCaller(step);
   }
 
   /** Whether a branch is taken only for a caller whom the deployment itself has named. */
-  boolean checksItsCaller(Nesting.Step step) {
+  public boolean checksItsCaller(Nesting.Step step) {
     for (Nesting.Fact fact : flow.nesting().facts(step)) {
       boolean isLeft = fact.op() == Op.EQUAL && isCaller(flow.nesting().resolve(fact.left()));
       boolean isRight =
@@ -75,7 +75,7 @@ final class Trust {
   }
 
   /** What is registered, or sent on an open name or to a caller who was not checked. */
-  Set<Value> givenToAnyone() {
+  public Set<Value> givenToAnyone() {
     if (givenToAnyone == null) {
       Set<Value> given = new HashSet<>(flow.registered());
       for (Proc.Send send : flow.sends) {

@@ -10,7 +10,7 @@ import tollgate.kernel.Expr;
 import tollgate.kernel.Proc;
 
 /** Stands for some of the values that a program may handle. Stacks are left out. */
-sealed interface Value {
+public sealed interface Value {
   Kind kind();
 
   /** A quote may turn out to be plain data, unless some part of it does more than name a value. */
@@ -79,13 +79,13 @@ sealed interface Value {
     final Expr.Quote quote;
 
     /** All that its terms mention, which is all that a pattern could take out of it. */
-    final Set<Value> contents = new LinkedHashSet<>();
+    public final Set<Value> contents = new LinkedHashSet<>();
 
     Code(Expr.Quote quote) {
       this.quote = quote;
     }
 
-    boolean isProcess() {
+    public boolean isProcess() {
       return isProcess(quote.body().proc());
     }
 
@@ -108,10 +108,10 @@ sealed interface Value {
     /** The items one by one, if it is a list or tuple written out. Otherwise it is empty. */
     final List<Set<Value>> positions = new ArrayList<>();
 
-    final Set<Value> keys = new LinkedHashSet<>();
+    public final Set<Value> keys = new LinkedHashSet<>();
 
     /** Its items, or a map's values. */
-    final Set<Value> items = new LinkedHashSet<>();
+    public final Set<Value> items = new LinkedHashSet<>();
 
     Collection(Kind kind) {
       this.kind = kind;
