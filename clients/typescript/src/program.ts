@@ -1,5 +1,6 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Decoder, demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
+import { checkConditions } from "./conditions.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
 import { Deployment, type Import, type Window, windowStarting } from "./deployment.js";
 import { readHeader } from "./header.js";
@@ -62,6 +63,7 @@ export class Program {
     private readonly bytes: Uint8Array,
     readonly imports: readonly string[],
     private readonly times: TimeArguments,
+    private readonly conditions: Json | undefined,
   ) {
     const header = readHeader(bytes);
     const sorts = Object.keys(SORTS) as Sort[];
@@ -89,6 +91,7 @@ export class Program {
       json.get("program").base64(),
       imports,
       new TimeArguments(json.find("times")),
+      json.find("conditions"),
     );
   }
 
@@ -99,18 +102,23 @@ export class Program {
     const purses = this.purses.map((name) => this.#purse(name, given, caller));
     const owners = purses.flatMap(({ keys, threshold }) => (threshold === keys.length ? keys : []));
     const imports = declared("import", this.imports, call.imports);
+    const values = this.#arguments(call);
     const intent = {
       networkId: network.networkId,
       epoch: network.epoch,
       ...(call.window ?? windowStarting(Date.now(), call.validForMs ?? LIFETIME_MS)),
       nonce: call.nonce ?? new Decoder(randomBytes(8)).fixed64(),
       program: this.hash,
-      arguments: encodeArguments(this.#arguments(call)),
+      arguments: encodeArguments(values),
       signers: [...new Set([...call.signers.map(publicKeyOf), ...owners])],
       purses,
       imports: this.imports.map((name) => required("import", name, imports)),
     };
     if (!call.allowFaults) this.times.check(call.arguments ?? {}, intent.fromMs);
+    if (!call.allowFaults && this.conditions) {
+      const named = new Map(this.parameters.map(({ name }, i) => [name, values[i] ?? null]));
+      checkConditions(this.conditions, network, named, imports);
+    }
     return call.signers
       .filter((signer) => signer instanceof SigningKey)
       .reduce((draft, key) => draft.signedBy(key), Deployment.unsigned(intent, this.bytes));

@@ -1,20 +1,20 @@
 package tollgate.prover;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.Map;
-import tollgate.kernel.Data;
-import tollgate.prover.check.Conditions;
-import tollgate.prover.check.ConditionSearch;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tollgate.codec.Hash;
+import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.check.Checks;
+import tollgate.prover.check.ConditionSearch;
+import tollgate.prover.check.Conditions;
 import tollgate.prover.check.Subject;
 import tollgate.prover.check.TimeArguments;
 import tollgate.prover.draft.Objection;

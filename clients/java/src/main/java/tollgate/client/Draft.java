@@ -48,6 +48,8 @@ public final class Draft {
   private final List<SigningKey> funders = new ArrayList<>();
   private @Nullable Window window;
   private OptionalLong nonce = OptionalLong.empty();
+  private OptionalLong supply = OptionalLong.empty();
+  private boolean allowsFaults;
 
   public Draft(Domain network, VerifiedProgram program) {
     this.network = network;
@@ -153,7 +155,22 @@ public final class Draft {
     return this;
   }
 
-  /** A deployment with its program attached, signed with the keys at hand. */
+  /**
+   * The network's tokens, as in any checkpoint's {@code supply().genesis()}. Left out, a program's
+   * arithmetic must hold for the most that a network can have.
+   */
+  public Draft supply(long tokens) {
+    supply = OptionalLong.of(tokens);
+    return this;
+  }
+
+  /** Signs what the checks on plain contracts refuse, as {@code deploy --allow-faults} does. */
+  public Draft allowingFaults() {
+    allowsFaults = true;
+    return this;
+  }
+
+  /** A checked deployment with its program attached, signed with the keys at hand. */
   public Deployment build() {
     if (signers.isEmpty()) {
       throw new MalformedException("a deployment needs a signer");
@@ -172,7 +189,10 @@ public final class Draft {
     }
     given("import", importNames(), imports).forEach(builder::importing);
     Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
-    Call.of(intent, program).orThrow();
+    Call call = Call.of(intent, program).orThrow();
+    if (!allowsFaults) {
+      CallChecks.require(call, supply);
+    }
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
     for (SigningKey key : keys) {
       deployment = deployment.signedBy(key);

@@ -40,7 +40,7 @@ final class ArchitectureTest {
       api: validator schema
       node: api
       launch: node
-      client: schema
+      client: schema prover
       load: client hostile prover state
       sim: validator load
       bench: load

@@ -10,13 +10,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import tollgate.kernel.Sort;
-import tollgate.prover.flow.Kind;
-import tollgate.prover.flow.Origins;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Data;
 import tollgate.kernel.Expr;
@@ -24,11 +21,14 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Measure;
 import tollgate.kernel.Op;
 import tollgate.kernel.Proc;
+import tollgate.kernel.Sort;
 import tollgate.kernel.check.Instance;
 import tollgate.prover.draft.Nesting;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Terms;
 import tollgate.prover.flow.Flow;
+import tollgate.prover.flow.Kind;
+import tollgate.prover.flow.Origins;
 import tollgate.prover.flow.Route;
 import tollgate.prover.flow.Routes;
 import tollgate.prover.flow.Value;
@@ -101,8 +101,8 @@ final class ArgumentFaults {
   }
 
   /**
-   * The parameters, by index, for which the ends of a range say nothing of the values between: those
-   * in an index, a computed divisor or a difference, and those whose items or type matter.
+   * The parameters, by index, for which the ends of a range say nothing of the values between:
+   * those in an index, a computed divisor or a difference, and those whose items or type matter.
    */
   Set<Integer> unrangedParameters(List<Data> arguments) {
     Set<Value> given = arguments.stream().map(Value.Constant::new).collect(Collectors.toSet());
@@ -119,7 +119,9 @@ final class ArgumentFaults {
       if (routes.handleTokens() && !flow.nesting().takers(proc).isEmpty()) {
         for (Expr part : Terms.parts(proc)) {
           if (part instanceof Expr.Apply apply && Doubts.ARITHMETIC.contains(apply.op())) {
-            behind.apply(List.of(part)).stream().filter(it -> !isOf(it, List.of(Kind.INT))).forEach(found::add);
+            behind.apply(List.of(part)).stream()
+                .filter(it -> !isOf(it, List.of(Kind.INT)))
+                .forEach(found::add);
           }
           found.addAll(isSure ? behind.apply(pickersIn(part)) : List.of());
         }
@@ -130,12 +132,19 @@ final class ArgumentFaults {
             signed.addAll(isSigned ? List.of(operand) : List.of());
             behind.apply(operand).stream()
                 .filter(it -> !isOf(it, isSigned ? List.of(Kind.INT) : need.kinds()))
-                .filter(_ -> !need.kinds().contains(Kind.BOOL) || !flow.isWithin(need.operand(), Kind.BOOL))
+                .filter(
+                    _ ->
+                        !need.kinds().contains(Kind.BOOL)
+                            || !flow.isWithin(need.operand(), Kind.BOOL))
                 .forEach(found::add);
           }
         }
       }
-      signed.stream().filter(this::isKnown).map(behind).filter(it -> it.size() > 1).forEach(found::addAll);
+      signed.stream()
+          .filter(this::isKnown)
+          .map(behind)
+          .filter(it -> it.size() > 1)
+          .forEach(found::addAll);
     }
     return found;
   }
@@ -144,7 +153,12 @@ final class ArgumentFaults {
     return send.shape().toll().terms().stream()
         .map(Linear.Term::measure)
         .filter(Measure::natural)
-        .map(it -> Stream.of(it.high(), it.low()).filter(field -> field != Measure.NONE).map(send.arguments()::get).toList())
+        .map(
+            it ->
+                Stream.of(it.high(), it.low())
+                    .filter(field -> field != Measure.NONE)
+                    .map(send.arguments()::get)
+                    .toList())
         .toList();
   }
 
@@ -164,7 +178,8 @@ final class ArgumentFaults {
   }
 
   private boolean isKnown(List<Expr> values) {
-    return values.stream().allMatch(it -> flow.trust.isFixed(it) || flow.literals(List.of(it)).size() == 1);
+    return values.stream()
+        .allMatch(it -> flow.trust.isFixed(it) || flow.literals(List.of(it)).size() == 1);
   }
 
   private boolean isOf(int parameter, List<Kind> kinds) {
@@ -181,11 +196,15 @@ final class ArgumentFaults {
                 values.stream().map(it -> new Origins.Site(it, proc)).toList(),
                 it -> !(it.expr() instanceof Expr.Apply apply && COUNTS.contains(apply.op())))
             .stream()
-            .flatMap(it -> it.expr() instanceof Expr.Var(int slot) ? Stream.of(slot) : Stream.empty())
+            .flatMap(
+                it -> it.expr() instanceof Expr.Var(int slot) ? Stream.of(slot) : Stream.empty())
             .filter(flow.draft().inputs()::contains)
             .toList();
     return IntStream.range(0, all.size())
-        .filter(i -> inputs.contains(all.get(i)) || (!all.containsAll(inputs) && isOf(i, List.of(Kind.LIST))))
+        .filter(
+            i ->
+                inputs.contains(all.get(i))
+                    || (!all.containsAll(inputs) && isOf(i, List.of(Kind.LIST))))
         .boxed()
         .toList();
   }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -68,13 +67,16 @@ public final class ConditionSearch {
     for (int i : exact) {
       found.put(
           name(i),
-          given.contains(name(i)) ? new Conditions.Exactly(start.get(i)) : new Conditions.Unchecked());
+          given.contains(name(i))
+              ? new Conditions.Exactly(start.get(i))
+              : new Conditions.Unchecked());
     }
     if (!given.containsAll(found.keySet())) {
       return found;
     }
     check();
-    List<Integer> free = IntStream.range(0, start.size()).filter(i -> !exact.contains(i)).boxed().toList();
+    List<Integer> free =
+        IntStream.range(0, start.size()).filter(i -> !exact.contains(i)).boxed().toList();
     List<Integer> numbers = free.stream().filter(this::isNumber).toList();
     // All together first, so that no one factor takes all the room.
     for (List<Integer> kind : List.of(numbers, free.stream().filter(i -> !isNumber(i)).toList())) {
@@ -138,7 +140,10 @@ public final class ConditionSearch {
   }
 
   private static long doubled(long size, int times) {
-    return BigInteger.valueOf(size).shiftLeft(times).min(BigInteger.valueOf(Long.MAX_VALUE)).longValue();
+    return BigInteger.valueOf(size)
+        .shiftLeft(times)
+        .min(BigInteger.valueOf(Long.MAX_VALUE))
+        .longValue();
   }
 
   /** A certain fault needs a single value: it comes at either end of a range, or at 0. */
@@ -147,12 +152,16 @@ public final class ConditionSearch {
       List<Data> point = new ArrayList<>(start);
       IntStream.range(0, start.size())
           .filter(this::isNumber)
-          .forEach(i -> point.set(i, new Data.Int(Math.clamp(towards, number(least, i), number(most, i)))));
+          .forEach(
+              i ->
+                  point.set(
+                      i, new Data.Int(Math.clamp(towards, number(least, i), number(most, i)))));
       faultsWith(List.of(point)).checkValues(inputs(point));
     }
     ArgumentFaults faults = faultsWith(List.of(least, most));
     boolean takesNone = !faults.entries.exist() && !faults.entries.hasAnswers();
-    long drawn = instantiated(most) instanceof Instance it ? ArgumentFaults.drawnBy(it) : Long.MAX_VALUE;
+    long drawn =
+        instantiated(most) instanceof Instance it ? ArgumentFaults.drawnBy(it) : Long.MAX_VALUE;
     faults.checkRanges(takesNone ? Math.min(drawn, supply) : 0, () -> supply, nowMs);
   }
 
@@ -172,7 +181,8 @@ public final class ConditionSearch {
   }
 
   private Instantiation instantiated(List<Data> arguments) {
-    return program.instantiate(arguments, Collections.nCopies(header.purses().size(), Hash.ZERO), nowMs);
+    return program.instantiate(
+        arguments, Collections.nCopies(header.purses().size(), Hash.ZERO), nowMs);
   }
 
   private List<List<String>> apart() {

@@ -67,7 +67,10 @@ public final class Flow {
   private record Senders(SortedSet<Integer> places) {}
 
   /** The terms that the checks have followed values through: a measure of their work. */
-  long termsFollowed;
+  public long termsFollowed;
+
+  /** Whether its arguments are the ends of ranges, for whose signs no one has answered. */
+  boolean hasRanges;
 
   private boolean knowsArguments;
   private @Nullable Nesting nesting;
@@ -103,6 +106,7 @@ public final class Flow {
   }
 
   private void seed(List<List<Data>> arguments) {
+    hasRanges = arguments.stream().distinct().count() > 1;
     knowsArguments = !arguments.isEmpty() && !draft.inputs().isEmpty();
     for (List<Integer> inputs : List.of(draft.inputs(), draft.purses())) {
       for (int input : inputs) {

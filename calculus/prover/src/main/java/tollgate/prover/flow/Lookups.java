@@ -21,7 +21,8 @@ public final class Lookups {
    * @param isComplete whether the values are all that a caller can bring about
    * @param isAllSeen whether no argument or import adds any either
    */
-  public record Found(List<Site> values, boolean mayBeMissing, boolean isComplete, boolean isAllSeen) {}
+  public record Found(
+      List<Site> values, boolean mayBeMissing, boolean isComplete, boolean isAllSeen) {}
 
   private final Flow flow;
 

@@ -36,7 +36,7 @@ public final class Numbers {
   private int steps;
 
   public Numbers(Flow flow, Origins origins) {
-    this(flow, origins, true);
+    this(flow, origins, !flow.hasRanges);
   }
 
   private Numbers(Flow flow, Origins origins, boolean trustsArguments) {

@@ -61,7 +61,7 @@ public final class Arguments {
         : TypedArguments.addressesIn(value, program.direct().parameters().get(parameter)).toList();
   }
 
-  static Data parse(Program program, int index, String text, Addresses addresses)
+  public static Data parse(Program program, int index, String text, Addresses addresses)
       throws IOException {
     Header.Parameter parameter = program.header().parameters().get(index);
     try {

@@ -70,6 +70,19 @@ final class ArgumentOptions {
     }
   }
 
+  /** Those that are given, by name. */
+  Map<String, Data> values(Program program) throws IOException {
+    Map<String, Data> values = new LinkedHashMap<>();
+    for (int i = 0; i < program.header().parameters().size(); i++) {
+      String name = program.header().parameters().get(i).name();
+      String text = given().get(name);
+      if (text != null) {
+        values.put(name, Arguments.parse(program, i, text, References::address));
+      }
+    }
+    return values;
+  }
+
   /** An Address has been looked at already, as it was read. */
   void showTo(PayableHex hex, Program program, List<Data> values) throws IOException {
     Header header = program.header();

@@ -5,6 +5,8 @@ import static tollgate.cli.ReceiptText.row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -14,6 +16,9 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.kernel.Data;
+import tollgate.prover.Inspection;
+import tollgate.prover.check.Checks;
 import tollgate.schema.Interfaces;
 import tollgate.schema.Json;
 
@@ -47,7 +52,15 @@ final class BuildCommand implements Action {
     try (var _ = target) {
       BuiltProgram built = linking.load(file, target, null);
       linking.fuel.check(built.program().program(), built.markup());
-      Files.writeString(out, Json.toIndentedText(built.toJson()));
+      Map<String, @Nullable Object> contents = built.toJson();
+      if (!linking.proving.allowsFaults) {
+        BuiltConditions conditions = conditionsOf(built);
+        contents.put("conditions", conditions.toJson());
+        conditions
+            .lines()
+            .forEach(it -> console.progress("For TypeScript it is checked for " + it));
+      }
+      Files.writeString(out, Json.toIndentedText(contents));
       Map<String, @Nullable Object> json = Interfaces.of(built.program());
       json.remove("source");
       console.result(
@@ -60,5 +73,20 @@ final class BuildCommand implements Action {
               row("fuel", json.get("fuel") + ", and the unwrapping")));
     }
     return OK;
+  }
+
+  /** A network is asked for its supply only if that matters. */
+  private BuiltConditions conditionsOf(BuiltProgram built) throws IOException {
+    Map<String, Data> given = linking.arguments.values(built.program().program());
+    // To the day, so that building twice gives one file.
+    long nowMs = Instant.now().truncatedTo(ChronoUnit.DAYS).toEpochMilli();
+    var anywhere = Inspection.clearance(built.program(), given, Checks.SUPPLY_MAX, nowMs);
+    if (!target.isGiven()
+        || anywhere.equals(Inspection.clearance(built.program(), given, 1, nowMs))) {
+      return new BuiltConditions(anywhere, null);
+    }
+    return new BuiltConditions(
+        Inspection.clearance(built.program(), given, DeployCommand.supplyOf(target), nowMs),
+        target.network().networkId());
   }
 }

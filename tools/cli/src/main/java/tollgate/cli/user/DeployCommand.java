@@ -86,7 +86,7 @@ final class DeployCommand implements Action {
     return signing.out == null ? TollProbe.imported(deployment, target.session()) : List.of();
   }
 
-  private static long supplyOf(Target target) {
+  static long supplyOf(Target target) {
     try {
       return target.session().supply();
     } catch (Failure unanswered) {

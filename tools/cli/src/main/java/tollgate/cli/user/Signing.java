@@ -131,9 +131,12 @@ final class Signing {
     return party;
   }
 
-  /** It is unsigned until {@link #finish}. */
+  /** It is unsigned until {@link #finish}. A command checks it, with what the network knows. */
   Draft draft(VerifiedProgram program, Party party) throws IOException {
-    Draft draft = new Draft(sending.target.network().domain(), program).window(window(party));
+    Draft draft =
+        new Draft(sending.target.network().domain(), program)
+            .window(window(party))
+            .allowingFaults();
     party.keys().forEach(key -> draft.coSigner(key.publicKey()));
     party.coSigners().forEach(draft::coSigner);
     party.purses().forEach(draft::purse);

@@ -13,6 +13,7 @@ import tollgate.load.workload.Example;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
+import tollgate.prover.Prover;
 
 /** The Java client's drafts, tested here because they need a proved program. */
 class DraftTest {
@@ -41,6 +42,29 @@ class DraftTest {
     assertThat(longest.untilMs() - longest.fromMs()).isEqualTo(Window.LENGTH_MS_MAX);
     assertThatThrownBy(() -> payment().validFor(Duration.ofDays(31)))
         .hasMessageContaining("30 days");
+  }
+
+  @Test
+  void whatDeployWouldRefuseIsNotSigned() {
+    String source =
+        """
+        param rate: Nat, parts: Nat, due: Int
+        new pay, ring, state in { publish pay | state!(()) | ring!() at due |
+          contract pay(@m: Stack) = { for (@pot <- state) { state!(join(pot, m)) } } |
+          for (<- ring & @pot <- state) { emit(count(pot) * rate / parts) | deposit(pot, payer) } }""";
+    Draft draft =
+        new Draft(new Domain(Hash.ZERO, 0), Prover.prove(source).orThrow().program())
+            .signedBy(DevelopmentPurses.key(0))
+            .argument("due", System.currentTimeMillis() + 3_600_000)
+            .argument("rate", 3)
+            .argument("parts", 100);
+    assertThatThrownBy(draft::build).hasMessageContaining("supply()");
+    assertThat(draft.supply(1_000_000_000_000_000L).build().intent().signers()).hasSize(1);
+    assertThatThrownBy(draft.argument("rate", 10_000)::build).hasMessageContaining("overflow");
+    assertThatThrownBy(draft.argument("parts", 0)::build).hasMessageContaining("divides by 0");
+    assertThatThrownBy(draft.argument("due", 1_900_000_000)::build)
+        .hasMessageContaining("bad-time");
+    assertThat(draft.allowingFaults().build().intent().signers()).hasSize(1);
   }
 
   static Draft payment() {
