@@ -29,7 +29,9 @@ function pot(parameters: string, report: string): string {
 }
 
 test("arguments that would lock a pot are not signed", () => {
-  const call = built(pot("rate: Nat, parts: Nat, note: String", "(now() * rate / parts, note, note)"));
+  const call = built(
+    pot("rate: Nat, parts: Nat, note: String", "(now() * rate / parts, note, note)"),
+  );
   const good = { rate: 1_000n, parts: 4n, note: "貨".repeat(9_000) };
   assert.equal(call({ arguments: good }).awaitedSigners.length, 0);
   assert.throws(() => call({ arguments: { ...good, rate: 10n ** 9n } }), /only for rate from 0/);

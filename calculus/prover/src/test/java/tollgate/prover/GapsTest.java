@@ -54,6 +54,9 @@ class GapsTest {
           ROW { PUT } SOON { PUT | GIFT }; Nil; run out
           PEEK { Nil } SOON { PUT | GIFT }; ROW { Nil }; run out
           ROW { keep!(me) } NOW { PUT | GIFT }; Nil; proves
+          for (<- oks & @p <- pot) { deposit(p, me) } SOON { retire() }; oks!() | GIFT; proves
+          for (@true <<- paused) { Nil } SOON { GIFT }; for (_ <- paused) { paused!(true) }; proves
+          for (@true <<- paused) { Nil } SOON { GIFT }; for (_ <- paused) { for (<<- turn) { paused!(true) } }; run out
           ROW { keep!(me) } SOON { ROW { keep!(me) } NOW { PUT | GIFT } }; Nil; proves
           ROW { keep!(me) } SOON { ret!("busy") }; PUT; run out
           for (@who, _ <- rows) { emit(who) } SOON { keep!(me) }; Nil; proves

@@ -34,9 +34,14 @@ final class CallChecks {
   static void require(Call call, OptionalLong supply) {
     var pins = call.intent().imports().stream().map(Import::pin).toList();
     Code code = OF_CODE.computeIfAbsent(call.program(), Code::of);
-    Unproved why = code.objection()
+    Unproved why =
+        code.objection()
             .or(() -> Inspection.objectionToPins(call.program(), pins))
-            .or(() -> code.takesAnyArguments() ? Optional.empty() : ofArguments(call, supply.orElse(Checks.SUPPLY_MAX)))
+            .or(
+                () ->
+                    code.takesAnyArguments()
+                        ? Optional.empty()
+                        : ofArguments(call, supply.orElse(Checks.SUPPLY_MAX)))
             .orElse(null);
     if (why != null) {
       boolean restsOnSupply =

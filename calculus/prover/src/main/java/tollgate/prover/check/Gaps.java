@@ -68,18 +68,38 @@ final class Gaps {
           route,
           KEPT_ADVICE);
     }
-    // A message that is used up by whoever finds it stands for nothing that lasts.
-    boolean lasts =
-        isKept || owing(asker).stream().anyMatch(it -> it.hasTaken() || isPeeked(route));
     if (Absences.isALookUp(flow, asker.receive())) {
       checkWaits(asker);
-    } else if (lasts && !holders.asksAgain(Terms.children(asker.receive()).getLast(), asker)) {
+    } else if ((isKept || mayBeOutOfSight(asker))
+        && !holders.asksAgain(Terms.children(asker.receive()).getLast(), asker)) {
       throw objection(
           at,
           "this time may run out while another call has the message of `%s` in hand, or has yet to add it",
           route,
           TIMEOUT_ADVICE);
     }
+  }
+
+  private boolean mayBeOutOfSight(Flow.Listener asker) {
+    Route route = routes.of(asker.bind());
+    List<Holder> owing = owing(asker);
+    // A message that is used up by whoever finds it stands for nothing that lasts.
+    return owing.stream().anyMatch(it -> it.hasTaken() || isPeeked(route))
+        && (route.binds().stream().anyMatch(Absences::isKeyed)
+            || !owing.stream().allMatch(it -> putsBackAtOnce(it, asker)));
+  }
+
+  private boolean putsBackAtOnce(Holder holder, Flow.Listener asker) {
+    return holder.hasTaken()
+        && holder.owing().stream()
+            .filter(
+                it ->
+                    it instanceof Proc.Send send
+                        ? send.timeMs() != null || !holders.isFor(send, asker)
+                        : it instanceof Proc.Receive
+                            || it instanceof Proc.Eval
+                            || it instanceof Proc.Fund)
+            .noneMatch(it -> leadsTo(holders.restOf(holder, it), asker));
   }
 
   /** Checks a bind of an upgrade against the look-ups of its first version. */
