@@ -27,6 +27,9 @@ import tollgate.syntax.service.ServiceParser;
 
 /** Proves a service or an {@code atomic} block: finds its imports, compiles it and checks it. */
 final class ServiceProver {
+  /** One file may be reached by many paths. */
+  private static final int PATHS_MAX = 256;
+
   private final Options options;
   private final Map<String, Compilation> files = new HashMap<>();
   private final List<String> reading = new ArrayList<>();
@@ -89,7 +92,7 @@ final class ServiceProver {
 
   /** A file has the columns' names. The merge holds the service that is pinned to what it says. */
   private ServiceInterface resolve(ServiceImport wanted) throws ServiceImport.NotFoundException {
-    String file = wanted.file();
+    String file = wanted.file() == null ? null : fromFirstFile(wanted.file());
     String text = file == null ? null : read(file);
     if (file == null || text == null) {
       return inLedger(wanted);
@@ -110,6 +113,12 @@ final class ServiceProver {
                       .toList()
                   + ".");
     };
+  }
+
+  /** A path starts from the folder of the file that has it. */
+  private String fromFirstFile(String path) {
+    String importer = reading.isEmpty() || path.startsWith("/") ? "" : reading.getLast();
+    return importer.substring(0, importer.lastIndexOf('/') + 1) + path;
   }
 
   private ServiceInterface inLedger(ServiceImport wanted) throws ServiceImport.NotFoundException {
@@ -134,7 +143,9 @@ final class ServiceProver {
   }
 
   private Compilation compile(String file, String text) throws ServiceImport.NotFoundException {
-    if (reading.contains(file) || reading.size() == ServiceLimits.FOOTPRINT_MAX) {
+    if (reading.contains(file)
+        || reading.size() == ServiceLimits.FOOTPRINT_MAX
+        || files.size() > PATHS_MAX) {
       throw new ServiceImport.NotFoundException(
           "the imports go round in a circle, or too deep: " + reading,
           "A service can call only older ones.");

@@ -8,7 +8,11 @@ import tollgate.syntax.service.Node;
 /** What a routine does that not every routine may, each with the first place that does it. */
 final class Effects {
   /** An effect, as a phrase such as "`require`". */
-  record Site(Position at, String what) {}
+  record Site(Position at, String what) {
+    String within(Node.Call call) {
+      return what + " (line " + at.line() + ", in `" + call.name() + "`)";
+    }
+  }
 
   final List<Site> changes = new ArrayList<>();
   final List<Site> callers = new ArrayList<>();
@@ -33,12 +37,12 @@ final class Effects {
 
   /** A call has its method's effects. */
   void include(Node.Call call, Effects callee) {
-    String name = "`" + call.name() + "` (see line ";
+
     if (!callee.callers.isEmpty()) {
-      askCaller(call, name + callee.callers.getFirst().at().line() + ")");
+      askCaller(call, callee.callers.getFirst().within(call));
     }
     if (!callee.aborts.isEmpty()) {
-      mayAbort(call, name + callee.aborts.getFirst().at().line() + ")");
+      mayAbort(call, callee.aborts.getFirst().within(call));
     }
   }
 

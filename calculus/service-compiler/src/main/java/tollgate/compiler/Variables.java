@@ -148,10 +148,13 @@ final class Variables {
           "this gives no value",
           "Leave out the `let`. For an empty stack, write `let name: Stack = ()`.");
     }
+    boolean isRow =
+        type.is(Kind.TUPLE)
+            && !(let.value() instanceof Node.Tuple || let.value() instanceof Node.If);
     Variable.Access access =
         !let.isVariable()
             ? Variable.Access.CONSTANT
-            : stated == null ? Variable.Access.INFERRED : Variable.Access.DECLARED;
+            : stated == null && !isRow ? Variable.Access.INFERRED : Variable.Access.DECLARED;
     int older = body.frame.stacks().size();
     Binder binder = bind(let.pattern(), type, access);
     if (Rows.isTaking(value.term())) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -84,6 +85,7 @@ final class RunCommand implements Action {
   /** The development users who have been named, by address. */
   private final Map<Hash, String> users = new LinkedHashMap<>();
 
+  private final Map<Hash, Path> programFiles = new LinkedHashMap<>();
   private final Foresight foresight = new Foresight();
   private final List<String> extraUsers = new ArrayList<>();
   private final Set<String> usedOptions = new LinkedHashSet<>();
@@ -156,6 +158,7 @@ final class RunCommand implements Action {
       return Optional.empty();
     }
     Header header = proof.program().program().header();
+    programFiles.put(proof.program().hash(), source.path());
     Cast cast = new Cast(forFile("--purse ", owners, number, header.purses()), extraUsers);
     List<Purse> purses =
         header.purses().stream().map(it -> cast.purse(it, proof.program().hash())).toList();
@@ -260,6 +263,12 @@ final class RunCommand implements Action {
     for (int i = 0; i < runs.size(); i++) {
       fileOf.put(runs.get(i).last().id(), files.get(i));
       lines.add(files.get(i) + ": " + ReceiptText.of(runs.get(i)));
+      runs.get(i).last().effects().faults().stream()
+          .map(it -> programFiles.get(it.program()))
+          .filter(Predicate.not(files.get(i)::equals))
+          .filter(Objects::nonNull)
+          .distinct()
+          .forEach(it -> lines.add(ReceiptText.row("fault is in", it)));
     }
     sandbox.followUps().forEach(it -> lines.add(fileOf.get(it.id()) + ": " + ReceiptText.of(it)));
     if (!isFinished) {

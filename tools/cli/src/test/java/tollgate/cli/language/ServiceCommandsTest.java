@@ -45,6 +45,20 @@ class ServiceCommandsTest {
   }
 
   @Test
+  void anImportsOwnImportsAreBesideItAndItsFaultNamesIt() throws IOException {
+    Path board = EXAMPLES.resolve("load-board.rho");
+    Path source =
+        file(
+            "purse me\nimport service loads from \""
+                + board
+                + "\"\natomic as me { loads.claim(1) }");
+    assertThat(
+            Call.of("run", EXAMPLES.resolve("registry.rho"), board, source, "--arg", "objectMs=5")
+                .out())
+        .contains("register first", "fault is in " + board);
+  }
+
+  @Test
   void argumentsAreReadByTheirTypes() throws IOException {
     Path source =
         file("param w: Wide, b: Bytes<2>, a: Asset, s: String<3>, t: (Address, Nat)\natomic { }");
