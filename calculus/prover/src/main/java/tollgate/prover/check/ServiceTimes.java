@@ -1,4 +1,4 @@
-package tollgate.prover.flow;
+package tollgate.prover.check;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
