@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import tollgate.client.http.Clock;
 import tollgate.client.http.Transport;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
@@ -35,9 +36,10 @@ public final class Client implements AutoCloseable {
   private final Histories histories;
   private final OldReceipts old = new OldReceipts(this);
 
-  private Client(NetworkFile network, Options options) {
+  private Client(NetworkFile network, Options options, Clock clock) {
     this.network = network;
-    this.transport = new Transport("tollgate-client", options.authorities(), options.idleMs());
+    this.transport =
+        new Transport("tollgate-client", options.authorities(), options.idleMs(), clock);
     this.checker =
         new ThreadPoolExecutor(
             1,
@@ -49,7 +51,7 @@ public final class Client implements AutoCloseable {
             (task, _) -> task.run());
     Epochs epochs = new Epochs(network, checker, this::onHandover);
     Threads threads =
-        new Threads(transport.loop(), checker, epochs, new Verifier(epochs::committee));
+        new Threads(transport.loop(), clock, checker, epochs, new Verifier(epochs::committee));
     Roster roster = new Roster(network, transport, threads);
     this.dispatch = new Dispatch(roster, network.domain(), options, threads);
     this.histories = new Histories(dispatch);
@@ -63,7 +65,12 @@ public final class Client implements AutoCloseable {
 
   /** Connects to validators only as they are needed. */
   public static Client open(NetworkFile network, Options options) {
-    return new Client(network, options);
+    return open(network, options, Clock.SYSTEM);
+  }
+
+  /** One whose waits, and whose judgement of what is recent, go by this clock. */
+  public static Client open(NetworkFile network, Options options, Clock clock) {
+    return new Client(network, options, clock);
   }
 
   public NetworkFile network() {

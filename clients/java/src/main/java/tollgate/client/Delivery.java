@@ -1,11 +1,11 @@
 package tollgate.client;
 
-import io.netty.util.concurrent.ScheduledFuture;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ final class Delivery implements Dispatch.Job {
   /** The first attempt that was admitted, and then overdue. */
   private @Nullable Attempt late;
 
-  private @Nullable ScheduledFuture<?> timer;
+  private @Nullable Future<?> timer;
   private Problem lastProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private @Nullable Problem pruned;
   private int lastValidator;
@@ -80,7 +80,7 @@ final class Delivery implements Dispatch.Job {
     this.result = result;
     this.hedgeMs = dispatch.options().hedgeMs();
     this.deadlineNanos =
-        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(dispatch.options().patienceMs());
+        dispatch.clock().nanos() + TimeUnit.MILLISECONDS.toNanos(dispatch.options().patienceMs());
   }
 
   ReceiptForm form() {
@@ -184,7 +184,7 @@ final class Delivery implements Dispatch.Job {
     boolean isRebuff =
         REBUFFS.contains(problem.reason())
             || (problem.reason().equals("too-early")
-                && deployment.window().fromMs() > System.currentTimeMillis());
+                && deployment.window().fromMs() > dispatch.clock().timeMs());
     if (isRebuff && ++rebuffs >= dispatch.options().rebuffsMax()) {
       giveUp();
     } else {
@@ -427,7 +427,7 @@ final class Delivery implements Dispatch.Job {
     attempts++;
     Bytes bytes = Bytes.wrap(copy.toBytes());
     Attempt attempt =
-        new Attempt(this, peer, bytes, copy.programBytes().isPresent(), System.nanoTime());
+        new Attempt(this, peer, bytes, copy.programBytes().isPresent(), dispatch.clock().nanos());
     newest = attempt;
     awaitAdmission(attempt);
     peer.send(attempt);
@@ -442,13 +442,16 @@ final class Delivery implements Dispatch.Job {
     cancelTimer();
     if (!result.isDone()) {
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMs);
-      long leftNanos = deadlineNanos - System.nanoTime();
+      long leftNanos = deadlineNanos - dispatch.clock().nanos();
       Runnable next = delayNanos < leftNanos ? step : this::giveUp;
       timer =
           dispatch
-              .threads()
-              .loop()
-              .schedule(next, Math.min(delayNanos, leftNanos), TimeUnit.NANOSECONDS);
+              .clock()
+              .schedule(
+                  dispatch.threads().loop(),
+                  next,
+                  Math.min(delayNanos, leftNanos),
+                  TimeUnit.NANOSECONDS);
     }
   }
 

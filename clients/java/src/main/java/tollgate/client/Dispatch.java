@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import io.netty.util.concurrent.ScheduledFuture;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,9 +8,11 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import tollgate.client.http.Clock;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 
@@ -68,8 +69,8 @@ final class Dispatch {
     return present;
   }
 
-  ScheduledFuture<?> after(long delayMs, Runnable task) {
-    return threads.loop().schedule(task, delayMs, TimeUnit.MILLISECONDS);
+  Future<?> after(long delayMs, Runnable task) {
+    return clock().schedule(threads.loop(), task, delayMs, TimeUnit.MILLISECONDS);
   }
 
   /** Any thread may start a read. */
@@ -103,6 +104,10 @@ final class Dispatch {
 
   Options options() {
     return options;
+  }
+
+  Clock clock() {
+    return threads.clock();
   }
 
   Threads threads() {

@@ -3,7 +3,6 @@ package tollgate.client;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,11 +80,10 @@ final class Epochs {
                     : CompletableFuture.completedFuture(isList));
   }
 
-  /** Asks them all, until one has news or the time is up, and says whether any answered. */
-  CompletableFuture<Boolean> askAll(List<Line> validators, long limitMs) {
+  /** Asks them all, until one has news or {@code over} completes, and says whether any answered. */
+  CompletableFuture<Boolean> askAll(List<Line> validators, CompletableFuture<Boolean> over) {
     long known = network.currentEpoch();
     AtomicBoolean hasAnswer = new AtomicBoolean();
-    CompletableFuture<Boolean> over = new CompletableFuture<>();
     Consumer<Boolean> onAnswer =
         isList -> {
           hasAnswer.compareAndSet(false, isList);
@@ -98,8 +96,7 @@ final class Epochs {
                 .map(each -> ask(each).thenAccept(onAnswer))
                 .toArray(CompletableFuture[]::new))
         .whenComplete((_, _) -> over.complete(true));
-    return over.completeOnTimeout(true, limitMs, TimeUnit.MILLISECONDS)
-        .thenApply(_ -> hasAnswer.get());
+    return over.thenApply(_ -> hasAnswer.get());
   }
 
   private boolean take(Response response) {

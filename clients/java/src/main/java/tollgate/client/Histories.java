@@ -143,13 +143,13 @@ final class Histories {
 
   private CompletableFuture<History> news(Subject subject, PageTally tally, long waitMs) {
     long usefulMs = tally.leg().from().height() <= provedHeight.get() ? 0 : waitMs;
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(usefulMs);
+    long endNanos = dispatch.clock().nanos() + TimeUnit.MILLISECONDS.toNanos(usefulMs);
     return read(
         subject,
         tally,
         usefulMs,
         (validator, from, mayWait) -> {
-          long leftMs = TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
+          long leftMs = TimeUnit.NANOSECONDS.toMillis(endNanos - dispatch.clock().nanos());
           return validator.currentNews(subject, from, mayWait ? Math.max(0, leftMs) : 0);
         });
   }
@@ -157,7 +157,7 @@ final class Histories {
   private CompletableFuture<History> read(
       Subject subject, PageTally tally, long waitMs, Question question) {
     Leg leg = tally.leg();
-    long startNanos = System.nanoTime();
+    long startNanos = dispatch.clock().nanos();
     Map<ValidatorApi, History> shown = new ConcurrentHashMap<>();
     Function<ValidatorApi, CompletableFuture<History>> ask =
         validator ->
@@ -172,7 +172,7 @@ final class Histories {
                 .thenCompose(
                     it ->
                         new PageProof(cuts, validator, subject, leg, it)
-                            .provedPart(System.nanoTime() - startNanos));
+                            .provedPart(dispatch.clock().nanos() - startNanos));
     return dispatch
         .onceCommitteeIsKnown(leg.isForward() || leg.from().equals(Place.END))
         .thenCompose(_ -> inquire(tally, waitMs, ask))

@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import tollgate.crypto.PublicKey;
 import tollgate.schema.ErrorCode;
@@ -66,7 +66,7 @@ final class Inquiry<T> implements Dispatch.Job {
   private final Map<Peer, ErrorCode> unheard = new HashMap<>();
 
   /** Each holds the answers until it fires or is cancelled. */
-  private final List<ScheduledFuture<?>> timers = new ArrayList<>();
+  private final List<Future<?>> timers = new ArrayList<>();
 
   private Problem setback = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private long pauseMs = PAUSE_MS_MIN;

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.client.http.Call;
+import tollgate.client.http.Clock;
 import tollgate.client.http.Endpoint;
 import tollgate.client.http.Response;
 import tollgate.client.http.Transport;
@@ -22,6 +23,7 @@ final class Line {
   private static final long TIMEOUT_MS = 10_000;
   private static final long SHARED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private final Clock clock;
   private final Endpoint submissions;
   private final Endpoint reads;
   private final Endpoint waits;
@@ -30,6 +32,7 @@ final class Line {
   private long statusNanos;
 
   Line(Transport transport, URI api) {
+    this.clock = transport.clock();
     this.submissions = transport.endpoint(api, SUBMISSIONS_MAX);
     this.reads = transport.endpoint(api, READS_MAX);
     this.waits = transport.endpoint(api, WAITS_MAX);
@@ -45,8 +48,8 @@ final class Line {
 
   /** Thousands of reads may want the status, so it is asked for once for all within a second. */
   synchronized CompletableFuture<Status> lateStatus(Supplier<CompletableFuture<Status>> ask) {
-    if (status == null || System.nanoTime() - statusNanos > SHARED_NANOS) {
-      statusNanos = System.nanoTime();
+    if (status == null || clock.nanos() - statusNanos > SHARED_NANOS) {
+      statusNanos = clock.nanos();
       status = ask.get();
     }
     return status;

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tollgate.codec.Hash;
@@ -58,8 +57,7 @@ final class OldReceipts {
   CompletableFuture<CertifiedReceipt> receipt(Hash id, CompletableFuture<CertifiedReceipt> waited) {
     CompletableFuture<CertifiedReceipt> result = new CompletableFuture<>();
     CompletableFuture<Boolean> isSearchDue =
-        new CompletableFuture<Boolean>()
-            .completeOnTimeout(true, WAIT_ALONE_MS, TimeUnit.MILLISECONDS);
+        client.dispatch().threads().completeAfter(WAIT_ALONE_MS, new CompletableFuture<>());
     Consumer<CertifiedReceipt> ifFinal =
         proof -> {
           if (proof.receipt().status().isFinal()) {

@@ -43,7 +43,7 @@ final class PageProof {
    * @param spentNanos on getting the page. The next may take as long, so the proof does too
    */
   CompletableFuture<History> provedPart(long spentNanos) {
-    endNanos = System.nanoTime() + Math.clamp(spentNanos, WHILE_NANOS_MIN, WHILE_NANOS_MAX);
+    endNanos = validator.clock().nanos() + Math.clamp(spentNanos, WHILE_NANOS_MIN, WHILE_NANOS_MAX);
     return past(leg.from(), Cuts.HEIGHTS_MAX);
   }
 
@@ -55,7 +55,7 @@ final class PageProof {
       return CompletableFuture.completedFuture(upTo(reach, page.more()));
     }
     boolean hasMoved = !proved.equals(leg.from());
-    if (hasMoved && System.nanoTime() - endNanos > 0) {
+    if (hasMoved && validator.clock().nanos() - endNanos > 0) {
       return CompletableFuture.completedFuture(upTo(proved, true));
     }
     int count = (int) Math.min(Math.min(heightsMax, cuts.heightsMaxAt(validator)), high - low + 1);

@@ -70,7 +70,7 @@ final class Peer {
     this.api = new ValidatorApi(line, threads);
     this.line = line;
     this.threads = threads;
-    this.nextSendNanos = System.nanoTime();
+    this.nextSendNanos = threads.clock().nanos();
     this.nextProbeNanos = nextSendNanos;
     this.nextHandoversNanos = nextSendNanos;
     this.heardNanos = nextSendNanos - TimeUnit.DAYS.toNanos(1);
@@ -118,15 +118,15 @@ final class Peer {
 
   /** Whatever it shows reaches the roster by way of {@link Epochs}. */
   void askForHandovers() {
-    if (System.nanoTime() - nextHandoversNanos >= 0) {
-      nextHandoversNanos = System.nanoTime() + PROBE_GAP_NANOS;
+    if (threads.clock().nanos() - nextHandoversNanos >= 0) {
+      nextHandoversNanos = threads.clock().nanos() + PROBE_GAP_NANOS;
       var _ = threads.epochs().ask(line);
     }
   }
 
   /** Whether it is in good standing. If not, it is probed, so that no deployment has to be. */
   boolean isTrusted() {
-    if (suspected && System.nanoTime() - nextProbeNanos >= 0) {
+    if (suspected && threads.clock().nanos() - nextProbeNanos >= 0) {
       probe();
     }
     return !suspected;
@@ -136,7 +136,7 @@ final class Peer {
    * Whether it has lately admitted deployments and left the work to others. No probe shows that.
    */
   boolean idles() {
-    return isIdler && System.nanoTime() - overtakenNanos < IDLER_NANOS;
+    return isIdler && threads.clock().nanos() - overtakenNanos < IDLER_NANOS;
   }
 
   /**
@@ -146,7 +146,7 @@ final class Peer {
   void onOvertaken(long sentNanos) {
     if (idleness == 0 || sentNanos - overtakenNanos > 0) {
       isIdler = wasOvertaken || idleness >= IDLENESS_MAX - IDLENESS_PER_COPY;
-      overtakenNanos = System.nanoTime();
+      overtakenNanos = threads.clock().nanos();
     }
     wasOvertaken = true;
     idleness = Math.min(idleness + IDLENESS_PER_COPY, IDLENESS_MAX);
@@ -160,12 +160,12 @@ final class Peer {
   }
 
   void onHeard() {
-    heardNanos = System.nanoTime();
+    heardNanos = threads.clock().nanos();
   }
 
   /** A validator that is answering other requests is slow, and not dead. */
   boolean wasHeardWithin(long ms) {
-    return System.nanoTime() - heardNanos < TimeUnit.MILLISECONDS.toNanos(ms);
+    return threads.clock().nanos() - heardNanos < TimeUnit.MILLISECONDS.toNanos(ms);
   }
 
   /** Whether it has answered for a time that another had pruned. */
@@ -186,7 +186,7 @@ final class Peer {
     boolean isAtFault = OWN_FAULTS.contains(problem.code());
     suspected |= isAtFault;
     if (problem.code() == ErrorCode.FALSE_ANSWER) {
-      nextProbeNanos = System.nanoTime() + LIAR_NANOS;
+      nextProbeNanos = threads.clock().nanos() + LIAR_NANOS;
     }
     if (problem.code() == ErrorCode.NOT_READY) {
       // That is what one says whose epoch has ended.
@@ -203,7 +203,10 @@ final class Peer {
     } else if (!isSendScheduled) {
       isSendScheduled = true;
       EventLoop loop = threads.loop();
-      loop.schedule(this::onSendDue, nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      threads
+          .clock()
+          .schedule(
+              loop, this::onSendDue, nextSendNanos - threads.clock().nanos(), TimeUnit.NANOSECONDS);
     }
   }
 
@@ -218,7 +221,7 @@ final class Peer {
     List<Attempt> attempts = waiting;
     waiting = new ArrayList<>();
     waitingBytes = 0;
-    nextSendNanos = System.nanoTime() + gapNanos(line.submissions().fullness());
+    nextSendNanos = threads.clock().nanos() + gapNanos(line.submissions().fullness());
     new Shipment(attempts, threads).sendTo(line.submissions());
   }
 
@@ -231,7 +234,7 @@ final class Peer {
   }
 
   private void probe() {
-    long dueNanos = System.nanoTime() + PROBE_GAP_NANOS;
+    long dueNanos = threads.clock().nanos() + PROBE_GAP_NANOS;
     nextProbeNanos = dueNanos;
     line.submissions()
         .fetch(Call.get("/v1/ready"), PROBE_TIMEOUT_MS)

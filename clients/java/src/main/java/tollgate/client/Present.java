@@ -62,7 +62,7 @@ final class Present {
    * clock may be ahead, so if it seems old, it takes a quorum's word that no epoch has followed.
    */
   CompletableFuture<Checkpoint> recent() {
-    long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - recentNanos);
+    long ageMs = TimeUnit.NANOSECONDS.toMillis(dispatch.clock().nanos() - recentNanos);
     if (recent == null
         || recent.isCompletedExceptionally()
         || ageMs > ValidatorApi.BALANCE_AGE_MS_MAX) {
@@ -70,10 +70,10 @@ final class Present {
           latestOf(() -> 1)
               .thenCompose(
                   first ->
-                      ValidatorApi.isRecent(first)
+                      ValidatorApi.isRecent(first, dispatch.clock())
                           ? CompletableFuture.completedFuture(first)
                           : latestOf(dispatch.roster()::quorum));
-      recentNanos = System.nanoTime();
+      recentNanos = dispatch.clock().nanos();
     }
     return recent;
   }
@@ -94,7 +94,7 @@ final class Present {
           @Override
           public void start() {
             var _ =
-                follow(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FOLLOW_MS))
+                follow(dispatch.clock().nanos() + TimeUnit.MILLISECONDS.toNanos(FOLLOW_MS))
                     .thenAccept(result::complete)
                     .whenComplete((_, _) -> giveUp());
           }
@@ -117,7 +117,7 @@ final class Present {
                 return CompletableFuture.completedFuture(epochs.network());
               }
               // At a handover, every validator's API is down for the same moment.
-              if (hasAnswer || System.nanoTime() - deadlineNanos < 0) {
+              if (hasAnswer || dispatch.clock().nanos() - deadlineNanos < 0) {
                 return follow(deadlineNanos);
               }
               throw new ApiException(UNANSWERED);
@@ -126,7 +126,9 @@ final class Present {
   }
 
   private CompletableFuture<Boolean> survey(long limitMs) {
-    return epochs.askAll(dispatch.roster().peers().stream().map(Peer::line).toList(), limitMs);
+    return epochs.askAll(
+        dispatch.roster().peers().stream().map(Peer::line).toList(),
+        dispatch.threads().completeAfter(limitMs, new CompletableFuture<>()));
   }
 
   /** The highest that so many validators show. */

@@ -79,7 +79,7 @@ final class ProvedCuts {
     if (!known.isEmpty()) {
       return CompletableFuture.supplyAsync(() -> known, checker);
     }
-    long sinceNanos = System.nanoTime();
+    long sinceNanos = validator.clock().nanos();
     CompletableFuture<List<Contents>> own =
         lastInLine
             .getOrDefault(validator, CompletableFuture.completedFuture(true))
@@ -94,18 +94,18 @@ final class ProvedCuts {
     if (!known.isEmpty()) {
       return CompletableFuture.completedFuture(known);
     }
-    if (System.nanoTime() - sinceNanos > TURN_NANOS_MAX) {
+    if (validator.clock().nanos() - sinceNanos > TURN_NANOS_MAX) {
       String message =
           "too many of this client's reads wait for cuts from " + BaseUrl.of(validator.base());
       throw new ApiException(new Problem(ErrorCode.BUSY, message));
     }
-    long askedNanos = System.nanoTime();
+    long askedNanos = validator.clock().nanos();
     return validator
         .cuts(first, Math.min(limit, heightsMaxAt(validator)))
         .whenComplete(
             (cuts, thrown) -> {
               if (thrown == null) {
-                widen(validator, cuts.receipts().size(), System.nanoTime() - askedNanos);
+                widen(validator, cuts.receipts().size(), validator.clock().nanos() - askedNanos);
               } else if (ApiException.problemOf(thrown).code() == ErrorCode.UNREACHABLE) {
                 heightsMax.put(validator, 1);
               }

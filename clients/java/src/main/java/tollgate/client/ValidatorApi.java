@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import tollgate.client.http.Call;
+import tollgate.client.http.Clock;
 import tollgate.client.http.Response;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -60,11 +61,16 @@ public final class ValidatorApi {
   private final Line line;
   private final Threads threads;
   private final Desk desk = new Desk();
-  private volatile long answeredNanos = System.nanoTime() - LATELY_NANOS;
+  private volatile long answeredNanos;
 
   ValidatorApi(Line line, Threads threads) {
     this.line = line;
     this.threads = threads;
+    this.answeredNanos = threads.clock().nanos() - LATELY_NANOS;
+  }
+
+  Clock clock() {
+    return threads.clock();
   }
 
   public URI base() {
@@ -84,11 +90,11 @@ public final class ValidatorApi {
 
   /** If so, a read of it that times out has met a crowd, and not a validator that is down. */
   boolean hasAnsweredLately() {
-    return System.nanoTime() - answeredNanos < LATELY_NANOS;
+    return clock().nanos() - answeredNanos < LATELY_NANOS;
   }
 
   private <T> T noted(T answer) {
-    answeredNanos = System.nanoTime();
+    answeredNanos = clock().nanos();
     return answer;
   }
 
@@ -114,8 +120,8 @@ public final class ValidatorApi {
     return latest().thenApply(latest -> recent(latest, "latest checkpoint"));
   }
 
-  static boolean isRecent(Checkpoint checkpoint) {
-    return System.currentTimeMillis() - checkpoint.timeMs() <= BALANCE_AGE_MS_MAX;
+  static boolean isRecent(Checkpoint checkpoint, Clock clock) {
+    return clock.timeMs() - checkpoint.timeMs() <= BALANCE_AGE_MS_MAX;
   }
 
   /**
@@ -470,9 +476,9 @@ public final class ValidatorApi {
     return balances;
   }
 
-  private static Checkpoint recent(Checkpoint checkpoint, String what) {
-    if (!isRecent(checkpoint)) {
-      long ageMs = System.currentTimeMillis() - checkpoint.timeMs();
+  private Checkpoint recent(Checkpoint checkpoint, String what) {
+    if (!isRecent(checkpoint, clock())) {
+      long ageMs = clock().timeMs() - checkpoint.timeMs();
       String message =
           "the %s is %d s old, or this machine's clock is ahead".formatted(what, ageMs / 1000);
       throw new ApiException(new Problem(ErrorCode.NOT_READY, "stale", message));

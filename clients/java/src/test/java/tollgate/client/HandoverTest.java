@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,7 @@ class HandoverTest {
   private static final List<Integer> IN_ORDER = List.of(0, 1, 2, 3);
 
   private final MockNetwork network = new MockNetwork(4);
-  private final Client client = Client.open(network.file);
+  private final Client client = network.open(Options.DEFAULT);
 
   @AfterEach
   void close() {
@@ -59,7 +58,7 @@ class HandoverTest {
     network.get(0).routes =
         network.get(1).routes =
             uri -> Optional.of(state).filter(_ -> uri.getPath().endsWith("state"));
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(2_000))) {
+    try (Client hasty = network.open(Options.DEFAULT.withPatienceMs(2_000))) {
       hasty.followCommittee().join();
       assertThat(hasty.state(StateQuery.of(new Name(Hash.ZERO, "bid")), 0))
           .failsWithin(Duration.ofSeconds(100));
@@ -75,7 +74,7 @@ class HandoverTest {
             i ->
                 network.get(i).routes =
                     uri -> Optional.of(last).filter(_ -> uri.getQuery() == null));
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(2_000))) {
+    try (Client hasty = network.open(Options.DEFAULT.withPatienceMs(2_000))) {
       assertThat(hasty.submit(closed()).join().fate()).isInstanceOf(Fate.Unknown.class);
     }
   }
@@ -137,7 +136,7 @@ class HandoverTest {
     network.handOverTo(0, 1, 2, 3, 4);
     network.get(0).routes =
         uri -> {
-          LockSupport.parkNanos(uri.getPath().endsWith("handovers") ? 1_500_000_000L : 0);
+          network.clock.sleep(uri.getPath().endsWith("handovers") ? 1_500 : 0);
           return Optional.empty();
         };
     IntStream.range(1, 4).forEach(i -> network.get(i).stop());

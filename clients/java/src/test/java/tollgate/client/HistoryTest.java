@@ -46,7 +46,7 @@ class HistoryTest {
   private final MockNetwork network = new MockNetwork(4);
   private final MockLedger ledger = new MockLedger(network, 1, 0, 5, 2, 7);
   private final List<String> all = ledger.items.stream().map(History.Item::cursor).toList();
-  private final Client client = Client.open(network.file, PATIENT);
+  private final Client client = network.open(PATIENT);
 
   @BeforeEach
   void serve() {
@@ -118,11 +118,11 @@ class HistoryTest {
       ledger.serve(
           network.get(slow),
           page -> {
-            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+            network.clock.sleep(2_000);
             return page;
           });
     }
-    try (Client near = Client.open(network.file, Options.DEFAULT.withSilenceMs(50))) {
+    try (Client near = network.open(Options.DEFAULT.withSilenceMs(50))) {
       assertThat(cursorsOf(near.history(SUBJECT, "5.1", 2).join())).containsExactly("5.0", "4.1");
     }
   }
@@ -139,7 +139,7 @@ class HistoryTest {
     ledger.serve(network.get(0), "ready", 3, identity());
     ledger.serve(network.get(1), "ready", 3, identity());
     for (int i = 0; i < 2 * CLIENTS; i++) {
-      try (Client reader = Client.open(network.file, PATIENT)) {
+      try (Client reader = network.open(PATIENT)) {
         assertThat(cursorsOf(reader.history(SUBJECT, "5.1", 2).join()))
             .containsExactly("5.0", "4.1");
       }
@@ -155,7 +155,7 @@ class HistoryTest {
     }
     network.get(3).onRead = paid.encode(new Encoder()).toArray();
     for (int i = 0; i < CLIENTS; i++) {
-      try (Client reader = Client.open(network.file, PATIENT)) {
+      try (Client reader = network.open(PATIENT)) {
         assertThat(reader.receipt(paid.receipt().id(), 0).join()).isEqualTo(paid);
       }
     }
@@ -170,11 +170,11 @@ class HistoryTest {
           asked.addAndGet(uri.getPath().equals("/v1/status") ? 1 : 0);
           return routes.apply(uri);
         };
-    try (Client reader = Client.open(network.file, PATIENT.withOnly(List.of(0)))) {
-      long startNanos = System.nanoTime();
+    try (Client reader = network.open(PATIENT.withOnly(List.of(0)))) {
+      long startNanos = network.clock.nanos();
       var pages = Stream.generate(() -> reader.news(SUBJECT, "5", 0)).limit(200).toList();
       assertThat(pages).allMatch(HistoryTest::isBelieved);
-      long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+      long seconds = TimeUnit.NANOSECONDS.toSeconds(network.clock.nanos() - startNanos);
       assertThat((long) asked.get()).isBetween(1L, 1 + seconds);
     }
   }
@@ -182,7 +182,7 @@ class HistoryTest {
   @Test
   void withNoValidatorCurrentItSaysSo() {
     IntStream.range(0, 4).forEach(i -> ledger.serve(network.get(i), "stale", 3, identity()));
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(500))) {
+    try (Client hasty = network.open(Options.DEFAULT.withPatienceMs(500))) {
       assertThat(isBelieved(hasty.history(SUBJECT, "", 20))).isFalse();
       assertThat(isBelieved(hasty.news(SUBJECT, "3", 0))).isFalse();
     }
@@ -195,7 +195,7 @@ class HistoryTest {
     IntStream.range(1, 4).forEach(i -> ledger.serve(network.get(i), "stale", 3, identity()));
     network.get(0).routes = _ -> Optional.empty();
     network.get(0).refuseReads(new Problem(ErrorCode.PRUNED, "so I say"));
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(2_000))) {
+    try (Client hasty = network.open(Options.DEFAULT.withPatienceMs(2_000))) {
       Throwable thrown = hasty.news(SUBJECT, "3", 0).handle((_, failure) -> failure).join();
       assertThat(ApiException.problemOf(thrown).needsArchive()).isFalse();
     }
@@ -217,7 +217,7 @@ class HistoryTest {
     network.get(0).refuseReads(new Problem(ErrorCode.NOT_READY, Problem.MAYBE_PRUNED, "so I say"));
     IntStream.range(1, 4)
         .forEach(i -> network.get(i).refuseReads(new Problem(ErrorCode.UNREACHABLE, "down")));
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
+    try (Client hasty = network.open(Options.DEFAULT.withPatienceMs(1_000))) {
       Throwable thrown = hasty.news(SUBJECT, "3", 1).handle((_, failure) -> failure).join();
       assertThat(ApiException.problemOf(thrown).needsArchive()).isFalse();
     }
@@ -319,7 +319,7 @@ class HistoryTest {
     MockLedger late = new MockLedger(network, 0, 0, 0, 0, 2);
     IntStream.range(1, 4).forEach(i -> late.serveFrom(network.get(i), 5));
     late.serve(network.get(0), identity());
-    try (Client reader = Client.open(network.file, PATIENT)) {
+    try (Client reader = network.open(PATIENT)) {
       for (int i = 0; i < CLIENTS; i++) {
         History page = reader.news(SUBJECT, "0.0", 0).join();
         assertThat(page.items()).hasSize(2);
@@ -557,7 +557,7 @@ class HistoryTest {
     network.get(0).routes =
         uri -> whole.apply(uri).filter(_ -> !uri.toString().matches("/v1/cuts.*limit=(?![12]$).*"));
     assertThat(followed("0")).isEqualTo(all);
-    try (Client reader = Client.open(network.file, PATIENT)) {
+    try (Client reader = network.open(PATIENT)) {
       assertListsThemAll(reader);
     }
   }
@@ -598,7 +598,7 @@ class HistoryTest {
     AtomicInteger index = new AtomicInteger();
     late.serve(network.get(0), identity());
     late.serve(network.get(3), _ -> new History(List.of(), "1." + index.addAndGet(1), true, 0));
-    try (Client reader = Client.open(network.file, PATIENT)) {
+    try (Client reader = network.open(PATIENT)) {
       assertThat(reader.news(SUBJECT, "0", 0).join().items()).hasSize(2);
       late.serveFrom(network.get(0), 5);
       assertThat(reader.news(SUBJECT, "0", 0).join().cursor()).isEqualTo("1");
@@ -619,7 +619,7 @@ class HistoryTest {
     network.get(3).routes = uri -> routes.apply(uri).filter(_ -> uri.getQuery() == null);
     network.get(3).refuseReads(new Problem(ErrorCode.INTERNAL, "it broke"));
     CompletableFuture<Optional<byte[]>> paused = new CompletableFuture<>();
-    try (Client reader = Client.open(network.file)) {
+    try (Client reader = network.open(Options.DEFAULT)) {
       reader.news(SUBJECT, "0", 0).join();
       network.get(3).routes =
           uri -> uri.getPath().endsWith("history") ? paused.join() : routes.apply(uri);
@@ -643,7 +643,7 @@ class HistoryTest {
   void aLiarWhoIsAheadPutsNoHoleInTheNewestPage() {
     History.Item newest = ledger.items.getLast();
     ledger.serve(network.get(0), _ -> new History(List.of(newest), "0.0", false, 0));
-    try (Client two = Client.open(network.file, PATIENT.withOnly(List.of(0, 1)))) {
+    try (Client two = network.open(PATIENT.withOnly(List.of(0, 1)))) {
       // The honest witness has caught up by the time that it is asked again.
       ledger.serve(
           network.get(1),
@@ -682,14 +682,14 @@ class HistoryTest {
   void anOldCheckpointNeedsAQuorumsWord() {
     ledger.skewMs = 3_600_000;
     IntStream.range(2, 4).forEach(i -> network.get(i).stop());
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000))) {
+    try (Client hasty = network.open(Options.DEFAULT.withPatienceMs(1_000))) {
       assertThat(isBelieved(hasty.history(SUBJECT, "", 20))).isFalse();
     }
   }
 
   /** A validator that had said nothing for all of its patience would rightly be taken for down. */
   private Client hastyClientThatHasHeardFrom(int validator) {
-    Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(1_000));
+    Client hasty = network.open(Options.DEFAULT.withPatienceMs(1_000));
     hasty.validator(validator).status().join();
     return hasty;
   }
@@ -727,7 +727,7 @@ class HistoryTest {
 
   private void assertEachReaderGetsThemAll() {
     for (int i = 0; i < CLIENTS; i++) {
-      try (Client reader = Client.open(network.file, PATIENT)) {
+      try (Client reader = network.open(PATIENT)) {
         History page = assertListsThemAll(reader);
         assertThat(page).extracting(History::more, History::retainedFromHeight).contains(false, 0L);
 

@@ -66,6 +66,11 @@ final class MockNetwork implements AutoCloseable {
       (VerifiedProgram)
           Checker.check(ProgramCodec.encode(new Program(Header.PLAIN, Linear.of(1), Proc.NIL, "")));
 
+  static {
+    // While the system held a small answer back, the clock would race on.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+  }
+
   /** What a validator says to a deployment. With no answer it says nothing, and never hangs up. */
   interface Script extends Function<Deployment, Optional<Function<Integer, Answer>>> {}
 
@@ -158,6 +163,7 @@ final class MockNetwork implements AutoCloseable {
   }
 
   final NetworkFile file;
+  final IdleClock clock = new IdleClock();
   private final List<ValidatorKey> keys = new ArrayList<>();
   private final List<Mock> mocks = new ArrayList<>();
   private final List<NetworkFile.Seat> seats = new ArrayList<>();
@@ -176,6 +182,10 @@ final class MockNetwork implements AutoCloseable {
             List.copyOf(seats));
     committee = file.newCommittee();
     voting = List.copyOf(keys);
+  }
+
+  Client open(Options options) {
+    return Client.open(file, options, clock);
   }
 
   /** Ends the first epoch. Validators past the founders are started, and receipts come later. */
@@ -337,5 +347,6 @@ final class MockNetwork implements AutoCloseable {
   @Override
   public void close() {
     mocks.forEach(Mock::close);
+    clock.close();
   }
 }

@@ -37,7 +37,7 @@ class OneValidatorsWordTest {
   private static final Hash TRUE_PIN = Hash.ofText("true");
 
   private final MockNetwork network = new MockNetwork(4);
-  private Client client = Client.open(network.file);
+  private Client client = network.open(Options.DEFAULT);
 
   @AfterEach
   void close() {
@@ -220,6 +220,6 @@ class OneValidatorsWordTest {
 
   private void reopen(Options options) {
     client.close();
-    client = Client.open(network.file, options);
+    client = network.open(options);
   }
 }

@@ -15,7 +15,12 @@ class PeerTest {
         Transport transport = new Transport("test")) {
       Epochs epochs = new Epochs(network.file, Runnable::run, _ -> {});
       Threads threads =
-          new Threads(transport.loop(), Runnable::run, epochs, new Verifier(epochs::committee));
+          new Threads(
+              transport.loop(),
+              transport.clock(),
+              Runnable::run,
+              epochs,
+              new Verifier(epochs::committee));
       List<Peer> peers = new Roster(network.file, transport, threads).peers();
       assertThat(idlesAfter(peers.getFirst(), 9)).as("one in ten").isFalse();
       assertThat(idlesAfter(peers.getFirst(), 1)).as("every other").isTrue();

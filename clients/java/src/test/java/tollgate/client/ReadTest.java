@@ -36,7 +36,7 @@ class ReadTest {
   private static final Hash PURSE = Hash.ofText("purse");
 
   private final MockNetwork network = new MockNetwork(4);
-  private final Client client = Client.open(network.file);
+  private final Client client = network.open(Options.DEFAULT);
 
   @AfterEach
   void close() {
@@ -149,7 +149,7 @@ class ReadTest {
               .toArray();
       many.get(12).onRead = proof.encode(new Encoder()).toArray();
       for (int waitMs = 0; waitMs < 6; waitMs++) {
-        try (Client fresh = Client.open(many.file)) {
+        try (Client fresh = many.open(Options.DEFAULT)) {
           assertThat(fresh.receipt(PURSE, waitMs).join().receipt()).isEqualTo(proof.receipt());
         }
       }
@@ -190,7 +190,7 @@ class ReadTest {
   @Test
   void aReadFailsOnceEveryValidatorHasForAllItsPatience() {
     IntStream.range(0, 4).forEach(i -> network.get(i).stop());
-    try (Client hasty = Client.open(network.file, Options.DEFAULT.withPatienceMs(300))) {
+    try (Client hasty = network.open(Options.DEFAULT.withPatienceMs(300))) {
       assertThat(problemOf(hasty.balance(PURSE, 0))).isEqualTo(ErrorCode.UNREACHABLE);
     }
   }

@@ -10,8 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,7 +40,7 @@ class SubmitTest {
       Options.DEFAULT.withSilenceMs(NEVER_MS).withHedgeMs(NEVER_MS).withPatienceMs(NEVER_MS);
 
   private final MockNetwork network = new MockNetwork(4);
-  private Client client = Client.open(network.file, PATIENT);
+  private Client client = network.open(PATIENT);
 
   @AfterEach
   void close() {
@@ -95,18 +93,11 @@ class SubmitTest {
   @Test
   void afterSilenceTheSameIdGoesToAnotherRegion() {
     network.get(0).onSubmit = _ -> Optional.empty();
-    Supplier<Result> afresh =
-        () -> {
-          reopen(PATIENT.withSilenceMs(200));
-          Deployment deployment = deployment();
-          Result result = client.submit(deployment, List.of(0, 2, 1)).join();
-          assertThat(receiptOf(result).receipt().id()).isEqualTo(deployment.id());
-          return result;
-        };
-    // On a busy machine the second copy may be slow as well, and then shows nothing.
-    assertThat(Stream.generate(afresh).limit(50).filter(it -> it.attempts() == 2).findFirst())
-        .map(Result::validator)
-        .contains(1);
+    reopen(PATIENT.withSilenceMs(200));
+    Deployment deployment = deployment();
+    Result result = client.submit(deployment, List.of(0, 2, 1)).join();
+    assertThat(receiptOf(result).receipt().id()).isEqualTo(deployment.id());
+    assertThat(result).extracting(Result::validator, Result::attempts).containsExactly(1, 2);
   }
 
   @Test
@@ -153,6 +144,15 @@ class SubmitTest {
           .toList()
           .forEach(result -> receiptOf(result.join()));
     }
+    assertThat(network.get(2).received).as("copies within the region").isEmpty();
+    assertThat(network.get(1).received).hasSize(300);
+    assertThat(spendSavedCopies()).isEqualTo(200);
+  }
+
+  private long spendSavedCopies() {
+    Dispatch dispatch = client.dispatch();
+    Supplier<Long> count = () -> Stream.generate(dispatch::tryHedge).takeWhile(it -> it).count();
+    return CompletableFuture.supplyAsync(count, dispatch.threads().loop()).join();
   }
 
   /** It is heard from all the time, and would pass any probe. */
@@ -181,9 +181,9 @@ class SubmitTest {
     CompletableFuture.runAsync(lesson, dispatch.threads().loop()).join();
   }
 
-  private static MockNetwork.Script after(long delayMs, MockNetwork.Script script) {
+  private MockNetwork.Script after(long delayMs, MockNetwork.Script script) {
     return deployment -> {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(delayMs));
+      network.clock.sleep(delayMs);
       return script.apply(deployment);
     };
   }
@@ -408,7 +408,7 @@ class SubmitTest {
 
   private void reopen(Options options) {
     client.close();
-    client = Client.open(network.file, options);
+    client = network.open(options);
   }
 
   private Deployment deployment() {

@@ -80,7 +80,8 @@ public final class Endpoint {
           }
         };
     Queued next =
-        new Queued(call, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs), listener);
+        new Queued(
+            call, transport.clock().nanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMs), listener);
     transport
         .loop()
         .execute(
@@ -131,7 +132,7 @@ public final class Endpoint {
   private void sendQueued() {
     while (!queued.isEmpty() && (!idle.isEmpty() || connections < connectionsMax)) {
       Queued next = queued.remove();
-      long leftMs = TimeUnit.NANOSECONDS.toMillis(next.deadlineNanos() - System.nanoTime());
+      long leftMs = TimeUnit.NANOSECONDS.toMillis(next.deadlineNanos() - transport.clock().nanos());
       if (leftMs < 0 || transport.loop().isShuttingDown()) {
         next.listener().onFailure(new IOException("no connection was free in time"));
       } else {
@@ -142,7 +143,7 @@ public final class Endpoint {
 
   private void connect(Call call, long timeoutMs, Listener listener) {
     connections++;
-    Link link = new Link(this, transport.loop(), transport.idleMs());
+    Link link = new Link(this, transport.loop(), transport.clock(), transport.idleMs());
     link.begin(listener, timeoutMs);
     Future<Channel> connected = connector.connect(timeoutMs);
     connected.addListener(

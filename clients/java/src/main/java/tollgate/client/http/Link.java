@@ -14,8 +14,8 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
@@ -26,17 +26,19 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
 
   private final Endpoint endpoint;
   private final EventLoop loop;
+  private final Clock clock;
   private final long idleMs;
   private @Nullable Channel channel;
   private @Nullable Listener listener;
-  private @Nullable ScheduledFuture<?> deadline;
+  private @Nullable Future<?> deadline;
   private ByteBuf received = Unpooled.EMPTY_BUFFER;
   private int bufferedBytes;
   private int status;
   private boolean keepAlive;
   private boolean closed;
 
-  Link(Endpoint endpoint, EventLoop loop, long idleMs) {
+  Link(Endpoint endpoint, EventLoop loop, Clock clock, long idleMs) {
+    this.clock = clock;
     this.idleMs = idleMs;
     this.endpoint = endpoint;
     this.loop = loop;
@@ -137,7 +139,8 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
   private void failAfter(long delayMs) {
     cancelDeadline();
     deadline =
-        loop.schedule(
+        clock.schedule(
+            loop,
             () -> fail(new IOException("no answer in " + delayMs + " ms")),
             delayMs,
             TimeUnit.MILLISECONDS);

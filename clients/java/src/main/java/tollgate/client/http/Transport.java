@@ -21,6 +21,7 @@ public final class Transport implements AutoCloseable {
   public static final long IDLE_MS_MAX = 60_000;
 
   private final long idleMs;
+  private final Clock clock;
   private final EventLoopGroup group;
   private final Resolvers resolvers;
   private final Optional<Path> authorities;
@@ -32,15 +33,21 @@ public final class Transport implements AutoCloseable {
 
   /** Trusts the certificate authorities in a PEM file, in place of the system's. */
   public Transport(String threadName, Optional<Path> authorities) {
-    this(threadName, authorities, IDLE_MS_MAX);
+    this(threadName, authorities, IDLE_MS_MAX, Clock.SYSTEM);
   }
 
   /** Also closes a connection once it has been idle for this long. */
-  public Transport(String threadName, Optional<Path> authorities, long idleMs) {
-    this(threadName, authorities, idleMs, InetAddress::getAllByName);
+  public Transport(String threadName, Optional<Path> authorities, long idleMs, Clock clock) {
+    this(threadName, authorities, idleMs, clock, InetAddress::getAllByName);
   }
 
-  Transport(String threadName, Optional<Path> authorities, long idleMs, Resolvers.Lookup lookup) {
+  Transport(
+      String threadName,
+      Optional<Path> authorities,
+      long idleMs,
+      Clock clock,
+      Resolvers.Lookup lookup) {
+    this.clock = clock;
     this.resolvers = new Resolvers(lookup);
     this.idleMs = Math.clamp(idleMs, 0, IDLE_MS_MAX);
     this.authorities = authorities;
@@ -51,6 +58,10 @@ public final class Transport implements AutoCloseable {
 
   public Endpoint endpoint(URI base, int connectionsMax) {
     return new Endpoint(this, base, connectionsMax);
+  }
+
+  public Clock clock() {
+    return clock;
   }
 
   public EventLoop loop() {

@@ -31,6 +31,7 @@ class EndpointTest {
           "test",
           Optional.empty(),
           Transport.IDLE_MS_MAX,
+          Clock.SYSTEM,
           host -> {
             if (host.equals("dead.invalid") && over.join()) {
               throw new UnknownHostException(host);
