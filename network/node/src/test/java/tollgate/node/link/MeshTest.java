@@ -338,7 +338,8 @@ class MeshTest {
     Station firstAgain = keep(new Station(next, key(0), elsewhere(), firsts));
     if (isSecondLate) {
       firstAgain.start().send(0, new byte[] {7});
-      Thread.sleep(200);
+      firstAgain.settle();
+      second.settle();
     }
     Station secondAgain = keep(new Station(next, key(1), elsewhere(), leave(second))).start();
     if (!isSecondLate) {

@@ -85,6 +85,13 @@ final class Station implements AutoCloseable {
     return loop.eventLoop().submit(question).get(PATIENCE_SECONDS, SECONDS);
   }
 
+  /** Returns once the loop has done what it was given, and has then looked at its sockets. */
+  void settle() throws Exception {
+    for (int turn = 0; turn < 3; turn++) {
+      loop.eventLoop().schedule(() -> {}, 0, SECONDS).get(PATIENCE_SECONDS, SECONDS);
+    }
+  }
+
   void send(int peer, byte[] frame) {
     loop.after(0, () -> mesh.send(peer, frame));
   }
