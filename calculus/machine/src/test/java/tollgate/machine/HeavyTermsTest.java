@@ -92,7 +92,9 @@ class HeavyTermsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/filing-names-cannot-stop.md")
+  @ExpectedToFail(
+      value = "journal/bugs/filing-names-cannot-stop.md",
+      withExceptions = AssertionError.class)
   void aListOfManyOwnersNamesKeepsACutWithinItsLimit() {
     assertThat(mostTicksToList(1_600, "for (<- me) { emit(text) }")).isLessThan(CUT_TICKS_MAX);
   }

@@ -7,7 +7,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenBugsTest {
   @Test
-  @ExpectedToFail("journal/bugs/valid-rholang-refused.md")
+  @ExpectedToFail(
+      value = "journal/bugs/valid-rholang-refused.md",
+      withExceptions = AssertionError.class)
   void aRecursionThatItsAnswersSteerHasABound() {
     String source =
         """
@@ -21,7 +23,9 @@ class OpenBugsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/valid-rholang-refused.md")
+  @ExpectedToFail(
+      value = "journal/bugs/valid-rholang-refused.md",
+      withExceptions = AssertionError.class)
   void aKeyThatIsSetAndDeletedAgainIsNoGrowth() {
     String source =
         """

@@ -106,7 +106,9 @@ class HeldUpTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/strangers-hold-a-contract.md")
+  @ExpectedToFail(
+      value = "journal/bugs/strangers-hold-a-contract.md",
+      withExceptions = AssertionError.class)
   void norDoesOneThatAsksAnotherProgramWhileItHasTheState() {
     send(exchange.deploy(2, "for (ret <- @\"clock\") { ret!() }"));
     CheckedCut.Entry journal =

@@ -56,7 +56,9 @@ final class HealingTest {
 
   /** The term ends just as the next third of the leaders begin to rejoin, link by link. */
   @Test
-  @ExpectedToFail("journal/bugs/unexplained-slow-waits.md")
+  @ExpectedToFail(
+      value = "journal/bugs/unexplained-slow-waits.md",
+      withExceptions = AssertionError.class)
   void leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds() {
     Cluster cluster = new Cluster(1, 22, Tuning.STANDARD);
     cluster.awaitReady();

@@ -9,7 +9,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Times here are simulated. */
 final class LeadersInARowTest {
   @Test
-  @ExpectedToFail("journal/bugs/leaders-in-a-row.md")
+  @ExpectedToFail(value = "journal/bugs/leaders-in-a-row.md", withExceptions = AssertionError.class)
   void finalityResumesInFiveSecondsThoughTheNextThirdOfTheLeadersAreSilent() {
     Cluster cluster = new Cluster(1, 100, Tuning.STANDARD);
     cluster.awaitReady();

@@ -78,14 +78,18 @@ class CommitteeTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/floods-slow-honest-users.md")
+  @ExpectedToFail(
+      value = "journal/bugs/floods-slow-honest-users.md",
+      withExceptions = AssertionError.class)
   void freightKeepsItsWaitBesideAPaidFloodFromManyKeys() {
     aFloodLeavesFreightItsWait(it -> it.payments(FLOOD, 1_000, AVERAGE_BALANCE, true));
   }
 
   /** The burst asks twice what the validators can do. */
   @Test
-  @ExpectedToFail("journal/bugs/waits-near-the-limit.md")
+  @ExpectedToFail(
+      value = "journal/bugs/waits-near-the-limit.md",
+      withExceptions = AssertionError.class)
   void waitsAreAsUsualFiveSecondsAfterABurst() {
     Traffic traffic = new Traffic(1, 16, CORE / 3);
     Flow burst = traffic.freight(5 * PEAK);

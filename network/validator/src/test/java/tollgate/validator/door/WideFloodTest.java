@@ -105,7 +105,9 @@ class WideFloodTest {
 
   /** The bound of release 0.3.0, which counts ordinary ones too. */
   @Test
-  @ExpectedToFail("journal/bugs/floods-get-more-in.md")
+  @ExpectedToFail(
+      value = "journal/bugs/floods-get-more-in.md",
+      withExceptions = AssertionError.class)
   void longRunsCostATenthOfACoreInAll() {
     open(300);
     flood(4, _ -> {}, List.of(this::longRun));
@@ -115,7 +117,9 @@ class WideFloodTest {
 
   /** The bound of release 0.3.0, which counts small ones too. */
   @Test
-  @ExpectedToFail("journal/bugs/floods-get-more-in.md")
+  @ExpectedToFail(
+      value = "journal/bugs/floods-get-more-in.md",
+      withExceptions = AssertionError.class)
   void aFloodThatReconnectsGetsFewOfAnySizeIn() {
     open(300);
     flood(RECONNECTING, _ -> {}, allKinds);

@@ -79,7 +79,9 @@ class BoundsUnderFaultsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/cut-off-door-admits.md")
+  @ExpectedToFail(
+      value = "journal/bugs/cut-off-door-admits.md",
+      withExceptions = AssertionError.class)
   void soIsOneThatIsSentASecondSooner() {
     assertThat(admittedWhileCutOff(4, 1, 1)).isZero();
   }
@@ -223,7 +225,9 @@ class BoundsUnderFaultsTest {
 
   /** Seven of a region's ten say that only they are there, and then relay nothing. */
   @Test
-  @ExpectedToFail("journal/bugs/false-reports-of-presence.md")
+  @ExpectedToFail(
+      value = "journal/bugs/false-reports-of-presence.md",
+      withExceptions = AssertionError.class)
   void norDoTheyIfTheyAreMostOfOneRegion() {
     Rig rig = Rig.worldwide(1, 40);
     int leader = rig.leader();
@@ -240,7 +244,9 @@ class BoundsUnderFaultsTest {
 
   /** The one that lacks the new rules is honest, so only one of the four is faulty. */
   @Test
-  @ExpectedToFail("journal/bugs/switch-leaves-no-spare.md")
+  @ExpectedToFail(
+      value = "journal/bugs/switch-leaves-no-spare.md",
+      withExceptions = AssertionError.class)
   void aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing() {
     Settings old = Rig.SETTINGS.withRulebook(Rulebook.of(Rules3.STANDARD)).withSwitchWaitMs(1_000);
     Rulebook later = Rulebook.of(Rules3.STANDARD, GatedRules.standard(Edition.RULES_4));

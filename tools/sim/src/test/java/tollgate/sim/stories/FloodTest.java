@@ -137,7 +137,9 @@ class FloodTest {
 
   /** The flood and the bound of release 0.3.0. */
   @Test
-  @ExpectedToFail("journal/bugs/floods-get-more-in.md")
+  @ExpectedToFail(
+      value = "journal/bugs/floods-get-more-in.md",
+      withExceptions = AssertionError.class)
   void onePayerGetsAtMost1200ASecond() {
     IntConsumer hostile =
         door ->

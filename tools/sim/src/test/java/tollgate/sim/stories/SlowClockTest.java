@@ -94,7 +94,9 @@ class SlowClockTest {
 
   /** Their machines stay up, so their uptimes show how long the stop was. */
   @Test
-  @ExpectedToFail("journal/bugs/slow-clock-after-all-processes-stop.md")
+  @ExpectedToFail(
+      value = "journal/bugs/slow-clock-after-all-processes-stop.md",
+      withExceptions = AssertionError.class)
   void aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped() {
     Rig rig = stoppedWithASlowClock();
     rig.payFor(20);
