@@ -30,7 +30,7 @@ import tollgate.state.Rules;
 
 /**
  * Cuts that a release ran, with the hash of the checkpoint that it made of each. The files in
- * {@code vectors/rules3}, {@code rules4} and {@code rules5} must never be written again.
+ * {@code vectors} must never be written again.
  *
  * @param switchHeight that of the first cut under the next rules, or 0
  */
