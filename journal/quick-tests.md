@@ -1,0 +1,32 @@
+# Quick and steady tests
+
+**The problem.** All tests took 746 s on 32 cores, there was no quick set, and two of five runs were lost, probably to tests that depended on timing.
+Maven tests a module only after those below it, a chain ten deep. Old releases were built three times in a run.
+
+## Running them
+
+| Option | Result |
+|---|---|
+| More Maven threads and forks | Not tried: the chain stays |
+| One Surefire run with every module's class path | Not tried: modules have their own JVM options and JUnit settings |
+| One build, then JUnit's console for batches of classes, longest first (`tools/junit`) | Chosen. It reads the modules and the JVM's options from the poms |
+| That one build with Error Prone (`3173a3fe`) | Lost. Every test waited over 300 s for it on 16 shared cores, and one warning stopped them all. 97 s went to full collections |
+
+So the linter is a part of its own, on a copy. `tools/released` builds each old release once, into `dist/released`.
+
+`tools/test-times.txt` orders the classes and chooses the quick set: those under 15 s, any that are not listed, and the releases' tapes. Its first figures came from separate runs on a
+busy machine. To renew it, copy `dist/test-times.txt` over it after `./tollgate test java`.
+
+## A clock for the Java client
+
+The client's tests talk to mocks over real sockets, so a clock moved by hand would have to know when an answer is on its way. `IdleClock` moves only while the system shows every
+thread of the process asleep. A stall of the machine then takes no time, and every test keeps its own limits. The first version looked every 0.1 ms and stepped 5 ms. The looking cost so
+much that a wait of 1.5 s took 4 s. It now looks every 2 ms, and steps to the next timer, by 40 ms at most.
+
+The TypeScript client has no such clock. Its tests with a short patience answer from memory or expect a failure, so by reading, a stall should not fail them.
+
+## Tapes of rules 5
+
+31 of the first 505 tapes of the machine did not replay, and the 25 of those that were tried on 0.5.0 itself failed there too. The tests' `World` looks up imports before a cut, and proving against one marks its program as loaded, which
+saved the cut some ticks. Recording and replay now both use every import first. Tapes of over 100 kB or 2.5 s are left to `./tollgate test replay5`, as is one that was recorded
+before that change and does not replay after it.
