@@ -156,6 +156,13 @@ final class Declarations {
             name.at(),
             new Term.Cell(globals.cells.size()),
             Variable.Access.DECLARED));
+    if (globals.cells.values().stream().mapToLong(it -> it.type().erased().bytesMax()).sum()
+        > ServiceLimits.FIELDS_BYTES_MAX) {
+      throw Rejected.tooLarge(
+          name.at(),
+          "the cells together can take over " + ServiceLimits.FIELDS_BYTES_MAX + " bytes",
+          "Keep long lists in a table.");
+    }
     if (cell.first() == null && type.hasBlankAddress()) {
       throw Rejected.invalid(
           name.at(),

@@ -109,7 +109,7 @@ final class RunCommand implements Action {
     Sandbox sandbox = new Sandbox(funded, startMs, storage.orDevelopment());
     List<WholeRun> runs = new ArrayList<>();
     while (runs.size() < sources.size()) {
-      Optional<WholeRun> run = deploy(sources.get(runs.size()), runs.size() + 1, sandbox);
+      Optional<WholeRun> run = deployAfter(runs, sources.get(runs.size()), sandbox);
       if (run.isPresent()) {
         runs.add(run.get());
       } else {
@@ -147,6 +147,23 @@ final class RunCommand implements Action {
         return Optional.empty();
       }
       throw failure;
+    }
+  }
+
+  /** A file may fail because an earlier one faulted, so its error shows those receipts. */
+  private Optional<WholeRun> deployAfter(List<WholeRun> earlier, SourceFile source, Sandbox sandbox)
+      throws IOException {
+    try {
+      return deploy(source, earlier.size() + 1, sandbox);
+    } catch (Failure failure) {
+      for (int i = 0; i < earlier.size(); i++) {
+        if (earlier.get(i).last().status() != Receipt.Status.EXECUTED) {
+          failure.explained(files.get(i) + ": " + ReceiptText.of(earlier.get(i)));
+        }
+      }
+      throw earlier.isEmpty()
+          ? failure
+          : failure.with("receipts", earlier.stream().map(Shapes::of).toList());
     }
   }
 

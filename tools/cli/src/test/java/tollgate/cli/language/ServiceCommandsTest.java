@@ -59,6 +59,13 @@ class ServiceCommandsTest {
   }
 
   @Test
+  void aCallOfAServiceThatNeverStartedShowsWhy() throws IOException {
+    Path source = file("service \"carriers\" ends never { on start { abort \"not today\" } }");
+    assertThat(Call.of("run", source, EXAMPLES.resolve("register.rho"), "--arg", "profile=x").err())
+        .contains("has published", "not today");
+  }
+
+  @Test
   void argumentsAreReadByTheirTypes() throws IOException {
     Path source =
         file("param w: Wide, b: Bytes<2>, a: Asset, s: String<3>, t: (Address, Nat)\natomic { }");
