@@ -1,5 +1,6 @@
 // What the package refuses to sign, and options that must not end a payment.
 import assert from "node:assert/strict";
+import { resolve } from "node:path";
 import { after, test } from "node:test";
 import { base64 } from "@scure/base";
 import { readHeader } from "../src/header.js";
@@ -70,6 +71,12 @@ test("a deadline that has passed, or is in another unit, is not signed", async (
   const [nowMs, dayMs] = [BigInt(Date.now()), 86_400_000n];
   for (const past of [(nowMs + dayMs) / 1_000n, nowMs - dayMs, dayMs])
     assert.throws(until(past), /deadline is a time, and \d+ has passed/);
+  const service = await net.build("service", resolve("examples/services/auction.rho"));
+  const inSeconds = { lot: "7", reserve: 1n, closeAt: nowMs / 1_000n };
+  assert.throws(
+    () => service.call(net.network, { signers: [user], arguments: inSeconds }),
+    /closeAt is a time/,
+  );
   assert.throws(until(nowMs * 1_000n), /will never come/);
   for (const meant of [nowMs + dayMs, 0n, 2n ** 50n]) assert.doesNotThrow(until(meant));
 });
