@@ -16,7 +16,7 @@ No other compiler was built, and no rule has yet been measured on newcomers. `ca
 | `join(pot, pay, owner)` as a statement | Paid the whole pot to the owner |
 | `(seller, buyer, pay)` for columns named `buyer, seller, pay` | Paid the wrong party |
 | An `Address` cell with no first value | Paid an address that no one owns |
-| `self()` as a home in a service that neither ends nor collects | Locked the tokens |
+| `self()` as a home, or a stack to or from an import, in a service that neither ends nor collects | Locked the tokens |
 | `t.get(k) else 0 + 1`, `a - b else 0`, `x * (3 / 100)` | Added nothing to a row that is there; aborted below 0; given 0 |
 | A local or parameter with a cell's or a purse's name | Left the cell unchanged, or compared `caller()` with the caller's own argument |
 | `row.paid = true` on a copy that is never read again | Nothing |

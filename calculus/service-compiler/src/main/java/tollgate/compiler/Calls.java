@@ -96,6 +96,10 @@ final class Calls {
       body.effects.change(call, "the method `" + call.name() + "`");
     }
     body.effects.mayAbort(call, "a call of another service");
+    if (method.result().has(Kind.STACK)
+        || method.parameters().stream().anyMatch(it -> it.is(Kind.STACK))) {
+      body.globals.ownPayments.add(call.at());
+    }
     List<Term> arguments = arguments(call, method);
     return new Value(
         new Term.Invoke(

@@ -32,7 +32,7 @@ final class Globals {
   boolean hasEnd;
   boolean collects;
 
-  /** Where the service pays itself, or makes itself a home. */
+  /** Where the service pays itself, makes itself a home, or trades stacks with another. */
   final List<Position> ownPayments = new ArrayList<>();
 
   private final Map<String, Position> declared = new HashMap<>();

@@ -133,8 +133,8 @@ final class Lifecycle {
       errors.report(
           Rejected.stack(
               at,
-              "tokens that go to `self()` would be locked, since this service neither ends nor collects",
-              "Name a person, such as the owner. Or take them back in some method: `pot = join(pot, collect(), self())`."));
+              "tokens may come to `self()` from here, and would be locked, since this service neither ends nor collects",
+              "Name a person as their home, or add `method sweep() { deposit(collect(), owner) }`."));
     }
   }
 
