@@ -73,13 +73,10 @@ class ResumeTest {
   }
 
   @Test
-  void aLostDiskComesBackOnceTheOthersAreResumed() throws Exception {
+  void aLostDiskNeedsNoOperatorIfAllComeBack() throws Exception {
     devnet.up(_ -> {});
     devnet.wipe(3);
-    restart();
-    devnet.start(3);
-    awaitWaiting();
-    THREE.forEach(it -> assertThat(resume(it).exitCode()).isZero());
+    devnet.down();
     devnet.up(_ -> {});
   }
 
@@ -97,7 +94,7 @@ class ResumeTest {
   }
 
   /** From each validator's next start. */
-  static void outwaitSilence(Devnet devnet) throws Exception {
+  private static void outwaitSilence(Devnet devnet) throws Exception {
     shellIn(devnet.folder(), "sed -i '1a \"outwaitSilence\": true,' */config.json");
   }
 

@@ -22,11 +22,28 @@ class RestoredDisksTest {
   }
 
   @Test
-  void itsAnswerIsWorthNothingOnceItHasLostItsDisk() {
+  void aLostDiskDoesNotStandInForASilentOne() {
+    blackOut(10);
+    rig.member(8).wipe();
+    range(0, 9).forEach(rig::start);
+    assertWait(range(0, 8), List.of(9));
+  }
+
+  @Test
+  void imagesAndALostDiskWaitForTheSilentToo() {
     restoreTwoOfFour();
-    rig.member(0).rollBack(new MemoryDisk());
+    rig.member(1).wipe();
+    range(1, 4).forEach(rig::start);
+    // They make no quorum, so no operator is asked.
+    assertWait(range(1, 4), List.of());
+  }
+
+  @Test
+  void aBlackoutThatLosesOneDiskOfFourNeedsNoOperator() {
+    blackOut(4);
+    rig.member(3).wipe();
     rig.members().forEach(rig::start);
-    assertWait(range(1, 4), List.of(0));
+    rig.members().forEach(rig::assertHasAllSaved);
   }
 
   @ParameterizedTest
