@@ -14,8 +14,8 @@ Every hole was in a part that excused a construct: by what an `else` does, who t
 
 The code did not shrink in all, since two rules are new: [sends that speak for the deployer](bugs/import-speaks-for-deployer.md) and [upgrades that do not fit](bugs/upgrade-changes-arity.md).
 
-**The cost.** We collected 2,531 sources from the examples, earlier finds and what the prover's and the machine's tests prove. 0.5.0 proves 1,045 of them. Now 34 are refused, two of them rightly new finds, and the rest rows of the checks' own tests or generated programs.
-Fifteen more are refused with their arguments, for a total that only grows. The other 1,011 have the same bytes, and none that was refused proves. Most of the 34 are safe. The set leans to tests, so it says little of users' programs.
+**The cost.** We collected 2,531 sources from the examples, earlier finds and what the prover's and the machine's tests prove. 0.5.0 proves 1,045 of them. Now 33 are refused: the two new finds, and rows of the checks' own tests or generated programs.
+The other 1,012 have the same bytes, though 15 of those are now refused with their arguments, for a total that only grows. None that was refused proves. Most of the 33 are safe. The set leans to tests, so it says little of users' programs.
 
 Three waits that the manual allowed with an entry in hand are gone: for a second entry, for a literal pattern, and for state whose taker itself waits. Each rested on showing that a message is always put back, which is where the holes were.
 
