@@ -8,7 +8,7 @@ The defence was to notice restored folders by their files' times. Model testers 
 
 ## The rule
 
-It votes once over a third are ready, or nine-tenths of all but the lost have answered, or its operator says so. The argument is in `DiskTrust`. No frame changed, so a network upgrades one validator at a time, and is guarded once those that still outwait silence make no quorum.
+It votes once over a third are ready, or nine-tenths have answered and are not lost, or its operator says so. The argument is in `DiskTrust`. No frame changed, so a network upgrades one validator at a time, and is guarded once those that still outwait silence make no quorum.
 
 | Answers needed, of 300 | Restored disks that fork it | May stay down after a blackout |
 |---|---|---|
@@ -17,8 +17,9 @@ It votes once over a third are ready, or nine-tenths of all but the lost have an
 | All | 201 | 0 |
 
 Waiting for all would call operators after every large blackout, since some machine always stays down. Under ten validators, nine-tenths is all.
-Those that answer as lost are left out of both sides. Commit `8e0801cb` treated them as silent. That also stops a fork in which, of four, two are restored, the only other witness is wiped, and the fourth was away.
-It lost because a blackout that destroys one disk of four then needs operators, though there is no one to wait for.
+The old rule also went on once everyone had answered. That forks if the only witness has lost its disk, so lost disks do not count. The price is that a blackout of four which destroys one disk needs operators.
+Commit `6210625b` tried to avoid that price by leaving lost disks out of both sides of the nine-tenths, since then there is no one to wait for. It lost: of four, with two restored, the only other witness wiped and the fourth away at the time, history forked again with no one asked.
+The two cases look the same from inside, and only an operator knows whether disks were restored.
 
 ## Where no one is ready
 
@@ -41,4 +42,4 @@ A socket in the data folder limits its path to 108 bytes, and trips tools that c
 
 ## What remains
 
-Over half restored unnoticed or wiped at once, a third of all being restored, while all who saw more are silent. Operators who resume restored disks. Only memory outside the disk, such as a signer that keeps its last vote, could stop those.
+Over half restored at once and unnoticed, while all who saw more are silent. Operators who resume restored disks. Only memory outside the disk, such as a signer that keeps its last vote, could stop those.

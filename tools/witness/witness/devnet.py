@@ -64,6 +64,12 @@ class Devnet:
         """Those that ended by themselves."""
         return [index for index, each in self._processes.items() if each.poll() is not None]
 
+    def resume(self, validator: int) -> None:
+        """Gives its operator's word that it may go on without silent peers and lost disks."""
+        # It may have stopped waiting meanwhile.
+        with contextlib.suppress(subprocess.CalledProcessError):
+            tollgate("resume", "--config", self._own(validator) / "config.json")
+
     def partition(self, side: list[int]) -> None:
         tollgate("devnet", "partition", "--dir", self.folder, "--side", ",".join(map(str, side)))
 

@@ -7,6 +7,7 @@ import signal
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
 from itertools import cycle
@@ -139,11 +140,7 @@ class Nemesis:
             "lie": self._lie,
             "upgrade": self._upgrade,
             "switch": self._switch,
-            "blackout-and-wipe": partial(
-                self._crash,
-                self._everyone,
-                harm=lambda each: net.wipe(each) if each in few else None,
-            ),
+            "blackout-and-wipe": partial(self._black_out_and_wipe, few),
         }
         time.sleep(_CALM_S)
         members = self._everyone
@@ -282,6 +279,22 @@ class Nemesis:
         self._api.recorder.write(self._crash(victims, name + "-first", self._devnet.wipe))
         time.sleep(self._random.uniform(3, 8))
         return self._crash(victims, name)
+
+    def _black_out_and_wipe(self, victims: list[int], name: str) -> Fault:
+        """With over a tenth of the disks lost, operators must resume the rest."""
+        net = self._devnet
+        fault = self._crash(self._everyone, name, lambda i: net.wipe(i) if i in victims else None)
+        if 10 * len(victims) <= self._api.size:
+            return fault
+        rest = [i for i in self._everyone if i not in victims and i not in self._old()]
+        deadline = time.monotonic() + PATIENCE_S
+        while not all(b'"waiting"' in self._api.status(each).body for each in rest):
+            if time.monotonic() > deadline:
+                raise StalledError("the validators did not say that they wait")
+            time.sleep(0.1)
+        with ThreadPoolExecutor() as operators:
+            list(operators.map(net.resume, rest))
+        return fault
 
     def _black_out_late(self, name: str) -> Fault:
         """While the minute's snapshot is being saved, when there is the most to replay."""

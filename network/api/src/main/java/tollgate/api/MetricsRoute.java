@@ -100,7 +100,10 @@ final class MetricsRoute {
     text.gauge("final_height", "the last final cut", consensus.finalHeight());
     Warnings warnings = consensus.warnings();
     text.gauge("twins", "validators whose keys run in two places", warnings.twins().size());
-    text.gauge("awaited_peers", "silent peers that a restart waits for", warnings.awaited().size());
+    text.gauge(
+        "awaited_peers",
+        "silent or lost peers that a restart waits for",
+        warnings.awaited().size());
     text.gauge(
         "differing_clocks",
         "peers whose clocks are seconds off",

@@ -15,11 +15,10 @@ import java.util.stream.IntStream;
  * <ul>
  *   <li><b>More are ready than a quorum leaves out.</b> One of them is in every quorum, and a ready
  *       validator has forgotten nothing. This holds however many disks were restored.
- *   <li><b>Nine-tenths have answered, leaving aside those that say they are lost.</b> With none
- *       lost, they share over 2/3 - 1/10 = 17/30 of the committee with every quorum, all of whom
- *       would have to be restored unnoticed, or lie. A lost disk may have been one of those, but no
- *       wait brings its memory back. A disk that is known to be a copy makes a wide restore likely,
- *       and so also waits for the last tenth.
+ *   <li><b>Nine-tenths of all have answered, and are not lost.</b> They share over 2/3 - 1/10 =
+ *       17/30 of the committee with every quorum, all of whom would have to be restored unnoticed,
+ *       or lie. A lost disk remembers nothing, so its answer is no better than silence. A disk that
+ *       is known to be a copy makes a wide restore likely, and so also waits for the last tenth.
  * </ul>
  *
  * <p>Within the fault limit over two-thirds are ready, so the first holds, except where no one is
@@ -90,15 +89,15 @@ final class DiskTrust {
   boolean isBorneOut() {
     return ready.cardinality() > context.committee().faultsMax()
         || (hasHeardAll() && mayOutwait())
-        || (hasHeardNineTenths() && !isUnheardCopy());
+        || (10 * (unlost.cardinality() + 1) >= 9 * context.committee().size() && !isUnheardCopy());
   }
 
-  /** The peers that are silent, or none if time alone will end the wait. */
+  /** The peers that are silent or lost, or none if time alone will end the wait. */
   List<Integer> awaited() {
     return holdsAfter(Long.MAX_VALUE)
         ? List.of()
         : IntStream.range(0, context.committee().size())
-            .filter(peer -> peer != context.self() && !answered.get(peer))
+            .filter(peer -> peer != context.self() && !unlost.get(peer))
             .boxed()
             .toList();
   }
@@ -110,11 +109,6 @@ final class DiskTrust {
   /** Whether no one's word will do, since the disk is a copy and some peer has yet to answer. */
   private boolean isUnheardCopy() {
     return isCopy && !hasHeardAll();
-  }
-
-  private boolean hasHeardNineTenths() {
-    int lost = answered.cardinality() - unlost.cardinality();
-    return 10 * (unlost.cardinality() + 1) >= 9 * (context.committee().size() - lost);
   }
 
   private boolean hasHeardAll() {

@@ -8,15 +8,15 @@ import java.util.List;
  * @param twins the validators whose keys have lately run in two places, perhaps this one
  * @param differingClocks the peers whose clocks are seconds from this validator's
  * @param clockLeadMs how far its clock is ahead of the time of new cuts, or 0 if it is near
- * @param awaited the silent peers for which it waits in a stall, and will until its operator
- *     vouches for its disk
+ * @param awaited the silent or lost peers for which it waits in a stall, and will until its
+ *     operator vouches for its disk
  */
 public record Warnings(
     List<Integer> twins, List<Integer> differingClocks, long clockLeadMs, List<Integer> awaited) {
   public static final Warnings NONE = new Warnings(List.of(), List.of(), 0, List.of());
 
   public static final String AWAITED_ADVICE =
-      "the network is stalled, and validators that are silent may have seen"
+      "the network is stalled, and validators that are silent or have lost their disks may have seen"
           + " votes that this one's disk lacks. Start them. Only if no disk was restored from a backup"
           + " or an image, go on without them by: tollgate resume";
 }

@@ -112,7 +112,7 @@ class PlantedBugsTest {
   @Test
   void aLostDiskThatCountsAsAnAnswer() throws Exception {
     plant(CONSENSUS + "DiskTrust.java", "standing != Standing.LOST", "true");
-    assertFails("RestoredDisksTest", "aLostDiskDoesNotStandInForASilentOne");
+    assertFails("RestoredDisksTest", "itsAnswerIsWorthNothingOnceItHasLostItsDisk");
   }
 
   @Test

@@ -73,10 +73,13 @@ class ResumeTest {
   }
 
   @Test
-  void aLostDiskNeedsNoOperatorIfAllComeBack() throws Exception {
+  void aLostDiskComesBackOnceTheOthersAreResumed() throws Exception {
     devnet.up(_ -> {});
     devnet.wipe(3);
-    devnet.down();
+    restart();
+    devnet.start(3);
+    awaitWaiting();
+    THREE.forEach(it -> assertThat(resume(it).exitCode()).isZero());
     devnet.up(_ -> {});
   }
 
@@ -94,7 +97,7 @@ class ResumeTest {
   }
 
   /** From each validator's next start. */
-  private static void outwaitSilence(Devnet devnet) throws Exception {
+  static void outwaitSilence(Devnet devnet) throws Exception {
     shellIn(devnet.folder(), "sed -i '1a \"outwaitSilence\": true,' */config.json");
   }
 

@@ -150,6 +150,7 @@ class RunbooksTest {
   @Test
   void aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld() throws Exception {
     Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
+    ResumeTest.outwaitSilence(devnet);
     devnet.up(_ -> {});
     Path change = approved(3, "--survivors", "0,1,2");
     ValidatorProcess restored = devnet.validator(2);

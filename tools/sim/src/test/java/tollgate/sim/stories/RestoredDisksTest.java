@@ -22,28 +22,11 @@ class RestoredDisksTest {
   }
 
   @Test
-  void aLostDiskDoesNotStandInForASilentOne() {
-    blackOut(10);
-    rig.member(8).wipe();
-    range(0, 9).forEach(rig::start);
-    assertWait(range(0, 8), List.of(9));
-  }
-
-  @Test
-  void imagesAndALostDiskWaitForTheSilentToo() {
+  void itsAnswerIsWorthNothingOnceItHasLostItsDisk() {
     restoreTwoOfFour();
-    rig.member(1).wipe();
-    range(1, 4).forEach(rig::start);
-    // They make no quorum, so no operator is asked.
-    assertWait(range(1, 4), List.of());
-  }
-
-  @Test
-  void aBlackoutThatLosesOneDiskOfFourNeedsNoOperator() {
-    blackOut(4);
-    rig.member(3).wipe();
+    rig.member(0).rollBack(new MemoryDisk());
     rig.members().forEach(rig::start);
-    rig.members().forEach(rig::assertHasAllSaved);
+    assertWait(range(1, 4), List.of(0));
   }
 
   @ParameterizedTest
