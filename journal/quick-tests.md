@@ -14,8 +14,8 @@ Maven tests a module only after those below it, a chain ten deep. Old releases w
 
 So the linter is a part of its own, on a copy. `tools/released` builds each old release once, into `dist/released`.
 
-`tools/test-times.txt` orders the classes and chooses the quick set: those under 15 s, any that are not listed, and the releases' tapes. Its first figures came from separate runs on a
-busy machine. To renew it, copy `dist/test-times.txt` over it after `./tollgate test java`.
+`tools/test-times.txt` orders the classes and chooses the quick set: those under 5 s, any that are not listed, and the releases' tapes. Its first figures came from separate runs on a
+busy machine, with a guess of 10 s for some that were not timed. With a limit of 15 s the set had not ended after 300 s on 8 shared cores. To renew it, copy `dist/test-times.txt` over it after `./tollgate test java`.
 
 ## A clock for the Java client
 
