@@ -15,7 +15,7 @@ Maven tests a module only after those below it, a chain ten deep. Old releases w
 So the linter is a part of its own, on a copy. `tools/released` builds each old release once, into `dist/released`.
 
 `tools/test-times.txt` orders the classes and chooses the quick set: those under 5 s, any that are not listed, and the releases' tapes. Its first figures came from separate runs on a
-busy machine, with a guess of 10 s for some that were not timed. With a limit of 15 s the set had not ended after 300 s on 8 shared cores. To renew it, copy `dist/test-times.txt` over it after `./tollgate test java`.
+busy machine, with a guess of 10 s for some that were not timed. With a limit of 15 s the set had not ended after 300 s on 8 shared cores. With 5 s it had not quite ended after 190 s, at a load of 100 on 32 cores. No run has yet been timed on a quiet machine. To renew it, copy `dist/test-times.txt` over it after `./tollgate test java`.
 
 ## A clock for the Java client
 
