@@ -281,6 +281,25 @@ class ServiceCallsTest {
     assertThat(old.exchange.fate(entry)).isEqualTo("EXECUTED");
   }
 
+  @Test
+  void aCallStaysAcceptedWhenTheMachineStopsShortOfIt() {
+    String loop =
+        "new loop in { contract loop(@i) = { if (i > 0) { loop!(i - 1) } } | loop!(300) }";
+    List<CheckedCut.Entry> entries = new ArrayList<>();
+    for (int i = 0; i < 1200; i++) {
+      entries.add(exchange.deploy(2, loop));
+    }
+    CheckedCut.Entry lastPlain = entries.getLast();
+    entries.add(story.block(2, "vault.put(1, \"a\", draw(wallet, 1))", vault));
+    exchange.cutOf(List.of(entries));
+
+    assertThat(exchange.ledger.isJudged(lastPlain.authorized().id())).isFalse();
+    assertThat(exchange.fate(entries.getLast())).isEqualTo("EXECUTED");
+    assertThat(exchange.cut(entries.getLast()).dropped())
+        .map(Dropped::reason)
+        .containsExactly(Dropped.Reason.DUPLICATE);
+  }
+
   private static String literal(Hash address) {
     return "\"" + TextForm.ADDRESS.format(address) + "\".toAddress()";
   }

@@ -15,6 +15,7 @@ import tollgate.machine.value.Code;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Refusal;
+import tollgate.runtime.DirectCall;
 import tollgate.schema.Status;
 
 /** Tells a signer the most that the payer will put up as a deposit. */
@@ -28,9 +29,15 @@ final class DepositQuote {
   static Optional<Long> of(Deployment deployment, Call call, Target target) throws IOException {
     Need need = needOf(call);
     Optional<Tariff> tariff = target.network().tariff();
-    if (tariff.isPresent() && call.intent().imports().isEmpty()) {
+    if (tariff.isPresent() && (call.isDirect() || call.intent().imports().isEmpty())) {
       long forId = deployment.window().isLong() ? tariff.get().tokensFor(KeptId.UNITS) : 0;
-      return Optional.of(need.deposit(tariff.get(), List.of(), _ -> true).tokens() + forId);
+      long tokens =
+          call.isDirect()
+              ? tariff
+                  .get()
+                  .tokensFor(DirectCall.depositUnits(call.instance(), call.intent().toBytes()))
+              : need.deposit(tariff.get(), List.of(), _ -> true).tokens();
+      return Optional.of(tokens + forId);
     }
     long forPayees = tariff.map(it -> it.tokensFor(need.payees().size())).orElse(0L);
     return target
