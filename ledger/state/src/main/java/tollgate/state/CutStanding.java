@@ -93,7 +93,8 @@ final class CutStanding implements LedgerView<Candidate> {
   private Ruling examineImport(int index, Candidate importer) {
     Import wanted = importer.call().intent().imports().get(index);
     Direct direct = importer.call().program().program().direct();
-    Deployed service = pricing.imports().service(wanted.name());
+    boolean isPlain = direct == null && pricing.imports().published(wanted.name()) != null;
+    Deployed service = isPlain ? null : pricing.imports().service(wanted.name());
     if (service != null && service.id().equals(wanted.pin())) {
       if (timeMs >= service.endMs()) {
         return refuse(new Refusal.ImportRetired(wanted));

@@ -25,12 +25,14 @@ final class Imports {
   private static final class Label {
     final Hash key;
     @Nullable Publication publication;
-    final @Nullable Listing listing;
+
+    /** Whether the machine has read it, so that asking there first costs nothing. */
+    boolean isPrefetched;
+
     @Nullable Deployed service;
 
-    Label(Name name, Services services) {
+    Label(Name name) {
       key = Directory.labelKey(name.publisher(), name.label());
-      listing = services.listing(key);
     }
   }
 
@@ -59,7 +61,8 @@ final class Imports {
     for (Name name : names) {
       int known = labels.size();
       Label label = labelOf(name);
-      if (labels.size() > known && label.listing == null) {
+      if (labels.size() > known) {
+        label.isPrefetched = true;
         keys.add(label.key);
       }
     }
@@ -69,16 +72,16 @@ final class Imports {
   /** The program that {@link #published} or {@link #service} would have to load. */
   Optional<Directory.ProgramSize> programBehind(Name name) {
     Label label = labelOf(name);
-    return label.listing == null
-        ? machine.programBehind(label.key)
-        : Optional.of(label.listing.size());
+    return label.isPrefetched
+        ? machine.programBehind(label.key).or(() -> listing(label).map(Listing::size))
+        : listing(label).map(Listing::size).or(() -> machine.programBehind(label.key));
   }
 
   /** The service under a name, even if it has ended. */
   @Nullable Deployed service(Name name) {
     Label label = labelOf(name);
-    if (label.service == null && label.listing != null) {
-      label.service = services.find(label.listing);
+    if (label.service == null) {
+      label.service = listing(label).map(services::find).orElse(null);
     }
     return label.service;
   }
@@ -91,7 +94,11 @@ final class Imports {
     return label.publication;
   }
 
+  private Optional<Listing> listing(Label label) {
+    return Optional.ofNullable(services.listing(label.key));
+  }
+
   private Label labelOf(Name name) {
-    return labels.computeIfAbsent(name, _ -> new Label(name, services));
+    return labels.computeIfAbsent(name, Label::new);
   }
 }

@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -89,14 +90,17 @@ final class Intake {
 
   /** The entries that must come again, by their position in the cut. */
   BitSet crowdedOut(List<CheckedCut.Entry> entries, long height) {
-    prefetch(entries.subList(0, Math.min(entries.size(), WEIGHT_MAX)));
+    @Nullable VerifiedProgram[] owns = new VerifiedProgram[entries.size()];
+    Arrays.setAll(
+        owns, i -> programs.apply(entries.get(i).authorized().deployment().programHash()));
+    prefetch(entries.subList(0, Math.min(entries.size(), WEIGHT_MAX)), owns);
     int[] weights = new int[entries.size()];
     List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
     Set<ProgramSize> distinct = new HashSet<>();
     long total = 0;
     for (int i = 0; i < weights.length; i++) {
       Intent intent = entries.get(i).authorized().deployment().intent();
-      VerifiedProgram own = programs.apply(intent.program());
+      VerifiedProgram own = owns[i];
       weights[i] = weigh(intent, own);
       needs.add(programsOf(own, i < WEIGHED_MAX ? intent.imports() : List.of()));
       distinct.addAll(needs.getLast());
@@ -187,11 +191,13 @@ final class Intake {
     return BYTE_TICKS * bytes + (long) UNRUN_TICKS * (order.size() - accepted);
   }
 
-  private void prefetch(List<CheckedCut.Entry> entries) {
+  private void prefetch(List<CheckedCut.Entry> entries, @Nullable VerifiedProgram[] owns) {
     List<Name> names = new ArrayList<>(entries.size());
     for (int i = 0; i < entries.size() && names.size() < LOOKUPS_PER_WEIGHT * WEIGHT_MAX; i++) {
-      for (Import wanted : entries.get(i).authorized().deployment().intent().imports()) {
-        names.add(wanted.name());
+      Intent intent = entries.get(i).authorized().deployment().intent();
+      VerifiedProgram own = owns[i];
+      if (own == null || own.program().direct() == null) {
+        intent.imports().forEach(wanted -> names.add(wanted.name()));
       }
     }
     imports.prefetch(names);
