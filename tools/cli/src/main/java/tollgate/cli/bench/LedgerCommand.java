@@ -7,6 +7,7 @@ import tollgate.bench.ledger.LedgerBench;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.load.plan.Contracts;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
@@ -41,6 +42,9 @@ final class LedgerCommand implements Action {
   @Option(names = "--threads", paramLabel = "N", description = "Threads that share each cut.")
   private int threads = 1;
 
+  @Option(names = "--contracts", paramLabel = "KIND", description = "plain or services.")
+  private Contracts contracts = Contracts.PLAIN;
+
   @Override
   public int run(Console console) {
     Failure.checkRange("--rate", rate, 1, Schedule.RATE_MAX);
@@ -48,7 +52,9 @@ final class LedgerCommand implements Action {
     Failure.checkRange(
         "--purses", purses, DevelopmentPurses.COUNT_MIN, DevelopmentPurses.COUNT_MAX);
     Failure.checkRange("--threads", threads, 1, WorkerPool.THREADS_MAX);
-    Plan plan = new Plan(seed, Schedule.steady(rate, seconds), new Population(purses, REGIONS));
+    Plan plan =
+        new Plan(seed, Schedule.steady(rate, seconds), new Population(purses, REGIONS))
+            .sentTo(contracts);
     try (WorkerPool workers = new WorkerPool(threads)) {
       LedgerBench.Report report = LedgerBench.run(plan, workers, console::progress);
       console.result(report, describe(report));

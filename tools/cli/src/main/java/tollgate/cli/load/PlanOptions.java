@@ -11,7 +11,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.load.drive.Regions;
+import tollgate.load.plan.Contracts;
 import tollgate.load.plan.Fill;
+import tollgate.load.plan.Longevity;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
@@ -35,6 +37,12 @@ final class PlanOptions {
 
   @Option(names = "--seed", required = true, paramLabel = "N", description = "Fixes the workload.")
   long seed;
+
+  @Option(
+      names = "--contracts",
+      paramLabel = "KIND",
+      description = "plain, the default, or services: the same plan, sent to services.")
+  Contracts contracts = Contracts.PLAIN;
 
   @Option(
       names = "--then",
@@ -99,7 +107,14 @@ final class PlanOptions {
     Population population = new Population(purses, Regions.of(network).names().size());
     List<Shape.Extra> extras =
         beside.isEmpty() ? null : beside.stream().flatMap(PlanOptions::extras).toList();
-    return new Plan(seed, schedule, population, longevity.longevity(network, endMs), extras);
+    Longevity lasting = longevity.longevity(network, endMs);
+    Longevity.Old old = lasting == null ? null : lasting.old();
+    if (old != null && old.plan().contractsOrPlain() != contracts) {
+      throw Failure.usage(
+          "the fill of --old was sent with --contracts "
+              + Json.word(old.plan().contractsOrPlain()));
+    }
+    return new Plan(seed, schedule, population, lasting, extras).sentTo(contracts);
   }
 
   private static Stream<Shape.Extra> extras(String text) {

@@ -133,14 +133,16 @@ public final class Audit {
     LateDeposits late = new LateDeposits();
     EscrowCheck escrows = new EscrowCheck(subject, late, findings);
     PaymentCheck payments = new PaymentCheck(subject, late, findings);
+    Check services = subject.usesServices() ? new ServiceCheck(subject, findings) : _ -> {};
     List<Check> checks =
         List.of(
             new RefusalCheck(subject, balances, escrows, findings),
-            new VerdictCheck(subject, findings),
+            new VerdictCheck(subject, balances, findings),
             new SupplyCheck(base, findings),
             payments,
             balances,
-            escrows);
+            escrows,
+            services);
     balances.takeReadings(base.height());
     History history = new History(sources.stream().map(witnesses::get).toList(), findings);
     history.replay(base, top, cut -> checks.forEach(check -> check.onCut(cut)));
@@ -150,7 +152,7 @@ public final class Audit {
       long dueMs = top.timeMs() + EscrowCheck.OVERDUE_MS;
       Checkpoint due = askInTurn(sources, at -> await(at, it -> it.timeMs() > dueMs));
       if (due.height() > top.height()) {
-        history.replay(top, due, cut -> readUpTo(dueMs, cut, List.of(payments, escrows)));
+        history.replay(top, due, cut -> readUpTo(dueMs, cut, List.of(payments, escrows, services)));
       }
       late.judgeTheRest();
     }

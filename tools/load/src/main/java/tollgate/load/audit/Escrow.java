@@ -8,9 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
+import tollgate.load.plan.Contracts;
 import tollgate.load.workload.Example;
 import tollgate.protocol.Amount;
+import tollgate.protocol.Effects;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 
@@ -19,6 +22,7 @@ final class Escrow {
   private static final Pattern LAST_WORD = Pattern.compile("\\(\"(sold|unsold|closed|returned)\"");
   private static final long OPEN = Long.MAX_VALUE;
 
+  private final Contracts contracts;
   private final Net money = new Net();
   private final List<Offer> offers = new ArrayList<>();
   private long closedAtHeight = OPEN;
@@ -28,16 +32,33 @@ final class Escrow {
 
   private record Offer(Amount amount, long height) {}
 
+  Escrow(Contracts contracts) {
+    this.contracts = contracts;
+  }
+
   void add(Receipt receipt, List<Amount> moneyDebits, List<Amount> moneyCredits) {
     Movements all = receipt.movements();
     held -= new Net().move(all.debits(), all.credits()).total() + all.burnt();
     money.move(moneyDebits, moneyCredits);
-    moneyDebits.forEach(debit -> offers.add(new Offer(debit, receipt.height())));
-    wasAskedToClose |= receipt.program().equals(Example.CLOSE.program().hash());
-    if (receipt.effects().output().stream().anyMatch(line -> LAST_WORD.matcher(line).lookingAt())) {
+    if (!isEnding()) {
+      moneyDebits.forEach(debit -> offers.add(new Offer(debit, receipt.height())));
+    }
+    wasAskedToClose |=
+        receipt.program().equals(Example.CLOSE.program(contracts).hash())
+            && (contracts == Contracts.PLAIN || receipt.status() == Receipt.Status.EXECUTED);
+    Stream<String> said =
+        contracts == Contracts.PLAIN
+            ? receipt.effects().output().stream()
+            : receipt.effects().events().stream().map(Effects.Event::value);
+    if (said.anyMatch(line -> LAST_WORD.matcher(line).lookingAt())) {
       closedAtHeight = receipt.height();
       closedAtMs = receipt.timeMs();
     }
+  }
+
+  /** A service takes no call once it is asked to close, though its last word comes later. */
+  boolean isEnding() {
+    return contracts == Contracts.SERVICES && wasAskedToClose;
   }
 
   boolean isClosed() {

@@ -44,7 +44,7 @@ final class EscrowCheck implements Check {
   boolean isOver(Hash opening, Witness.Cut cut) {
     Escrow escrow = byDeployment.get(opening);
     return escrow != null
-        ? escrow.isClosed()
+        ? escrow.isClosed() || escrow.isEnding()
         : refused.contains(opening)
             || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && r.refusal() != null);
   }
@@ -59,9 +59,11 @@ final class EscrowCheck implements Check {
       }
       Escrow escrow = escrowOf(receipt);
       if (escrow != null) {
+        // What a follow-up collects was a stranger's gift, and goes to the heir's fuel purse.
+        boolean isFollowUp = receipt.status() == Receipt.Status.FOLLOW_UP;
         escrow.add(
             receipt,
-            subject.money(receipt.movements().debits()),
+            isFollowUp ? List.of() : subject.money(receipt.movements().debits()),
             subject.money(receipt.movements().credits()));
       }
     }
@@ -77,12 +79,12 @@ final class EscrowCheck implements Check {
         Escrow escrow = byDeployment.get(sent.id());
         if (escrow != null) {
           String name = subject.describe(sent.id());
-          judge(name, opening, escrow);
+          boolean isOverdue = escrow.closedBefore(timeMs - OVERDUE_MS);
+          // A service sends its stacks home after its last word, with its deposits.
+          boolean isWindingUp = subject.usesServices() && escrow.isClosed() && escrow.held() != 0;
+          late.judge(!isWindingUp, isOverdue, () -> judge(name, opening, escrow));
           if (escrow.isClosed()) {
-            late.judge(
-                escrow.held() == 0,
-                escrow.closedBefore(timeMs - OVERDUE_MS),
-                () -> checkAllWentHome(name, escrow));
+            late.judge(escrow.held() == 0, isOverdue, () -> checkAllWentHome(name, escrow));
           }
         } else if (sent.answer() != null
             && !sent.answer().refused()
@@ -130,7 +132,10 @@ final class EscrowCheck implements Check {
     if (escrow != null || receipt.effects().names().isEmpty()) {
       return escrow;
     }
-    escrow = byName.computeIfAbsent(receipt.effects().names().getFirst(), _ -> new Escrow());
+    escrow =
+        byName.computeIfAbsent(
+            receipt.effects().names().getFirst(),
+            _ -> new Escrow(subject.run().header().plan().contractsOrPlain()));
     for (Name name : receipt.effects().names()) {
       byName.put(name, escrow);
     }

@@ -39,11 +39,12 @@ final class PaymentCheck implements Check {
 
   /**
    * A plain payment keeps nothing, but for the purse that it may open. Of those that the workload
-   * pays, only a company's is ever empty.
+   * pays, only a company's is ever empty. An atomic block always puts up the room for that.
    */
   static boolean mayKeep(Subject subject, Line.Sent sent) {
     Action action = sent.planned().action();
-    return !(action instanceof Action.Payment)
+    return subject.usesServices()
+        || !(action instanceof Action.Payment)
         || action instanceof Action.Payout
         || subject.paysCompany(action);
   }

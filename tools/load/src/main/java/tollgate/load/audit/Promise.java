@@ -20,6 +20,8 @@ public enum Promise {
   BALANCES_MATCH,
   /** An auction ends on time, the best bid pays the seller, and all other escrow goes home. */
   RIGHT_WINNER,
+  /** Each call and timer of a service did just what its state and its arguments ask for. */
+  RIGHT_OUTCOME,
   /** All validators hold one certified chain of checkpoints, state hashes included. */
   STATE_AGREES
 }

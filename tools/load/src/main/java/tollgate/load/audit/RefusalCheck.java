@@ -52,7 +52,8 @@ final class RefusalCheck implements Check {
       case Refusal.ShortOfFunds it -> exceeds(demand, it.purse(), 0);
       case Refusal.QueueFull(Hash purse) -> exceeds(demand, purse, debited(purse, cut));
       case Refusal.Expired _ -> cut.checkpoint().timeMs() > Workload.window(sentAtMs).untilMs();
-      case Refusal.ImportRetired it -> escrows.isOver(it.wanted().pin(), cut);
+      case Refusal.ImportRetired it ->
+          escrows.isOver(it.wanted().pin(), cut) || isPastEnd(sent, receipt);
       case Refusal.ImportMissing it ->
           !escrows.isOpen(it.wanted().pin()) && !(sent.planned().action() instanceof Action.OldBid);
       case Refusal.NoRoom _ -> {
@@ -65,6 +66,13 @@ final class RefusalCheck implements Check {
       // Every program of the workload was proved against the others' source.
       case Refusal.TypeConflict _ -> false;
     };
+  }
+
+  /** A service refuses calls from the moment of its end, before any receipt tells of that. */
+  private boolean isPastEnd(Line.Sent sent, Receipt receipt) {
+    return subject.usesServices()
+        && sent.planned().action() instanceof Action.Call call
+        && receipt.timeMs() >= subject.latestEndMs(call);
   }
 
   private boolean exceeds(Net demand, Hash purse, long taken) {

@@ -9,7 +9,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Action;
+import tollgate.load.plan.Contracts;
 import tollgate.load.plan.Plan;
+import tollgate.load.plan.Planned;
 import tollgate.load.plan.Population;
 import tollgate.load.record.Line;
 import tollgate.load.record.Run;
@@ -23,6 +25,7 @@ final class Subject {
   private final Map<Hash, Line.Sent> sentById = new HashMap<>();
   private final Set<Hash> fuelPurses;
   private final List<Line.Sent> answered;
+  private final Map<Long, Long> latestEndsMs = new HashMap<>();
   private long lastAnswerHeight;
   private long lastTimerMs;
 
@@ -50,6 +53,22 @@ final class Subject {
 
   Run run() {
     return run;
+  }
+
+  boolean usesServices() {
+    return run.header().plan().contractsOrPlain() == Contracts.SERVICES;
+  }
+
+  /** When the program that a call is for ends by itself, whichever process opened it. */
+  long latestEndMs(Action.Call call) {
+    if (latestEndsMs.isEmpty()) {
+      for (Planned planned : run.header().plan()) {
+        if (planned.action() instanceof Action.Opening opening) {
+          latestEndsMs.put(planned.sequence(), run.header().startMs() + opening.closesAtMs());
+        }
+      }
+    }
+    return latestEndsMs.getOrDefault(call.opening(), Long.MAX_VALUE);
   }
 
   List<Line.Sent> answered() {

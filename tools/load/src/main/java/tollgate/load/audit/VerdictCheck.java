@@ -1,20 +1,25 @@
 package tollgate.load.audit;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import tollgate.codec.Hash;
+import tollgate.load.plan.Action;
 import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
+import tollgate.protocol.Amount;
 import tollgate.protocol.Receipt;
 
 /** Each deployment is judged once, as its sender was told, and is not taken back for room. */
 final class VerdictCheck implements Check {
   private final Subject subject;
+  private final Balances balances;
   private final Findings findings;
   private final Set<Hash> running = new HashSet<>();
   private final Set<Hash> ended = new HashSet<>();
 
-  VerdictCheck(Subject subject, Findings findings) {
+  VerdictCheck(Subject subject, Balances balances, Findings findings) {
+    this.balances = balances;
     this.subject = subject;
     this.findings = findings;
   }
@@ -23,7 +28,7 @@ final class VerdictCheck implements Check {
   public void onCut(Witness.Cut cut) {
     for (Receipt receipt : cut.receipts()) {
       Hash id = receipt.id();
-      boolean isJudgement = !receipt.movements().debits().isEmpty() || receipt.refusal() != null;
+      boolean isJudgement = charges(receipt) || receipt.refusal() != null;
       boolean isRun = receipt.status() != Receipt.Status.FOLLOW_UP;
       if ((isJudgement && running.contains(id)) || ((isJudgement || isRun) && ended.contains(id))) {
         findings.broke(
@@ -53,6 +58,19 @@ final class VerdictCheck implements Check {
                 .formatted(subject.describe(sent.id()), answer.height()));
       }
     }
+  }
+
+  /** A follow-up may collect what was paid to a service, but never takes from a user's purse. */
+  private boolean charges(Receipt receipt) {
+    List<Amount> debits = receipt.movements().debits();
+    Line.Sent sent = subject.sent(receipt.id());
+    boolean mayCollect =
+        receipt.status() == Receipt.Status.FOLLOW_UP
+            && (sent == null
+                || (subject.usesServices() && sent.planned().action() instanceof Action.Opening));
+    return mayCollect
+        ? debits.stream().anyMatch(it -> balances.of(it.purse()).isPresent())
+        : !debits.isEmpty();
   }
 
   private static boolean foundNoRoom(Receipt receipt) {

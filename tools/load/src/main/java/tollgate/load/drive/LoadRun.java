@@ -13,7 +13,6 @@ import tollgate.load.plan.Shape;
 import tollgate.load.record.Line;
 import tollgate.load.record.RecordWriter;
 import tollgate.load.record.Share;
-import tollgate.load.workload.Example;
 import tollgate.load.workload.Workload;
 import tollgate.protocol.DevelopmentPurses;
 
@@ -37,7 +36,7 @@ public final class LoadRun {
     Openings openings = new Openings(client, plan, share);
     startHeight = openings.height();
     progress.accept("proving the programs and deriving the users' keys");
-    Workload.PROGRAMS.parallelStream().forEach(Example::program);
+    Workload.PROGRAMS.parallelStream().forEach(it -> it.program(plan.contractsOrPlain()));
     if (plan.schedule().deployments() > plan.population().users() / 10) {
       IntStream.range(0, plan.population().users()).parallel().forEach(DevelopmentPurses::key);
     }

@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param longevity absent for the workload as it usually is
  * @param beside what is sent beside the workload, if anything
+ * @param contracts absent for plain ones
  */
 public record Plan(
     long seed,
     Schedule schedule,
     Population population,
     @Nullable Longevity longevity,
-    @Nullable List<Shape.Extra> beside)
+    @Nullable List<Shape.Extra> beside,
+    @Nullable Contracts contracts)
     implements Iterable<Planned> {
   /** The usual auctions and lanes have all retired this long after the run. */
   public static final long GRACE_MS = 2_000;
@@ -26,6 +28,24 @@ public record Plan(
 
   public Plan(long seed, Schedule schedule, Population population, @Nullable Longevity longevity) {
     this(seed, schedule, population, longevity, null);
+  }
+
+  public Plan(
+      long seed,
+      Schedule schedule,
+      Population population,
+      @Nullable Longevity longevity,
+      @Nullable List<Shape.Extra> beside) {
+    this(seed, schedule, population, longevity, beside, null);
+  }
+
+  public Plan sentTo(Contracts kind) {
+    return new Plan(
+        seed, schedule, population, longevity, beside, kind == Contracts.PLAIN ? null : kind);
+  }
+
+  public Contracts contractsOrPlain() {
+    return contracts == null ? Contracts.PLAIN : contracts;
   }
 
   public List<Shape.Extra> extras() {

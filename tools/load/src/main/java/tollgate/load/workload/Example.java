@@ -12,6 +12,7 @@ import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.load.plan.Contracts;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
@@ -44,6 +45,8 @@ public enum Example {
   BOARD_CANCEL_LOAD;
 
   private static final Map<Example, VerifiedProgram> PROVED = new ConcurrentHashMap<>();
+  private static final Map<Example, VerifiedProgram> SERVICES = new ConcurrentHashMap<>();
+  private static final String SERVICES_FOLDER = "freight-services/";
 
   public boolean isOfBoard() {
     return name().startsWith(BOARD.name());
@@ -61,14 +64,30 @@ public enum Example {
     return PROVED.computeIfAbsent(this, Example::prove);
   }
 
+  /** Each of {@link Workload#PROGRAMS} has a twin that is a service or an atomic block. */
+  public VerifiedProgram program(Contracts contracts) {
+    return contracts == Contracts.PLAIN
+        ? program()
+        : SERVICES.computeIfAbsent(this, Example::proveTwin);
+  }
+
   /** The same code under a hash of its own, with a comment that brings it to about this size. */
-  public VerifiedProgram variant(String name, int bytes) {
-    Program same = program().program();
-    int padding = Math.max(0, bytes - program().bytes().length - name.length());
+  public VerifiedProgram variant(Contracts contracts, String name, int bytes) {
+    Program same = program(contracts).program();
+    int padding = Math.max(0, bytes - program(contracts).bytes().length - name.length());
     String source = same.source() + "// " + name + " ".repeat(padding);
-    return (VerifiedProgram)
-        Checker.check(
-            ProgramCodec.encode(new Program(same.header(), same.fuel(), same.body(), source)));
+    Program padded =
+        contracts == Contracts.PLAIN
+            ? new Program(same.header(), same.fuel(), same.body(), source)
+            : same.withSource(source);
+    return (VerifiedProgram) Checker.check(ProgramCodec.encode(padded));
+  }
+
+  private VerifiedProgram proveTwin() {
+    Imports imports = Imports.fromSources(file -> read(SERVICES_FOLDER + file));
+    return Prover.prove(read(SERVICES_FOLDER + fileName()), Options.DEFAULT.withImports(imports))
+        .orThrow()
+        .program();
   }
 
   private VerifiedProgram prove() {

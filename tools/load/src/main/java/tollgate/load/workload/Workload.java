@@ -13,6 +13,7 @@ import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.load.plan.Action;
+import tollgate.load.plan.Contracts;
 import tollgate.load.plan.Fill;
 import tollgate.load.plan.Longevity;
 import tollgate.load.plan.Plan;
@@ -48,6 +49,7 @@ public final class Workload implements Iterable<Order> {
 
   private final Plan plan;
   private final Population population;
+  private final Contracts contracts;
   private final Domain domain;
   private final long startMs;
   private final long runTag;
@@ -56,6 +58,7 @@ public final class Workload implements Iterable<Order> {
   public Workload(Plan plan, Domain domain, long startMs) {
     this.plan = plan;
     this.population = plan.population();
+    this.contracts = plan.contractsOrPlain();
     this.domain = domain;
     this.startMs = startMs;
     runTag = new Encoder().signed(plan.seed()).nat(startMs).digest().w0() >>> 16;
@@ -118,14 +121,14 @@ public final class Workload implements Iterable<Order> {
   private Import bidsFor(long lot) {
     Planned planned = new Fill(plan).at(lot);
     Order.Callee callee = calleeOf(new Order(planned, startMs + planned.atMs(), null));
-    return new Import(callee.publisher(), "bid/" + name(lot), callee.deployment());
+    return new Import(callee.publisher(), label(Example.BID) + name(lot), callee.deployment());
   }
 
   private Invocation invocation(Order order) {
     String own = name(order.planned().sequence());
     return switch (order.planned().action()) {
       case Action.NewProgram it ->
-          run(Example.TRANSFER.variant(own, it.bytes()), order)
+          run(Example.TRANSFER.variant(contracts, own, it.bytes()), order)
               .arguments(address(it.to()), it.amount());
       case Action.Move it -> run(Example.TRANSFER, order).arguments(address(it.to()), it.amount());
       case Action.Payout it ->
@@ -140,8 +143,7 @@ public final class Workload implements Iterable<Order> {
       case Action.OpenAuction it ->
           run(Example.AUCTION, order)
               .arguments(own, address(it.seller()), it.reserve(), startMs + it.closesAtMs());
-      case Action.Bid it ->
-          call(Example.BID, "bid/", order, it).arguments(name(it.opening()), it.amount());
+      case Action.Bid it -> call(Example.BID, order, it).arguments(name(it.opening()), it.amount());
       case Action.OldBid it -> {
         Workload fill = Objects.requireNonNull(old);
         yield run(Example.BID, order)
@@ -156,27 +158,27 @@ public final class Workload implements Iterable<Order> {
                   address(it.carrier()),
                   it.amount(),
                   startMs + it.closesAtMs());
-      case Action.Close it ->
-          call(Example.CLOSE, "close/", order, it).arguments(name(it.opening()));
+      case Action.Close it -> call(Example.CLOSE, order, it).arguments(name(it.opening()));
       case Action.OpenLane it ->
           run(Example.BOARD, order).arguments(own, startMs + it.closesAtMs());
       case Action.Post it ->
-          call(Example.BOARD_POST_LOAD, "post/", order, it)
-              .arguments(name(it.opening()), own, it.price());
+          call(Example.BOARD_POST_LOAD, order, it).arguments(name(it.opening()), own, it.price());
       case Action.Claim it ->
-          call(Example.BOARD_CLAIM_LOAD, "claim/", order, it)
+          call(Example.BOARD_CLAIM_LOAD, order, it)
               .arguments(name(it.opening()), address(it.carrier()));
       case Action.Cancel it ->
-          call(Example.BOARD_CANCEL_LOAD, "cancel/", order, it)
-              .arguments(name(it.opening()), name(it.load()));
+          call(Example.BOARD_CANCEL_LOAD, order, it).arguments(name(it.opening()), name(it.load()));
     };
   }
 
   private Invocation run(Example example, Order order) {
-    return run(example.program(), order);
+    return run(example.program(contracts), order);
   }
 
-  /** Each program declares its purses in the order of its action's draws. */
+  /**
+   * Each program declares its purses in the order of its action's draws. A service and its callers
+   * then declare the user's main purse, to speak for it.
+   */
   private Invocation run(VerifiedProgram program, Order order) {
     Invocation invocation =
         new Invocation(program, DevelopmentPurses.key(order.planned().user()))
@@ -184,14 +186,33 @@ public final class Workload implements Iterable<Order> {
     for (Action.Sum draw : order.planned().action().draws()) {
       signFor(draw.purse(), invocation).purse(population.purse(draw.purse()));
     }
+    if (contracts == Contracts.SERVICES && !(order.planned().action() instanceof Action.Payment)) {
+      invocation.purse(population.purse(population.fuelPurse(order.planned().user())));
+    }
     return invocation;
   }
 
-  private Invocation call(Example example, String label, Order order, Action.Call call) {
+  /** How the label that a caller imports begins. A service has one for all its methods. */
+  private String label(Example caller) {
+    if (contracts == Contracts.SERVICES) {
+      return caller.isOfBoard() ? "lane/" : "lot/";
+    }
+    return switch (caller) {
+      case BID -> "bid/";
+      case CLOSE -> "close/";
+      case BOARD_POST_LOAD -> "post/";
+      case BOARD_CLAIM_LOAD -> "claim/";
+      case BOARD_CANCEL_LOAD -> "cancel/";
+      default -> throw new IllegalArgumentException(caller + " calls nothing");
+    };
+  }
+
+  private Invocation call(Example example, Order order, Action.Call call) {
     Order.Callee callee = Objects.requireNonNull(order.callee());
     return run(example, order)
         .importing(
-            new Import(callee.publisher(), label + name(call.opening()), callee.deployment()));
+            new Import(
+                callee.publisher(), label(example) + name(call.opening()), callee.deployment()));
   }
 
   private Invocation signFor(int purse, Invocation invocation) {

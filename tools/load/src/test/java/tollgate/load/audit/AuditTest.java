@@ -284,7 +284,7 @@ class AuditTest {
     assertThat(broken(with(TRUE, "cuts", forked))).containsOnly(Promise.STATE_AGREES);
   }
 
-  private static Stream<Promise> broken(Rehearsed network) throws IOException {
+  static Stream<Promise> broken(Rehearsed network) throws IOException {
     return broken(network.record(Share.ALL), network);
   }
 
@@ -333,7 +333,7 @@ class AuditTest {
         height, cut -> with(cut, "checkpoint", with(cut.checkpoint(), field, value)));
   }
 
-  private static Receipt payingTheThief(Receipt receipt) {
+  static Receipt payingTheThief(Receipt receipt) {
     return crediting(
         receipt,
         receipt.movements().credits().stream().map(it -> new Amount(THIEF, it.tokens())).toList());
