@@ -119,6 +119,31 @@ public final class Devnet {
     return Duration.ofSeconds(120 + 2L * network.validators().size());
   }
 
+  /**
+   * Gives each validator this many cores of its own from its next start on, or with 0 lets all
+   * share. They are the lowest that this process may use, and cannot move while any validator runs.
+   */
+  public void pin(int coresEach) throws IOException {
+    try (FileChannel _ = lock(folder)) {
+      if (fleet.members().stream().noneMatch(ValidatorProcess::isRunning)) {
+        allot(Cores.allowed(), fleet.members(), coresEach);
+      } else if (coresEach != coresEach()) {
+        throw new SetupException(
+            "cores-in-use",
+            "the validators run on other cores. To change them, first: devnet down");
+      }
+    }
+  }
+
+  /** Those that this process may use, and that no validator has for its own. */
+  public Cores freeCores() throws IOException {
+    Cores free = Cores.allowed();
+    for (ValidatorProcess validator : fleet.members()) {
+      free = free.without(validator.cores());
+    }
+    return free;
+  }
+
   /** Starts the validators that are not running, and returns once all serve. */
   public void up(Consumer<String> progress) throws IOException, InterruptedException {
     startMissing(NodeMain.class);
@@ -132,17 +157,18 @@ public final class Devnet {
       if (network.handovers().isEmpty()) {
         moveOffTakenPorts();
       }
+      pinNewcomers();
       for (ValidatorProcess validator : fleet.members()) {
         shareNetworkFile(validator);
         formatIfNew(validator);
-        fleet.start(validator, main, List.of());
+        fleet.start(validator, main, validator.cores());
       }
     }
   }
 
   /** Starts one validator unless it runs, and does not wait. */
   public void start(int index) throws IOException {
-    fleet.start(validator(index), NodeMain.class, List.of());
+    fleet.start(validator(index), NodeMain.class, validator(index).cores());
   }
 
   public void down() throws IOException, InterruptedException {
@@ -196,6 +222,32 @@ public final class Devnet {
     Path saved = validator(index).folder().resolve(SAVED_DISK).toRealPath();
     wipe(index);
     Folders.copy(saved, validator(index).dataFolder());
+  }
+
+  private int coresEach() throws IOException {
+    int most = 0;
+    for (ValidatorProcess validator : fleet.members()) {
+      most = Math.max(most, validator.cores().count());
+    }
+    return most;
+  }
+
+  private void pinNewcomers() throws IOException {
+    List<ValidatorProcess> unpinned = new ArrayList<>();
+    for (ValidatorProcess validator : fleet.members()) {
+      if (validator.cores().count() == 0) {
+        unpinned.add(validator);
+      }
+    }
+    allot(freeCores(), unpinned, coresEach());
+  }
+
+  private static void allot(Cores free, List<ValidatorProcess> validators, int each)
+      throws IOException {
+    List<Cores> shares = free.share(validators.size(), each);
+    for (int i = 0; i < shares.size(); i++) {
+      validators.get(i).keepCores(shares.get(i));
+    }
   }
 
   /** The network file is written last, so a folder that has one is complete. */

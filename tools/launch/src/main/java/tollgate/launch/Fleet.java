@@ -54,7 +54,7 @@ public final class Fleet {
    * Starts one unless it runs from this folder, and does not wait. One that runs from elsewhere may
    * have other settings, so the new process is left to say that the data is locked.
    */
-  void start(ValidatorProcess validator, Class<?> main, List<Integer> cores) throws IOException {
+  void start(ValidatorProcess validator, Class<?> main, Cores cores) throws IOException {
     if (validator.startedHere().isPresent()) {
       children.remove(validator);
       unheardLogs.remove(validator);
@@ -62,7 +62,7 @@ public final class Fleet {
       int evenShare = Runtime.getRuntime().availableProcessors() / Math.max(1, validators.size());
       unheardLogs.put(validator, validator.logFile().toFile().length());
       children.put(
-          validator, validator.start(main, cores, cores.isEmpty() ? evenShare : cores.size()));
+          validator, validator.start(main, cores, cores.count() == 0 ? evenShare : cores.count()));
     }
   }
 

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.crypto.PublicKey;
 import tollgate.node.config.Addresses;
@@ -104,13 +103,7 @@ public final class HostFolder {
 
   /** Starts the members and the archives that are not running, and does not wait. */
   public Fleet start(Path logs, Options options, Class<?> main) throws IOException {
-    List<Integer> cores = options.coresEach() == 0 ? List.of() : allowedCores();
-    if (cores.size() < (long) options.coresEach() * members().size()) {
-      throw new SetupException(
-          "too-few-cores",
-          "%d validators cannot each have %d of this machine's %d cores"
-              .formatted(members().size(), options.coresEach(), cores.size()));
-    }
+    List<Cores> cores = Cores.allowed().share(members().size(), options.coresEach());
     Path real = Files.createDirectories(logs).toRealPath();
     Map<String, NodeConfig> configs = new TreeMap<>();
     for (String name : members()) {
@@ -128,10 +121,8 @@ public final class HostFolder {
       TextFile.replace(own.resolve(NodeConfig.NAME), named.getValue().toText());
     }
     Fleet fleet = new Fleet(withConfigs(logs));
-    int firstCore = 0;
-    for (ValidatorProcess validator : fleet.members()) {
-      fleet.start(validator, main, cores.subList(firstCore, firstCore + options.coresEach()));
-      firstCore += options.coresEach();
+    for (int i = 0; i < fleet.members().size(); i++) {
+      fleet.start(fleet.members().get(i), main, cores.get(i));
     }
     startLeftArchives(fleet, real, options, main);
     return fleet;
@@ -157,7 +148,7 @@ public final class HostFolder {
         if (!archive.isRunning()) {
           Files.createDirectories(archive.folder());
           TextFile.replace(archive.configFile(), now.toText());
-          fleet.start(archive, main, List.of());
+          fleet.start(archive, main, Cores.NONE);
         }
       }
     }
@@ -333,16 +324,5 @@ public final class HostFolder {
   private static Stream<Integer> portsOf(NetworkFile.Seat seat) {
     return Stream.of(Addresses.parse(seat.peer()), Addresses.of(seat.api()))
         .map(InetSocketAddress::getPort);
-  }
-
-  /** The cores that this process may use, from a list such as {@code 0-3,8}. */
-  private static List<Integer> allowedCores() throws IOException {
-    String label = "Cpus_allowed_list:";
-    return Files.readAllLines(Path.of("/proc/self/status")).stream()
-        .filter(line -> line.startsWith(label))
-        .flatMap(line -> Stream.of(line.substring(label.length()).strip().split(",")))
-        .map(range -> Stream.of(range.split("-")).map(Integer::valueOf).toList())
-        .flatMap(ends -> IntStream.rangeClosed(ends.getFirst(), ends.getLast()).boxed())
-        .toList();
   }
 }

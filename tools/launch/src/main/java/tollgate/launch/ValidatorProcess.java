@@ -20,6 +20,7 @@ import tollgate.node.NodeMain;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.SetupException;
 import tollgate.schema.Tenure;
+import tollgate.schema.TextFile;
 
 /**
  * One validator on this machine, running or not.
@@ -61,6 +62,27 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
 
   public Path dataFolder() throws IOException {
     return NodeConfig.read(configFile()).data();
+  }
+
+  /** The cores that a devnet keeps for it, if any. */
+  public Cores cores() throws IOException {
+    try {
+      return Files.exists(coresFile()) ? Cores.parse(TextFile.read(coresFile())) : Cores.NONE;
+    } catch (NumberFormatException e) {
+      throw new MalformedException(coresFile() + " must list cores, such as 0-3,8");
+    }
+  }
+
+  void keepCores(Cores cores) throws IOException {
+    if (cores.count() == 0) {
+      Files.deleteIfExists(coresFile());
+    } else {
+      TextFile.replace(coresFile(), cores + "\n");
+    }
+  }
+
+  private Path coresFile() {
+    return folder.resolve("cores");
   }
 
   /** The process, if it runs, whoever started it. */
@@ -105,11 +127,10 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
    * @param main {@link NodeMain}, or a tool's class whose name also ends in {@code Main}
    * @param share how many cores it can count on
    */
-  Process start(Class<?> main, List<Integer> cores, int share) throws IOException {
+  Process start(Class<?> main, Cores cores, int share) throws IOException {
     List<String> command = new ArrayList<>(List.of("setsid"));
-    if (!cores.isEmpty()) {
-      String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
-      command.addAll(List.of("taskset", "-c", list));
+    if (cores.count() > 0) {
+      command.addAll(List.of("taskset", "-c", cores.toString()));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Optional.ofNullable(System.getenv(CACHE_VARIABLE))

@@ -14,6 +14,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.TariffOptions;
 import tollgate.kernel.Tariff;
+import tollgate.launch.Cores;
 import tollgate.launch.Devnet;
 import tollgate.launch.Devnet.Shape;
 import tollgate.schema.Json;
@@ -38,6 +39,8 @@ final class DevnetCommand {
       name = "up",
       description = "Creates a network if there is none, and starts the validators not running.")
   static final class Up extends InFolder {
+    private static final int CORES_MAX = 1024;
+
     @Mixin ShapeOptions shape;
     @Mixin TariffOptions storage;
     @Mixin LieOption lies;
@@ -45,14 +48,30 @@ final class DevnetCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait for them.")
     @Nullable Integer timeoutSeconds;
 
+    @Option(
+        names = "--cores",
+        paramLabel = "N",
+        description = "Pin each to N cores of its own, now and at later starts. 0 pins none.")
+    @Nullable Integer cores;
+
     @Override
     public int run(Console console) throws IOException, InterruptedException {
       Tariff tariff = storage.orDevelopment();
+      if (cores != null) {
+        Failure.checkRange("--cores", cores, 0, CORES_MAX);
+        if (!Devnet.exists(dir)) {
+          // Or the next try, with fewer validators, would find this shape and keep it.
+          Cores.allowed().share(shape.or(Shape.SMALL).validators(), cores);
+        }
+      }
       Devnet devnet = Devnet.openOrCreate(dir, shape.or(Shape.SMALL), tariff);
       boolean hasOtherTariff =
           storage.isGiven() && !devnet.network().tariff().equals(Optional.of(tariff));
       if (hasOtherTariff || !shape.or(devnet.shape()).equals(devnet.shape())) {
         console.progress(dir + " already holds a network of another shape, which is kept");
+      }
+      if (cores != null) {
+        devnet.pin(cores);
       }
       devnet.startMissing(lies.main());
       Duration timeout =

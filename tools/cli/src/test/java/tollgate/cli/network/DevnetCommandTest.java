@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
+import tollgate.launch.Cores;
 import tollgate.launch.Devnet;
 
 /** Real validator processes, on real sockets and disks. */
@@ -103,13 +104,36 @@ class DevnetCommandTest {
   }
 
   @Test
-  void badCallsLeaveNothingBehind() {
+  void badCallsLeaveNothingBehind() throws IOException {
     assertThat(devnet("status").errorCode()).isEqualTo("no-network");
     for (int size : List.of(0, Devnet.VALIDATORS_MAX + 1)) {
       assertThat(Call.of("devnet", "up", "--dir", dir, "--validators", size).exitCode())
           .isEqualTo(2);
     }
+    assertThat(upOnCores(Cores.allowed().count()).errorCode()).isEqualTo("too-few-cores");
+    assertThat(upOnCores(-1).exitCode()).isEqualTo(2);
     assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void eachValidatorKeepsCoresOfItsOwnAcrossRestarts() throws Exception {
+    List<Integer> allowed = Cores.allowed().numbers();
+    List<String> lowest = List.of("" + allowed.get(0), "" + allowed.get(1));
+    assertThat(pids(upOnCores(1))).map(DevnetCommandTest::coresOf).isEqualTo(lowest);
+    Devnet.open(dir).validator(1).kill();
+    assertThat(upOnCores(0).errorCode()).isEqualTo("cores-in-use");
+    assertThat(pids(devnet("up"))).map(DevnetCommandTest::coresOf).isEqualTo(lowest);
+    devnet("down");
+    assertThat(pids(upOnCores(0))).map(DevnetCommandTest::coresOf).containsOnly(coresOf("self"));
+  }
+
+  private Call upOnCores(int each) {
+    return Call.of("devnet", "up", "--dir", dir, "--validators", 2, "--cores", each, "--json");
+  }
+
+  private static String coresOf(Object pid) throws IOException {
+    return Files.readString(Path.of("/proc/" + pid + "/status"))
+        .replaceAll("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
   }
 
   static void ok(Object... words) {
