@@ -20,3 +20,5 @@ So is a call to an import or an open name that only the attempt makes, if a paym
 **What 0.5.0 left.** A send on a name from an answer may be a mark or a reply, and the manual advises `try` for just such sends, so they are not refused. Nor is a mark that only code out of the prover's sight tests.
 
 **Fixed, by [a blunt rule](../blunt-rules.md).** Beside a payment both branches must send alike, whoever might test the difference. `Influence` is deleted. Contracts that already run [keep the flaw](old-bytes-keep-their-flaws.md).
+
+A model tester then had a funding slot skip the mark, by bringing too small a stack. A slot and its `else` now count as a `try`.

@@ -35,6 +35,8 @@ class MarksTest {
           GIFT | try { @"log"!((0, note)) } else { Nil }; skip
           GIFT | try { emit((0, note)) | for (@=me, _ <- tickets) { Nil } } else { Nil }; skip
           GIFT | for (@all <- seen) { @"mirror"!(all) | TRY }; skip
+          for (@=me, _ <<- rows) { Nil } until now() else { GIFT | {% rows!(me, 0) %}[fee] else Nil }; skip
+          for (@=me, _ <<- rows) { Nil } until now() else { {% GIFT | rows!(me, 0) %}[fee] else Nil }; proves
           GIFT | retire() | try { emit((0, note)) } else { Nil }; proves
           for (@p <- pot) { try { deposit(p, me) | emit((0, note)) | retire() } else { pot!(p) } }; proves
           GIFT | for (@all <- seen) { TRY }; proves

@@ -91,9 +91,7 @@ final class CallerFaults {
       flow.procs.stream()
           .filter(it -> !flow.isTried(it) && !Terms.isUnreachable(it))
           .forEach(faults::check);
-      flow.procs.stream()
-          .filter(Proc.Try.class::isInstance)
-          .forEach(it -> faults.marks.check((Proc.Try) it));
+      flow.procs.forEach(faults.marks::check);
     }
   }
 

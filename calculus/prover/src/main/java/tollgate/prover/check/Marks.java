@@ -52,15 +52,26 @@ final class Marks {
     this.custody = custody;
   }
 
-  void check(Proc.Try choice) {
-    if (!isANotice(choice.attempt())
-        && (doesMore(choice.attempt(), choice.otherwise())
-            || doesMore(choice.otherwise(), choice.attempt()))
-        && (paysBeside(choice) || paysInBoth(choice))) {
+  void check(Proc proc) {
+    if (proc instanceof Proc.Try choice && !isANotice(choice.attempt())) {
+      check(choice, choice.at(), "`try`");
+    } else if (proc instanceof Proc.Fund slot
+        // A slot on a draw runs only once.
+        && flow.draft().draws().stream().noneMatch(it -> it.variable() == slot.stack())) {
+      check(slot, slot.at(), "funding slot");
+    }
+  }
+
+  private void check(Proc choice, int at, String what) {
+    Proc attempt = Terms.children(choice).getFirst();
+    Proc otherwise = Terms.children(choice).getLast();
+    if ((doesMore(attempt, otherwise) || doesMore(otherwise, attempt))
+        && (paysBeside(choice) || paysInBoth(attempt, otherwise))) {
       throw new Objection(
           "caller-can-fault",
-          choice.at(),
-          "a caller can have this `try` skip a message or `retire()` while the call's payment stands, and so be paid again",
+          at,
+          "a caller can have this %s skip a message or `retire()` while the call's payment stands, and so be paid again"
+              .formatted(what),
           ADVICE);
     }
   }
@@ -154,7 +165,7 @@ final class Marks {
   }
 
   /** A payment that only a branch can set off is that branch's. */
-  private boolean paysBeside(Proc.Try choice) {
+  private boolean paysBeside(Proc choice) {
     Set<Proc> inside = Collections.newSetFromMap(new IdentityHashMap<>());
     inside.addAll(sequels.of(choice));
     Predicate<Route> isItsSignal =
@@ -170,9 +181,9 @@ final class Marks {
             && flow.procs.stream().anyMatch(payouts::givesAway));
   }
 
-  private boolean paysInBoth(Proc.Try choice) {
-    List<Proc> tried = sequels.of(choice.attempt());
-    return sequels.of(choice.otherwise()).stream()
+  private boolean paysInBoth(Proc attempt, Proc otherwise) {
+    List<Proc> tried = sequels.of(attempt);
+    return sequels.of(otherwise).stream()
         .filter(it -> payouts.isOne(it) && payouts.givesAway(it))
         .anyMatch(one -> tried.stream().anyMatch(it -> haveOnePayee(one, it)));
   }
