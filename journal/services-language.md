@@ -4,7 +4,7 @@
 The design of services removes half-finished calls. Its syntax had never been parsed, and its machine lets any stack be emptied or dropped in silence, so a source could still seem to do one thing and do another.
 
 **Choice.** One walk checks types and lowers to the kernel's terms. The checker then prices them, so the three constants are worked out in one place. The rules below came from writing the examples and reading the design for traps.
-No other compiler was built, and no rule has yet been measured on newcomers. `calculus/service-compiler/src/test/resources/sources.txt` shows the refusals.
+No other compiler was built. [A newcomer's tally](services-first-users.md) is apart. `calculus/service-compiler/src/test/resources/sources.txt` shows the refusals.
 
 ## What it refuses, though the checker would not
 
@@ -32,7 +32,7 @@ The third rule was missed at first, and the compiler's own advice led into the t
 - **Methods stand in any order.** Each is compiled when first called, which gives the order that the checker needs.
 - **A method may be named `deposit` or `refund`.** Its arguments tell it from the function, or the call is refused.
 - **Strings have escapes.** Plain Rholang keeps a backslash as it is written.
-- **A number that does not fit is allowed to abort a timer.** The design refuses whatever can fail there, which would refuse `open -= 1`. Texts and lists that may be too long are refused.
+- **Arithmetic past 256 bits is allowed to abort a timer.** The design refuses whatever can fail there, which would refuse every sum. [All other misfits are refused](bugs/misfit-undoes-a-timer.md).
 - **A file that parses as plain Rholang is plain.** So no word is newly reserved, and old sources keep their bytes.
 
 ## What failed

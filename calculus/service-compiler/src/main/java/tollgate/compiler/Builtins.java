@@ -31,7 +31,7 @@ final class Builtins {
               now(); height(); caller(); self(); endsAt(); endAt(timeMs); emit(value); emit(address, value);
               min(a, b); max(a, b); sum(list); sum(rows, column); length(list); slice(list, from, until);
               contains(list, item); toString(value); toByteArray(value); toUtf8Bytes(text);
-              toAddress(text); toPublicKey(text); hexToBytes(text);
+              toAddress(text); toPublicKey(text); hexToBytes(text); toNat(number); toInt(number);
               sha256(bytes); keccak256(bytes); blake2b256(bytes);
               ed25519Verify(data, signature, key); secp256k1Verify(data, signature, key);
               payHeir(id, height, heir);
@@ -41,6 +41,9 @@ final class Builtins {
           .collect(Collectors.groupingBy(it -> it.substring(0, it.indexOf('('))));
 
   private static final SourceType DIGEST = SourceType.of(Type.bytes(Hash.BYTES));
+
+  /** A cut's time, for the next 146 million years. So {@code now() + DAY} fits an Int. */
+  private static final SourceType CLOCK = SourceType.INT.narrowed(Range.of(0, 1L << 62));
 
   /** A sign and the digits of 2^255. */
   private static final int NUMERAL_BYTES_MAX = 78;
@@ -82,11 +85,13 @@ final class Builtins {
           : unknown();
     }
     return switch (name) {
-      case "now" -> apply(Primitive.NOW, SourceType.INT);
+      case "now" -> apply(Primitive.NOW, CLOCK);
       case "height" -> apply(Primitive.HEIGHT, SourceType.NAT);
       case "caller", "self", "endsAt", "endAt" -> ofService();
       case "emit" -> emit();
       case "min", "max" -> extreme();
+      case "toNat" -> fitted(SourceType.NAT);
+      case "toInt" -> fitted(SourceType.INT);
       case "sum" -> sum();
       case "length" -> length();
       case "slice" -> slice();
@@ -177,7 +182,9 @@ final class Builtins {
     }
     body.effects.change(call, "`endAt`");
     return apply(
-        Primitive.END_AT, SourceType.UNIT, body.expect(arguments.getFirst(), SourceType.INT));
+        Primitive.END_AT,
+        SourceType.UNIT,
+        body.expressions.matching(arguments.getFirst(), SourceType.INT).term());
   }
 
   private Value emit() {
@@ -204,8 +211,8 @@ final class Builtins {
     Value a = body.expressions.expect(arguments.getFirst(), SourceType.WIDE);
     Value b = body.expressions.expect(arguments.getLast(), SourceType.WIDE);
     return call.name().equals("min")
-        ? apply(Primitive.MIN, SourceType.WIDE, a.term(), b.term())
-        : apply(Primitive.MAX, SourceType.WIDE, a.term(), b.term())
+        ? apply(Primitive.MIN, a.type().apply(Primitive.MIN, b.type()), a.term(), b.term())
+        : apply(Primitive.MAX, a.type().apply(Primitive.MAX, b.type()), a.term(), b.term())
             .withFormula(Operators.formula(Formula.Operator.MAX, a, b));
   }
 
@@ -222,7 +229,7 @@ final class Builtins {
           "For one column of rows, write `sum(rows, 1)`, counting from 0.");
     }
     Term loop = body.frame.scoped(() -> summed(list, column));
-    return new Value(loop, SourceType.WIDE)
+    return new Value(loop, item.apply(Primitive.MULTIPLY, lengthOf(list)))
         .withFormula(
             list.term() instanceof Term.Input(int parameter) && item.is(Kind.NAT)
                 ? new Header.Amount.Sum(parameter, column)
@@ -259,11 +266,24 @@ final class Builtins {
 
   private Value length() {
     Value of = first(SourceType::hasLength, "a list, a text or bytes");
-    return apply(Primitive.LENGTH, SourceType.NAT, of.term())
+    return apply(Primitive.LENGTH, lengthOf(of), of.term())
         .withFormula(
             of.term() instanceof Term.Input(int index) && of.type().is(Kind.LIST)
                 ? new Formula.Input(index)
                 : null);
+  }
+
+  private static SourceType lengthOf(Value value) {
+    return SourceType.NAT.narrowed(Range.of(0, value.type().bound()));
+  }
+
+  private Value fitted(SourceType type) {
+    Term number = body.expect(arguments.getFirst(), SourceType.WIDE);
+    return fallback.optional(
+        call,
+        "`" + call.name() + "` with no `else`",
+        type,
+        otherwise -> new Term.Fit(Terms.at(call), type.erased(), number, otherwise));
   }
 
   private Value slice() {

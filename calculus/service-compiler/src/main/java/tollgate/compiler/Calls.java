@@ -131,7 +131,10 @@ final class Calls {
     body.effects.change(timer, "setting a timer");
 
     List<Term> arguments = arguments(call, method.type());
-    Term time = body.expect(timer.time(), SourceType.INT);
+    Term time =
+        body.globals.hasEnd
+            ? body.expressions.matching(timer.time(), SourceType.INT).term()
+            : body.expect(timer.time(), SourceType.INT);
     Fallback.Operation operation =
         otherwise ->
             new Term.Schedule(Terms.at(timer), method.index(), arguments, time, null, otherwise);

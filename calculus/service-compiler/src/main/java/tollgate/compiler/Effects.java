@@ -7,8 +7,8 @@ import tollgate.syntax.service.Node;
 
 /** What a routine does that not every routine may, each with the first place that does it. */
 final class Effects {
-  /** An effect, as a phrase such as "`require`". */
-  record Site(Position at, String what) {
+  /** An effect, as a phrase such as "`require`", and how to do without it. */
+  record Site(Position at, String what, String advice) {
     String within(Node.Call call) {
       return what + " (line " + at.line() + ", in `" + call.name() + "`)";
     }
@@ -19,15 +19,22 @@ final class Effects {
   final List<Site> aborts = new ArrayList<>();
 
   void change(Node node, String what) {
-    changes.add(new Site(node.at(), what));
+    changes.add(new Site(node.at(), what, ""));
   }
 
   void askCaller(Node node, String what) {
-    callers.add(new Site(node.at(), what));
+    callers.add(new Site(node.at(), what, ""));
   }
 
   void mayAbort(Node node, String what) {
-    aborts.add(new Site(node.at(), what));
+    mayAbort(
+        node,
+        what,
+        "Test with `if (...) { return }`, and give whatever can fail an `else return` or a value.");
+  }
+
+  void mayAbort(Node node, String what, String advice) {
+    aborts.add(new Site(node.at(), what, advice));
   }
 
   /** Whether a call gives its result and does nothing else. */
@@ -42,7 +49,8 @@ final class Effects {
       askCaller(call, callee.callers.getFirst().within(call));
     }
     if (!callee.aborts.isEmpty()) {
-      mayAbort(call, callee.aborts.getFirst().within(call));
+      Site first = callee.aborts.getFirst();
+      mayAbort(call, first.within(call), first.advice());
     }
   }
 
@@ -75,8 +83,7 @@ final class Effects {
               "may-abort",
               site.at(),
               site.what() + " can abort, which would undo " + where + " for good",
-              "Test with `if (...) { return }`, and give whatever can fail an `else return` or a value."
-                  + more));
+              site.advice() + more));
     }
   }
 }

@@ -103,16 +103,28 @@ final class Expressions {
     return value;
   }
 
-  /** Reports any error, and then gives a stand-in, so that the operands beside it are checked. */
+  /** For a use that aborts unless the value fits. */
   Value expect(Node node, SourceType type) {
+    Value value = matching(node, type);
+    if (!type.hasRoomFor(value.type())) {
+      body.effects.mayAbort(
+          node, "a value that may be too long for " + type, "Raise the type's limit.");
+    } else if (!type.hasRangeFor(value.type())) {
+      body.effects.mayAbort(
+          node,
+          "a number that may not fit " + type,
+          "Declare it a `Wide`, as for a counter or a sum. Or bound it, as in `max(n - 1, 0)`, or write `toNat(n) else ...` or `toInt(n) else ...`.");
+    }
+    return value;
+  }
+
+  /** Reports any error, and then gives a stand-in, so that the operands beside it are checked. */
+  Value matching(Node node, SourceType type) {
     var moved = body.frame.moves.snapshot();
     try {
       Value value = value(node, type);
       requireMatch(value.type(), type, node.at());
       requireLiteralsFit(value.term(), type, node.at());
-      if (!type.hasRoomFor(value.type())) {
-        body.effects.mayAbort(node, "a value that may be too long for " + type);
-      }
       return value;
     } catch (Rejected rejected) {
       body.errors.report(rejected);

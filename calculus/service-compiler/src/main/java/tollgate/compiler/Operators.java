@@ -47,7 +47,9 @@ final class Operators {
     BigInteger known = operand.number();
     return known != null
         ? Value.of(known.negate(), node.at())
-        : new Value(Terms.apply(node, Primitive.NEGATE, operand.term()), SourceType.WIDE);
+        : new Value(
+            Terms.apply(node, Primitive.NEGATE, operand.term()),
+            Value.of(0).type().apply(Primitive.SUBTRACT, operand.type()));
   }
 
   Value binary(Node.Binary node, Fallback fallback) {
@@ -127,10 +129,11 @@ final class Operators {
     Fallback.Operation operation =
         otherwise ->
             new Term.Apply(Terms.at(node), op, List.of(left.term(), right.term()), otherwise);
+    SourceType type = left.type().apply(op, right.type());
     Value value =
         divides && b == null
-            ? fallback.optional(node, "a division with no `else`", SourceType.WIDE, operation)
-            : new Value(operation.with(null), SourceType.WIDE);
+            ? fallback.optional(node, "a division with no `else`", type, operation)
+            : new Value(operation.with(null), type);
     return fallback.isPresent()
         ? value
         : value.withFormula(formula(Formula.Operator.valueOf(op.name()), left, right));

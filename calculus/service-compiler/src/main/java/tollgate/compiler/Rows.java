@@ -72,7 +72,7 @@ final class Rows {
     if (call.arguments().size() != 1) {
       throw Calls.wrongCount(call, "%s.%s(%s)".formatted(table.name(), call.name(), table.key()));
     }
-    Term key = body.expect(call.arguments().getFirst(), table.key());
+    Term key = body.expressions.matching(call.arguments().getFirst(), table.key()).term();
     return otherwise -> new Term.Lookup(Terms.at(call), mode, table.index(), key, otherwise);
   }
 
@@ -121,7 +121,7 @@ final class Rows {
           "Give the table a key such as `(Address, Nat)`.");
     }
     return IntStream.range(0, items.size())
-        .mapToObj(i -> body.expect(items.get(i), columns.get(i)))
+        .mapToObj(i -> body.expressions.matching(items.get(i), columns.get(i)).term())
         .toList();
   }
 }

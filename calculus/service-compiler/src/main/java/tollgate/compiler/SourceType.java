@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tollgate.kernel.Limits;
+import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
@@ -15,8 +16,9 @@ import tollgate.syntax.Position;
  * A type with the names that only the source has.
  *
  * @param names of a tuple's columns, empty where one has none, or of a stack's asset
+ * @param range of a number, which for a computed one may be less than its type holds
  */
-record SourceType(Type erased, List<String> names, List<SourceType> parts) {
+record SourceType(Type erased, List<String> names, List<SourceType> parts, Range range) {
   static final SourceType INT = of(Type.INT);
   static final SourceType NAT = of(Type.NAT);
   static final SourceType WIDE = of(Type.WIDE);
@@ -27,6 +29,10 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts) {
   static final SourceType TOKENS = of(Type.TOKENS);
   static final SourceType ANY_TEXT = of(Type.text(Limits.VALUE_BYTES_MAX));
   static final SourceType ANY_BYTES = of(Type.bytes(Limits.VALUE_BYTES_MAX));
+
+  SourceType(Type erased, List<String> names, List<SourceType> parts) {
+    this(erased, names, parts, Range.of(erased.kind()));
+  }
 
   static SourceType of(Type type) {
     return new SourceType(
@@ -42,6 +48,20 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts) {
 
   static SourceType list(SourceType item, int itemsMax) {
     return new SourceType(Type.list(item.erased, itemsMax), List.of(), List.of(item));
+  }
+
+  SourceType narrowed(Range known) {
+    return new SourceType(erased, names, parts, known);
+  }
+
+  /** With every number's whole range, as for a place that can be assigned. */
+  SourceType widened() {
+    return new SourceType(erased, names, parts.stream().map(SourceType::widened).toList());
+  }
+
+  /** What an operation on this number and another gives. */
+  SourceType apply(Primitive op, SourceType right) {
+    return WIDE.narrowed(range.apply(op, right.range));
   }
 
   boolean is(Kind kind) {
@@ -118,11 +138,18 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts) {
             .allMatch(i -> parts.get(i).hasRoomFor(other.parts.get(i)));
   }
 
+  /** Whether every number of a type that matches is sure to fit this one. */
+  boolean hasRangeFor(SourceType other) {
+    return range.contains(other.range)
+        && IntStream.range(0, parts.size())
+            .allMatch(i -> parts.get(i).hasRangeFor(other.parts.get(i)));
+  }
+
   /** The least type that holds the values of two that match. */
   SourceType union(SourceType other) {
     return switch (erased.kind()) {
-      case NAT -> other;
-      case INT -> other.is(Kind.WIDE) ? other : this;
+      case NAT, INT, WIDE ->
+          (is(Kind.NAT) || other.is(Kind.WIDE) ? other : this).narrowed(range.union(other.range));
       case TEXT, BYTES -> bound() >= other.bound() ? this : other;
       case LIST -> list(item().union(other.item()), Math.max(bound(), other.bound()));
       case TUPLE ->

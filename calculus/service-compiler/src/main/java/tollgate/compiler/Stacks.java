@@ -100,7 +100,7 @@ final class Stacks {
 
   private Value split() {
     Variable.Single stack = named();
-    Term amount = body.expect(arguments.getLast(), SourceType.NAT);
+    Term amount = body.expressions.matching(arguments.getLast(), SourceType.NAT).term();
     body.frame.moves.takeFrom(stack, arguments.getFirst().at());
     return fallback.required(
         call, "the stack has too few", stack.type(), apply(Primitive.SPLIT, stack.place(), amount));

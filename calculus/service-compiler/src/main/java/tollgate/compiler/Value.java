@@ -45,7 +45,8 @@ record Value(Term term, SourceType type, @Nullable Formula formula, boolean exit
 
   static Value of(long number) {
     return new Value(
-            new Term.Literal(new Data.Int(number)), number < 0 ? SourceType.INT : SourceType.NAT)
+            new Term.Literal(new Data.Int(number)),
+            (number < 0 ? SourceType.INT : SourceType.NAT).narrowed(Range.of(number, number)))
         .withFormula(new Formula.Literal(number));
   }
 
@@ -55,7 +56,7 @@ record Value(Term term, SourceType type, @Nullable Formula formula, boolean exit
     }
     return number.bitLength() < Long.SIZE
         ? of(number.longValue())
-        : new Value(new Term.WideLiteral(number), SourceType.WIDE);
+        : new Value(new Term.WideLiteral(number), SourceType.WIDE.narrowed(Range.of(number)));
   }
 
   static Value bytes(byte[] bytes, SourceType type) {

@@ -207,9 +207,10 @@ final class Variables {
 
   private Variable newVariable(String name, SourceType type, Position at, Variable.Access access) {
     if (!type.is(Kind.TUPLE) || (access == Variable.Access.CONSTANT && !type.has(Kind.STACK))) {
+      SourceType held = access == Variable.Access.CONSTANT ? type : type.widened();
       return body.frame.newLocal(
           name,
-          access == Variable.Access.INFERRED && type.isNumber() ? SourceType.WIDE : type,
+          access == Variable.Access.INFERRED && type.isNumber() ? SourceType.WIDE : held,
           at,
           access);
     }
