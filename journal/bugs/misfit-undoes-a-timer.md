@@ -14,7 +14,7 @@ The error names three ways out: a `Wide`, `min` or `max`, and the new `toNat(n) 
 | Stop at the type's end in silence | A wrong sum in place of an abort |
 | Learn from `if (n > 0)` | Facts about cells would have to be dropped at each assignment, call and loop. `toNat` says the same |
 
-None of those was built. Of ten contracts that were written before the rule, it refuses two, for `reserved -= count(...)` read back as a `Nat` or for `released += due`: see [the tally](../services-first-users.md).
+None of those was built. Of ten contracts that were written before the rule, it refuses two, which then needed a `Wide` in three places: see [the tally](../services-first-users.md).
 
 **Open.** Arithmetic past 256 bits still aborts there. That takes a caller's `Wide`, or a product of five 64-bit numbers.
 
