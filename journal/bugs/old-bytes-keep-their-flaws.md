@@ -13,4 +13,4 @@
 Any new guess would change contracts that work, and validators do not have the source's word for it.
 
 **What was done.** `deploy` applies the prover's checks to a built program's bytes, so those that they catch are not deployed again by mistake. Rules 5 mend what the machine can: time, keys, and an upgrade's state after a fault.
-`name`, `terms`, and `deploy` of a call apply those checks to the running contract, prove its source again, and warn ([`TermsTest`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java)). The checks that need arguments are skipped for a contract from before rules 6. `sign`, `submit` and the libraries do not warn.
+`name`, `terms`, and `deploy` of a call apply those checks to the running contract, prove its source again, and warn ([`TermsTest`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java)). The checks that need arguments are skipped for a contract from before rules 6. Its pins are not known either, so its imports are taken to be any programs, and the warning says "may". At first they were taken to be harmless, and a model tester got no warning of a 0.5.0 contract that spends its deployer's money (`TermsTest.soIsAFlawThatDependsOnImportsWhichAreNotKnown`). `sign`, `submit` and the libraries do not warn.

@@ -11,4 +11,6 @@
 
 **Fix.** `Inspection` also asks the contracts that wait on the deployment's published names. Each has captured the real names, and `Spellings` gives the words for its slots. That finds any name that such a contract uses, kept or not, whichever run made it.
 
-**Left.** A late name is still not found by its word if another's run made it, or it is past the 64th, and no contract on a published name uses it. `state` with no channel lists its messages.
+That still missed the names that a factory makes for each call. So a word that neither way ties to a name is now looked for among all of the deployment's terms, a page at a time (`ContentsTest.soAreThoseThatNoPublishedContractHolds`).
+
+**Left.** A word that the source gives to two names lists only those that the index finds, if it finds any. `state` with no channel lists all.

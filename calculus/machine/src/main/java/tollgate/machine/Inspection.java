@@ -91,6 +91,7 @@ final class Inspection {
     LongFunction<@Nullable Term> firstFrom =
         query
             .channel()
+            .filter(this::isTraced)
             .map(this::messagesOn)
             .orElse(serial -> state.space().firstOwnedBy(owner.serial(), serial));
     List<Contents.Row> rows = new ArrayList<>();
@@ -111,6 +112,12 @@ final class Inspection {
     }
     OptionalLong next = term == null ? OptionalLong.empty() : OptionalLong.of(term.serial());
     return new Contents(owner.id(), rows, next);
+  }
+
+  /** Otherwise the word may stand for names of any run, and only a walk of all terms finds them. */
+  private boolean isTraced(String label) {
+    return IntStream.range(0, NAMES_MAX).anyMatch(index -> spellings.of(index).contains(label))
+        || captured.values().stream().anyMatch(it -> it.words().contains(label));
   }
 
   /** Goes by the channel's own index of first fields, so a key passes over no other message. */

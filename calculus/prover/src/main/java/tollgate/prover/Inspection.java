@@ -63,6 +63,11 @@ public final class Inspection {
     return objection(() -> Subject.built(program, imported));
   }
 
+  /** Why it might, if no one can tell which programs the imports were pinned to. */
+  public static Optional<Unproved> doubtAboutBuilt(VerifiedProgram program) {
+    return objection(() -> Subject.withUnknownImports(program));
+  }
+
   /** Why a program should not be deployed with these arguments, given the tokens and the time. */
   public static Optional<Unproved> objectionToArguments(
       Instance deployment, LongSupplier supply, long nowMs) {

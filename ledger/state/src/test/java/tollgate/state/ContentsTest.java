@@ -141,6 +141,24 @@ class ContentsTest {
     assertThat(channelsIn(2, "open", Optional.of("loads"))).containsExactly("loads");
   }
 
+  @Test
+  void soAreThoseThatNoPublishedContractHolds() {
+    CheckedCut.Entry factory =
+        exchange.deploy(
+            2,
+            """
+            new open in {
+              publish open | open!() |
+              contract open() = { new till, shut in {
+                till!(1) | shut!() at now() + 1000000 | for (<- shut) { for (_ <- till) { Nil } }
+              } }
+            }""");
+    exchange.cut(factory);
+    exchange.cut(exchange.callOf(3, "import open\nopen!()", factory, "open"));
+
+    assertThat(channelsIn(2, "open", Optional.of("till"))).containsExactly("till", "till");
+  }
+
   private void checkKeptNames(String aroundContract) {
     String head = "contract mark(@id) // it keeps due, x =\n keeps due, /* late, */ paid = ";
     CheckedCut.Entry first =

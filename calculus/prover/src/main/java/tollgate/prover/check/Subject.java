@@ -83,6 +83,13 @@ public final class Subject {
     return subject;
   }
 
+  /** A finished program whose imports may be any programs. */
+  public static Subject withUnknownImports(VerifiedProgram program) {
+    Subject subject = new Subject(Stage.BUILT, program, List.of());
+    subject.publishers = (_, _) -> true;
+    return subject;
+  }
+
   public static Subject pinned(VerifiedProgram program, List<Hash> pins) {
     Subject subject = new Subject(Stage.PINS, program, List.of());
     subject.pins = pins;

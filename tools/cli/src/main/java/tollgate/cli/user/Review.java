@@ -27,12 +27,13 @@ import tollgate.schema.Terms;
  *
  * @param source absent if the checks could not be finished
  * @param flaw why {@code deploy} would refuse it
+ * @param isCertain false if that flaw depends on imports whose programs are not known
  */
-record Review(Optional<SourceCheck> source, Optional<Unproved> flaw) {
+record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isCertain) {
   /** A stranger chose the text, and may have made it slow to prove. */
   private static final long SECONDS_MAX = 20;
 
-  private static final Review UNFINISHED = new Review(Optional.empty(), Optional.empty());
+  private static final Review UNFINISHED = new Review(Optional.empty(), Optional.empty(), false);
 
   static Review of(RunningContract contract, Session session) {
     return CompletableFuture.supplyAsync(
@@ -65,11 +66,13 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw) {
       case ABSENT -> warnings.add("it was deployed with no source");
       case MATCHES -> {}
     }
+    String verdict =
+        isCertain ? "this release would" : "its imports are not known, and this release may";
     flaw.ifPresent(
         why ->
             warnings.add(
-                "this release would refuse it as %s: in line %d, %s"
-                    .formatted(why.code(), why.line(), why.message())));
+                "%s refuse it as %s: in line %d, %s"
+                    .formatted(verdict, why.code(), why.line(), why.message())));
     return warnings;
   }
 
@@ -78,7 +81,16 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw) {
         "source", source.map(Json::word).orElse("unchecked"),
         "flaw",
             flaw.map(
-                it -> Json.object("code", it.code(), "line", it.line(), "message", it.message())));
+                it ->
+                    Json.object(
+                        "code",
+                        it.code(),
+                        "line",
+                        it.line(),
+                        "message",
+                        it.message(),
+                        "certain",
+                        isCertain)));
   }
 
   private static Review check(RunningContract contract, Session session) {
@@ -104,12 +116,15 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw) {
                         session.client().borneOut(it -> it.registered(uri), Function.identity())));
     List<VerifiedProgram> imported =
         callees.size() == imports.size() ? List.copyOf(callees.values()) : List.of();
-    return new Review(
-        Optional.of(SourceCheck.of(program, ledger)),
+    Optional<SourceCheck> source = Optional.of(SourceCheck.of(program, ledger));
+    Optional<Unproved> flaw =
         contract
             .terms()
             .map(terms -> flawOf(terms, imported, pins, session))
-            .orElseGet(() -> Inspection.objectionToBuilt(program, imported)));
+            .orElseGet(() -> Inspection.objectionToBuilt(program, imported));
+    return flaw.isPresent() || imported.size() == imports.size()
+        ? new Review(source, flaw, true)
+        : new Review(source, Inspection.doubtAboutBuilt(program), false);
   }
 
   /** Its arguments are judged as of when it was signed, since its deadlines may have passed. */

@@ -135,6 +135,20 @@ class TermsTest {
     assertThat(call.exitCode()).isZero();
   }
 
+  /** One that has ended has no terms, just as one from before rules 6 has none. */
+  @Test
+  void soIsAFlawThatDependsOnImportsWhichAreNotKnown() throws IOException {
+    deploy(write(SHOP.formatted("vault", "emit(caller())")));
+    String front = "import vault\n" + SHOP.formatted("front", "vault!(n) | retire()");
+    Hash id = deploy(write(front) + " --allow-faults");
+    assertThat(desk.run("terms " + id).out()).contains("would refuse it as caller-lost");
+
+    deploy(write("import front\nfront!(1)"));
+    assertThat(desk.run("terms " + id).out()).contains("may refuse it as caller-lost");
+    JsonValue flaw = desk.run("terms " + id + " --json").json().get("checks").get("flaw");
+    assertThat(flaw.get("certain").plain()).isEqualTo(false);
+  }
+
   @Test
   void anUpgradedNameShowsTheCodeThatNowAnswers() throws IOException {
     deploy(write("new rate in { publish rate | upgradable<40> contract rate(@n) = { Nil } }"));
