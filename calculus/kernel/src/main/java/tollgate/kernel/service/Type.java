@@ -154,7 +154,10 @@ public final class Type {
     return parts.getFirst();
   }
 
-  /** The size of its largest value. */
+  /**
+   * The size of its largest value. A list counts as at least one item, so that a limit on a type is
+   * also a limit on each of its parts.
+   */
   public long bytesMax() {
     return bytesMax;
   }
@@ -283,7 +286,7 @@ public final class Type {
       case INT, NAT, BOOL -> 0;
       case WIDE -> WIDE_BYTES;
       case ADDRESS, ASSET, TEXT, BYTES -> bound;
-      case LIST -> bound * inside;
+      case LIST -> Math.max(1, bound) * inside;
       case TUPLE -> inside;
       case STACK -> STACK_BYTES - NODE_BYTES;
     };

@@ -236,6 +236,17 @@ class ServiceRulesTest {
   }
 
   @Test
+  void aListOfNoItemsHidesNoOversizedType() {
+    Type huge = Type.list(Type.bytes(65_536), 65_536);
+    Term item = apply(Primitive.NTH, new Term.Blank(Type.list(huge, 0)), ONE);
+    Term negativeWork = apply(ANNOUNCE, apply(Primitive.TO_BYTE_ARRAY, item));
+    Term wide = new Term.Blank(Type.list(Type.list(Type.bytes(60_000), 1), 0));
+    Term lengthy = new Term.Blank(Type.list(Type.list(Type.bytes(0), 8000), 0));
+    refused(Cause.LIMIT, inMethod(new Term.If(AT, TRUE, wide, lengthy)));
+    refused(Cause.LIMIT, inMethod(new Term.If(AT, TRUE, Term.UNIT, negativeWork)));
+  }
+
+  @Test
   void aRefusalIsAtTheTermThatBreaksTheRule() {
     Term wrong = new Term.Apply(Position.of(9, 2), NOT, List.of(SUM), null);
     assertThat(verdict(inMethod(wrong))).hasToString("9:2: expected bool, but found Wide");
