@@ -27,7 +27,9 @@ Only the chosen side of each choice below was built. The others were set aside o
 - **Starting calls until the ticks fill the cut** lets the last overrun by a whole call. One now starts only if the work that it declares fits.
 - **Comparing assumed methods** can take a millisecond for a tiny deployment. They weigh in the intake.
 - **Tokens that reach a service after it has gone.** The design gave the heir a new kind of purse, which every client would have to learn. The way out now pays the heir the balance,
-  and `payHeir` pays what comes later: the address is a hash of the heir, so it needs no record and no signature. The heir cannot yet speak for the service, so rights that it held elsewhere are lost.
+  and `estate` pays what comes later: the address is a hash of the heir, so it needs no record and no signature.
+- **Rights that it held elsewhere** were lost in the first draft, since the heir could not speak for it. A call may now give that same `estate` as its caller, if the checker sees that its heir is the real caller.
+  The merge and the clients need no change. Anyone may still pay an estate out, since an heir that is a service may have no code for it.
 
 The reference model found two bugs in the first draft, which the ledger's invariants would have shown late or never: a removed row's deposit stayed held, and an estate's receipt had no debit.
 

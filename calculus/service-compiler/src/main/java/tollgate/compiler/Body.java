@@ -26,8 +26,8 @@ final class Body {
 
   boolean mayDraw;
 
-  /** The purse that an {@code atomic} block speaks for. */
-  int speaker = Term.Invoke.NO_PURSE;
+  /** Whom an {@code atomic} block speaks for. */
+  Speaker speaker = Speaker.NO_ONE;
 
   Body(Globals globals, @Nullable SourceType result, int firstSlot) {
     this.globals = globals;

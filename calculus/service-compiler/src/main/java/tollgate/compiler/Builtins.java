@@ -34,7 +34,7 @@ final class Builtins {
               toAddress(text); toPublicKey(text); hexToBytes(text); toNat(number); toInt(number);
               sha256(bytes); keccak256(bytes); blake2b256(bytes);
               ed25519Verify(data, signature, key); secp256k1Verify(data, signature, key);
-              payHeir(id, height, heir);
+              estate(id, height, heir);
               count(stack); home(stack); refund(stack); split(stack, amount); join(stack, other, home);
               rehome(stack, home); deposit(stack, address); draw(purse, amount); collect()"""
                   .split(";\\s"))
@@ -104,7 +104,7 @@ final class Builtins {
       case "blake2b256" -> ofBytes(Primitive.BLAKE2B_256, DIGEST);
       case "ed25519Verify" -> ofBytes(Primitive.VERIFY_ED25519, SourceType.BOOL);
       case "secp256k1Verify" -> ofBytes(Primitive.VERIFY_SECP256K1, SourceType.BOOL);
-      case "payHeir" -> payHeir();
+      case "estate" -> estate();
       default -> new Stacks(body, call, arguments, fallback).compile();
     };
   }
@@ -147,8 +147,8 @@ final class Builtins {
         arguments.stream().map(it -> body.expect(it, SourceType.ANY_BYTES)).toArray(Term[]::new));
   }
 
-  private Value payHeir() {
-    body.effects.change(call, "`payHeir`");
+  private Value estate() {
+    body.effects.change(call, "`estate`");
     List<Term> operands =
         List.of(
             body.expect(arguments.get(0), SourceType.ANY_BYTES),
@@ -156,9 +156,9 @@ final class Builtins {
             body.expect(arguments.get(2), SourceType.ADDRESS));
     return fallback.optional(
         call,
-        "`payHeir`",
-        SourceType.NAT,
-        otherwise -> new Term.Apply(Terms.at(call), Primitive.PAY_HEIR, operands, otherwise));
+        "`estate`",
+        SourceType.ADDRESS,
+        otherwise -> new Term.Apply(Terms.at(call), Primitive.ESTATE, operands, otherwise));
   }
 
   private Value ofService() {

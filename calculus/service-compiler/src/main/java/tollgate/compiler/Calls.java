@@ -20,10 +20,10 @@ final class Calls {
     String receiver = call.receiver() instanceof Name name ? name.text() : "";
     ImportedService service = body.globals.imports.get(receiver);
     Globals.Table table = body.globals.tables.get(receiver);
-    if (call.speaker() != null && (service == null || body.globals.isService)) {
+    if (call.speaker() != null && service == null) {
       throw Rejected.invalid(
           call.speaker().at(),
-          "only an `atomic` block's call of a service speaks for a purse",
+          "only a call of an imported service speaks for anyone",
           "Leave out the `as`.");
     }
     if (call.asset() != null && !List.of("draw", "collect").contains(call.name())) {
@@ -84,9 +84,9 @@ final class Calls {
           "`%s` has no public method or view `%s`".formatted(service.source().name(), call.name()),
           "It has " + service.offers().methods.keySet() + ".");
     }
-    int purse = call.speaker() == null ? body.speaker : body.globals.purse(call.speaker());
+    Speaker speaker = call.speaker() == null ? body.speaker : Speaker.of(body, call.speaker());
     if (!method.signature().isView()) {
-      if (purse == Term.Invoke.NO_PURSE && !body.globals.isService) {
+      if (speaker.purse() == Term.Invoke.NO_PURSE && !body.globals.isService) {
         throw Rejected.of(
             "no-caller",
             call.at(),
@@ -103,7 +103,12 @@ final class Calls {
     List<Term> arguments = arguments(call, method);
     return new Value(
         new Term.Invoke(
-            Terms.at(call), service.index(), service.assume(method.signature()), purse, arguments),
+            Terms.at(call),
+            service.index(),
+            service.assume(method.signature()),
+            speaker.purse(),
+            arguments,
+            speaker.estate()),
         method.result());
   }
 

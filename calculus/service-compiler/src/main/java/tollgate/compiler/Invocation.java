@@ -3,12 +3,17 @@ package tollgate.compiler;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
 
-/** A call of an import's method that a block may make for a purse, read from its checked code. */
-public record Invocation(int purse, int service, String method) {
+/**
+ * A call of an import's method that a block may make for a purse, read from its checked code.
+ *
+ * @param heirOf if not null, the purse speaks as the heir of the service with this id
+ */
+public record Invocation(int purse, @Nullable Term heirOf, int service, String method) {
   /** Each once, in the order of the code. A view has no caller, so it is left out. */
   public static List<Invocation> in(Direct code) {
     Set<Invocation> found = new LinkedHashSet<>();
@@ -16,7 +21,8 @@ public record Invocation(int purse, int service, String method) {
       if (term instanceof Term.Invoke call && call.purse() != Term.Invoke.NO_PURSE) {
         Signature method = code.imports().get(call.service()).get(call.method());
         if (!method.isView()) {
-          found.add(new Invocation(call.purse(), call.service(), method.name()));
+          Term heirOf = call.estate() instanceof Term.Apply it ? it.operands().getFirst() : null;
+          found.add(new Invocation(call.purse(), heirOf, call.service(), method.name()));
         }
       }
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
@@ -14,7 +15,6 @@ import tollgate.kernel.service.Type;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Declaration;
 import tollgate.syntax.service.Node;
-import tollgate.syntax.service.Node.Name;
 
 /** The routines that no one calls: what runs at deployment, and at a service's end. */
 final class Lifecycle {
@@ -31,11 +31,14 @@ final class Lifecycle {
         block.at(),
         null,
         body -> {
-          Name speaker = block.speaker();
+          Node speaker = block.speaker();
           if (speaker != null) {
-            body.speaker = errors.attempt(() -> globals.purse(speaker)).orElse(0);
+            body.speaker =
+                errors.attempt(() -> Speaker.ofBlock(body, speaker)).orElse(Speaker.REFUSED);
           }
-          return body.statements.routine(Map.of(), block.body());
+          return Terms.sequence(
+              Stream.ofNullable(body.speaker.estate()).toList(),
+              body.statements.routine(Map.of(), block.body()));
         });
   }
 

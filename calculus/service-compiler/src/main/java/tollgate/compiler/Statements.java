@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
@@ -134,6 +135,7 @@ final class Statements {
               .assumed()
               .get(it.method())
               .isView();
+      case Term.Apply it when it.op() == Primitive.ESTATE -> true;
       default -> Rows.isTaking(term);
     };
   }

@@ -39,7 +39,7 @@ public final class Subterms {
       case Term.Lookup it -> and(List.of(it.key()), it.otherwise());
       case Term.Scan it -> and(and(it.under(), it.after()), it.otherwise());
       case Term.Call it -> it.arguments();
-      case Term.Invoke it -> it.arguments();
+      case Term.Invoke it -> and(it.arguments(), it.estate());
       case Term.Schedule it -> and(and(it.arguments(), it.timeMs()), it.otherwise());
     };
   }

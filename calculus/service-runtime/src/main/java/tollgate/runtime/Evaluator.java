@@ -269,7 +269,8 @@ final class Evaluator {
 
   private @Nullable Value invoke(Term.Invoke term) {
     Value[] arguments = evaluateAll(term.arguments(), 0);
-    if (arguments == null) {
+    Value estate = arguments == null || term.estate() == null ? null : evaluate(term.estate());
+    if (arguments == null || (term.estate() != null && estate == null)) {
       return null;
     }
     step(term.at(), 0);
@@ -278,7 +279,13 @@ final class Evaluator {
     Scope callee = transaction.reach(scope.bindings.imports().get(term.service()));
     Routine method = callee.service().methods().get(callee.service().indexOf(assumed.name()));
     Hash caller = scope.speaker(term.purse());
-    Value result = call(transaction, callee, method, arguments, caller);
+    Value result =
+        call(
+            transaction,
+            callee,
+            method,
+            arguments,
+            estate == null ? caller : Scope.addressOf(estate));
     step(term.at(), 0);
     if (!scope.fits(assumed.result(), result)) {
       throw Scope.misfit("the result of " + assumed.name(), assumed.result(), result);

@@ -40,7 +40,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
         Hash address = Scope.addressOf(x[op.places()]);
         yield address == null ? null : applyTo(address, op, x);
       }
-      case PAY_HEIR -> payHeir(Scope.addressOf(x[0]), x[1], Scope.addressOf(x[2]));
+      case ESTATE -> estate(Scope.addressOf(x[0]), x[1], Scope.addressOf(x[2]));
       case MINT, BURN, FREEZE -> null;
       default -> Functions.apply(op, x);
     };
@@ -60,7 +60,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
               : new Fault(Fault.Reason.WRONG_TYPE, "stacks of two assets cannot be joined");
       case MINT, BURN, FREEZE ->
           new Fault(Fault.Reason.NO_RIGHT, "this service does not issue that asset");
-      case PAY_HEIR ->
+      case ESTATE ->
           new Fault(
               Fault.Reason.NO_RIGHT,
               "that is not the id, the height and the heir of a service that has gone");
@@ -92,7 +92,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     };
   }
 
-  private @Nullable Value payHeir(@Nullable Hash id, Value birth, @Nullable Hash heir) {
+  private @Nullable Value estate(@Nullable Hash id, Value birth, @Nullable Hash heir) {
     ServiceCut cut = transaction.cut;
     long height = Functions.clamp(birth, -1, cut.height);
     if (id == null
@@ -102,8 +102,9 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
         || cut.services.catalog.has(id)) {
       return null;
     }
-    return new Value.Int(
-        transaction.pay(transaction.accounts.collect(Charter.addressOf(id, height, heir)), heir));
+    Hash address = Charter.addressOf(id, height, heir);
+    transaction.pay(transaction.accounts.collect(address), heir);
+    return Value.of(address);
   }
 
   private Stack stackAt(Hash home, Hash asset, long count) {

@@ -94,12 +94,11 @@ final class Transaction {
     }
   }
 
-  /** Empties a stack into a balance, and returns its count. */
-  long pay(Stack stack, Hash payee) {
+  /** Empties a stack into a balance. */
+  void pay(Stack stack, Hash payee) {
     long tokens = stack.takeAll();
     prepareHome(payee, tokens);
     accounts.credit(payee, tokens);
-    return tokens;
   }
 
   void emit(Progress.Event event) {

@@ -7,6 +7,11 @@ import static tollgate.state.Exchange.main;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.protocol.Effects;
@@ -27,6 +32,24 @@ class ServiceEndTest {
         method doom(pay: Stack) { try fail(pay) at 0 }
         method close(due: Int) { endAt(due) }
         on end { emit("end") }
+      }
+      """;
+
+  private static final String BANK =
+      """
+      ends never {
+        table accounts: Address -> Stack
+        method open(pay: Stack) { accounts.put(caller(), pay) }
+        method withdraw(): Stack { return accounts.take(caller()) else abort "no account" }
+      }
+      """;
+  private static final String TRUST =
+      """
+      {
+        method reclaim(id: Bytes<32>, born: Nat) {
+          deposit(bank.withdraw() as estate(id, born, self()), owner)
+          deposit(collect(), owner)
+        }
       }
       """;
 
@@ -185,17 +208,65 @@ class ServiceEndTest {
             "ends by 1500000 to owner { method pass(pay: Stack) { inner.keep(pay) } }",
             inner);
     Receipt birth = exchange.answer(outer.entry());
-    String claim = "payHeir(\"%s\".hexToBytes(), %d, wallet)".formatted(birth.id(), birth.height());
+    String claim = "estate(\"%s\".hexToBytes(), %d, wallet)".formatted(birth.id(), birth.height());
     story.call(1, "outer.pass(draw(wallet, 70))", outer);
     assertThat(Exchange.faults(story.call(0, claim))).containsExactly("no-right");
     exchange.runOut();
     assertThat(exchange.money(0)).isEqualTo(MONEY);
 
-    assertThat(story.call(1, "return " + claim).effects().stdout()).containsExactly("0");
-    assertThat(story.call(0, "return (%1$s, %1$s)".formatted(claim)).effects().stdout())
-        .containsExactly("(70, 0)");
+    story.call(1, claim);
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 70);
+    story.call(0, claim + "; " + claim);
     assertThat(exchange.money(0)).isEqualTo(MONEY + 70);
     assertNothingIsLeft();
+  }
+
+  @Test
+  void onlyTheHeirSpeaksForAServiceAndOnlyOnceItHasGone() {
+    Published bank = story.deploy("bank", BANK);
+    String withdrawal = "bank.withdraw() as " + estate(saver("owner", bank), "wallet");
+    assertThat(Exchange.faults(story.call(0, withdrawal, bank))).containsExactly("no-right");
+    exchange.runOut();
+
+    assertThat(Exchange.faults(story.call(1, withdrawal, bank))).containsExactly("aborted");
+    assertThat(Exchange.faults(story.call(0, withdrawal, bank))).isEmpty();
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 70);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServiceThatIsAnHeirSpeaksForTheEstateAndThenItsOwnHeirDoes(boolean hasGone) {
+    Published bank = story.deploy("bank", BANK);
+    Published trust = story.deploy("trust", (hasGone ? ENDS : "ends never ") + TRUST, bank);
+    Receipt birth = exchange.answer(trust.entry());
+    Hash heir = hasGone ? Exchange.wallet(0).address() : Hash.ZERO;
+    Hash address = new Encoder().u8('S').hash(birth.id()).nat(birth.height()).hash(heir).digest();
+    Published saver = saver("\"" + TextForm.ADDRESS.format(address) + "\".toAddress()", bank);
+    exchange.runOut();
+
+    String call =
+        hasGone
+            ? "bank.withdraw() as " + estate(saver, estate(trust, "wallet"))
+            : "trust.reclaim(" + birthOf(saver) + ")";
+    exchange.cut(story.block(0, call, hasGone ? bank : trust));
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 70);
+  }
+
+  /** A service that ends with 70 tokens in the bank. */
+  private Published saver(String heir, Published bank) {
+    String rest = "ends by 1500000 to %s { method save(pay: Stack) { bank.open(pay) } }";
+    Published saver = story.deploy("saver", rest.formatted(heir), bank);
+    story.call(1, "saver.save(draw(wallet, 70))", saver);
+    return saver;
+  }
+
+  private String estate(Published service, String heir) {
+    return "estate(%s, %s)".formatted(birthOf(service), heir);
+  }
+
+  private String birthOf(Published service) {
+    Receipt birth = exchange.answer(service.entry());
+    return "\"%s\".hexToBytes(), %d".formatted(birth.id(), birth.height());
   }
 
   private static String twoHundredTimes(String statement) {

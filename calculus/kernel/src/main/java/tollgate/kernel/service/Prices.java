@@ -55,7 +55,7 @@ public final class Prices {
 
   public static int room(Primitive op) {
     return switch (op) {
-      case JOIN, REHOME, DEPOSIT, MINT, FREEZE, PAY_HEIR -> HOME_ROOM;
+      case JOIN, REHOME, DEPOSIT, MINT, FREEZE, ESTATE -> HOME_ROOM;
       default -> 0;
     };
   }
@@ -144,7 +144,7 @@ public final class Prices {
       case VERIFY_ED25519 -> 6_000;
       case VERIFY_SECP256K1 -> 24_000;
       case MOVE, SPLIT, JOIN, REHOME, DEPOSIT, BURN -> PAYMENT_TICKS;
-      case END_AT, COLLECT, MINT, FREEZE, PAY_HEIR -> ROW_TICKS;
+      case END_AT, COLLECT, MINT, FREEZE, ESTATE -> ROW_TICKS;
       default -> PRIMITIVE_TICKS;
     };
   }

@@ -94,11 +94,11 @@ public enum Primitive {
 
   /**
    * Pays the heir of a service that has gone all that earlier cuts paid to its address, and gives
-   * how much that was. It takes what that address is the hash of, so anyone may: the service's id,
-   * the height of its birth, and its heir. It fails unless that height is past and no service has
-   * that id.
+   * that address. It takes what that address is the hash of, so anyone may: the service's id, the
+   * height of its birth, and its heir. It fails unless that height is past and no service has that
+   * id.
    */
-  PAY_HEIR(3);
+  ESTATE(3);
 
   public static final int ANY_ARITY = -1;
 

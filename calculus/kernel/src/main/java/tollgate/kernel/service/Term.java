@@ -157,9 +157,18 @@ public sealed interface Term {
    * @param method an index into the signatures assumed of it
    * @param purse the caller, which is not the payer. {@link #NO_PURSE} in a service, which is the
    *     caller itself, and may be so in a block that calls a view
+   * @param estate if not null, the method sees this as its caller, though stacks in the result
+   *     still come to the real one. It is a {@link Primitive#ESTATE} with no {@code otherwise},
+   *     whose heir is the real caller or another such term. It is evaluated after the arguments
    */
-  record Invoke(int at, int service, int method, int purse, List<Term> arguments) implements Term {
+  record Invoke(
+      int at, int service, int method, int purse, List<Term> arguments, @Nullable Term estate)
+      implements Term {
     public static final int NO_PURSE = -1;
+
+    public Invoke(int at, int service, int method, int purse, List<Term> arguments) {
+      this(at, service, method, purse, arguments, null);
+    }
   }
 
   /**

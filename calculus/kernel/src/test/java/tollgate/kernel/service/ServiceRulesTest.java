@@ -184,6 +184,29 @@ class ServiceRulesTest {
   }
 
   @Test
+  void onlyItsHeirSpeaksForAnEstate() {
+    Term wallet = new Term.Purse(1);
+    Term anyone = new Term.Blank(Type.ADDRESS);
+    refused(
+        Cause.EFFECT,
+        speakingFor(anyone),
+        speakingFor(estate(anyone, null)),
+        speakingFor(estate(new Term.Purse(0), null)),
+        speakingFor(estate(wallet, anyone)),
+        speakingFor(estate(estate(wallet, anyone), null)),
+        speakingFor(apply(Primitive.CONCAT, anyone, wallet)));
+    verdict(speakingFor(estate(estate(wallet, null), null))).orThrow();
+  }
+
+  private static Term estate(Term heir, Term otherwise) {
+    return new Term.Apply(AT, Primitive.ESTATE, List.of(new Term.Purse(1), ONE, heir), otherwise);
+  }
+
+  private static Program speakingFor(Term estate) {
+    return inBlock(new Term.Invoke(AT, 0, 0, 1, List.of(), estate));
+  }
+
+  @Test
   void nothingRecursesOrLeavesItsScope() {
     refused(
         Cause.SCOPE,

@@ -183,12 +183,28 @@ final class Activation {
         events += isHeard ? 1 : 0;
         yield isHeard ? Values.UNIT : Failure.FAILED;
       }
-      case COLLECT ->
-          new Coins(
-              Objects.requireNonNullElse(model.collectable.remove(party.address), 0L),
-              party.address);
+      case COLLECT -> collect(party.address);
+      case ESTATE -> estate(hash(values.get(0)), (BigInteger) values.get(1), hash(values.get(2)));
       default -> Values.apply(op, values);
     };
+  }
+
+  /** The model does not say in which cut a service goes, so it knows only ids that never lived. */
+  private Object estate(Hash id, BigInteger birth, Hash heir) {
+    if (birth.signum() < 0 || birth.compareTo(BigInteger.valueOf(model.height)) >= 0) {
+      return Failure.FAILED;
+    }
+    Hash address = Model.address(id, birth.longValue(), heir);
+    give(collect(address), heir);
+    return Values.of(address);
+  }
+
+  private Coins collect(Hash address) {
+    return new Coins(Objects.requireNonNullElse(model.collectable.remove(address), 0L), address);
+  }
+
+  private static Hash hash(Object bytes) {
+    return Hash.read(((Bytes) bytes).array(), 0);
   }
 
   private Object onStack(Primitive op, List<Term> places, Object operand) {
@@ -207,7 +223,7 @@ final class Activation {
         if (!Values.fits(Type.ADDRESS, operand)) {
           yield Failure.FAILED;
         }
-        Hash home = Hash.read(((Bytes) operand).array(), 0);
+        Hash home = hash(operand);
         long count = 0;
         for (Term place : places.subList(0, op.places())) {
           count += give(take(place, ((Coins) eval(place)).count()), home).count();
@@ -297,6 +313,7 @@ final class Activation {
   }
 
   private Object invoke(Term.Invoke invoke, List<Object> arguments) {
+    Hash estate = invoke.estate() == null ? null : hash(eval(invoke.estate()));
     Model.Party from = frame.party();
     Model.Party callee = model.services.get(from.call.imports().get(invoke.service()));
     require(model.timeMs < callee.endMs);
@@ -304,7 +321,7 @@ final class Activation {
     Routine method = callee.service.methods().get(callee.service.indexOf(name));
     Hash caller =
         invoke.purse() < 0 ? from.address : from.call.instance().purses().get(invoke.purse());
-    return giveAll(call(callee, method, arguments, caller), caller);
+    return giveAll(call(callee, method, arguments, estate == null ? caller : estate), caller);
   }
 
   private Object schedule(Term.Schedule timer, List<Object> arguments, Object time) {

@@ -141,6 +141,10 @@ final class Model {
     return held;
   }
 
+  static Hash address(Hash id, long birth, Hash heir) {
+    return new Encoder().u8('S').hash(id).nat(birth).hash(heir).digest();
+  }
+
   static long tokens(Cost cost) {
     return cost.steps() + Market.UNIT_TOKENS * cost.room();
   }
@@ -163,7 +167,7 @@ final class Model {
 
   private Effect run(DirectCall call) {
     Instance instance = call.instance();
-    Hash address = new Encoder().u8('S').hash(call.id()).nat(height).hash(heir(instance)).digest();
+    Hash address = address(call.id(), height, heir(instance));
     Party party = new Party(call, address);
     if (party.service != null) {
       party.service.cells().forEach(cell -> party.cells.add(Values.blank(cell.type())));

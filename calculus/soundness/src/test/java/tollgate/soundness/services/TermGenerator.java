@@ -258,7 +258,21 @@ final class TermGenerator {
     int purse = service == null ? random.nextInt(1, 3) : Term.Invoke.NO_PURSE;
     return routine.isView() && !method.isView()
         ? null
-        : use(new Term.Invoke(at(), callee, index, purse, arguments(method)), method.result());
+        : use(
+            new Term.Invoke(
+                at(),
+                callee,
+                index,
+                purse,
+                arguments(method),
+                !routine.isView() && oneIn(8) ? estate(purse) : null),
+            method.result());
+  }
+
+  private Term estate(int purse) {
+    Term heir = oneIn(4) ? estate(purse) : service == null ? new Term.Purse(purse) : apply(SELF);
+    Term birth = oneIn(8) ? value(Type.INT) : literal(BigInteger.ZERO);
+    return apply(Primitive.ESTATE, literal(Values.of(Hash.ZERO)), birth, heir);
   }
 
   private Term schedule() {

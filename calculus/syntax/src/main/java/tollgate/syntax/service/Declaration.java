@@ -26,7 +26,7 @@ public sealed interface Declaration {
   record Service(Position at, Label label, @Nullable End end, List<Declaration> members)
       implements Declaration {}
 
-  record Atomic(Position at, @Nullable Name speaker, Block body) implements Declaration {}
+  record Atomic(Position at, @Nullable Node speaker, Block body) implements Declaration {}
 
   record Cell(Name name, TypeName type, @Nullable Node first) implements Declaration {}
 

@@ -40,7 +40,7 @@ public sealed interface Node {
       String name,
       @Nullable Name asset,
       List<Node> arguments,
-      @Nullable Name speaker)
+      @Nullable Node speaker)
       implements Node {}
 
   /** An argument that bounds a table's keys: {@code under prefix} or {@code after key}. */

@@ -108,7 +108,7 @@ public final class ServiceParser {
     } else if (cursor.acceptWord("service")) {
       return List.of(service(at));
     } else if (cursor.acceptWord("atomic")) {
-      Name speaker = cursor.acceptWord("as") ? values.name("a purse") : null;
+      Node speaker = cursor.acceptWord("as") ? values.speaker() : null;
       return List.of(new Declaration.Atomic(at, speaker, statements.block()));
     }
     return List.of(

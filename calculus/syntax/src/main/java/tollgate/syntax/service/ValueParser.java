@@ -172,8 +172,14 @@ final class ValueParser {
       cursor.expect(">");
     }
     List<Node> arguments = bracketed("(", ")", this::argument);
-    Name speaker = !cursor.startsLine() && cursor.acceptWord("as") ? name("a purse") : null;
+    Node speaker = !cursor.startsLine() && cursor.acceptWord("as") ? speaker() : null;
     return new Node.Call(name.at(), receiver, name.text(), asset, arguments, speaker);
+  }
+
+  /** What follows {@code as}: a purse, or an estate. */
+  Node speaker() {
+    Name name = name("a purse");
+    return atCall() ? cursor.nested(() -> call(null, name)) : name;
   }
 
   private Node argument() {

@@ -2,6 +2,8 @@ package tollgate.cli.language;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -41,8 +43,11 @@ public final class ServiceTerms {
       rows.add(
           ReceiptText.row(
               "speaks for",
-              "%s, to %s.%s"
+              "%s%s, to %s.%s"
                   .formatted(
+                      call.heirOf() == null
+                          ? ""
+                          : "the estate that " + testator(call.heirOf(), shown) + " left to ",
                       shown.apply(purse(call)),
                       shown.apply(service(call)),
                       shown.apply(call.method()))));
@@ -59,7 +64,7 @@ public final class ServiceTerms {
       return "never: tokens that no method pays out are held for good";
     }
     Object latest = given(ending.latestMs(), shown);
-    return "by %s, when its stacks go home. Its heir is %s"
+    return "by %s, when its stacks go home. Its heir is %s, who then speaks for it"
         .formatted(
             latest instanceof Long timeMs ? Instant.ofEpochMilli(timeMs) : latest,
             given(ending.heir(), shown));
@@ -79,14 +84,32 @@ public final class ServiceTerms {
     }
     return program.direct() == null
         ? Json.object()
-        : Json.object(
-            "speaksFor",
-            invocations().stream()
-                .map(
-                    it ->
-                        Json.object(
-                            "purse", purse(it), "import", service(it), "method", it.method()))
-                .toList());
+        : Json.object("speaksFor", invocations().stream().map(this::toJson).toList());
+  }
+
+  private Map<String, @Nullable Object> toJson(Invocation call) {
+    Map<String, @Nullable Object> json =
+        new LinkedHashMap<>(
+            Json.object("purse", purse(call), "import", service(call), "method", call.method()));
+    if (call.heirOf() != null) {
+      json.put("heirOf", testator(call.heirOf(), it -> it));
+    }
+    return json;
+  }
+
+  /** An id that the code works out may be any service's. */
+  private String testator(Term id, UnaryOperator<String> shown) {
+    if (!(id instanceof Term.Given given)) {
+      return "any service";
+    }
+    Data known =
+        instance != null
+            ? instance.valueOf(given)
+            : given instanceof Term.Literal it ? it.value() : null;
+    return "service "
+        + (known instanceof Data.Blob(Bytes bytes)
+            ? HexFormat.of().formatHex(bytes.array(), 0, Math.min(bytes.length(), Hash.BYTES))
+            : given(given, shown));
   }
 
   private List<Invocation> invocations() {

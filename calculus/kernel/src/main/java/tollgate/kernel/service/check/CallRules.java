@@ -6,6 +6,7 @@ import java.util.List;
 import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.check.Refuse;
 import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
@@ -68,8 +69,24 @@ final class CallRules {
       Refuse.unless(!declared.isService(), Cause.EFFECT, "a service speaks only for itself");
       declared.purse(invoke.purse());
     }
+    if (invoke.estate() != null) {
+      terms.value(invoke.estate());
+      Refuse.unless(
+          passesTo(invoke.purse(), invoke.estate()),
+          Cause.EFFECT,
+          "only its heir speaks for an estate");
+    }
     tally.add(0, (long) Prices.HOME_ROOM * method.result().stacks(), Prices.INVOKE_TICKS);
     return run(method, invoke.arguments());
+  }
+
+  /** Whether a checked term can only give the caller's address, or one that it has inherited. */
+  private static boolean passesTo(int purse, Term address) {
+    if (address instanceof Term.Apply it && it.otherwise() == null) {
+      return it.op() == Primitive.SELF
+          || (it.op() == Primitive.ESTATE && passesTo(purse, it.operands().getLast()));
+    }
+    return address instanceof Term.Purse(int index) && index == purse;
   }
 
   Type schedule(Term.Schedule timer) {

@@ -65,7 +65,7 @@ final class PrimitiveRules {
         needEnding();
         scope.change();
       }
-      case EMIT, ANNOUNCE, MOVE, SPLIT, JOIN, REHOME, DEPOSIT, PAY_HEIR -> scope.change();
+      case EMIT, ANNOUNCE, MOVE, SPLIT, JOIN, REHOME, DEPOSIT, ESTATE -> scope.change();
       case COLLECT, MINT, BURN, FREEZE -> {
         Refuse.unless(declared.isService(), Cause.SCOPE, "only a service collects or issues");
         scope.change();
@@ -116,10 +116,10 @@ final class PrimitiveRules {
       case MOVE, SPLIT -> gives(ANY_STACK, of, 1, Kind.WIDE);
       case JOIN, REHOME, COLLECT -> gives(ANY_STACK, of, op.places(), Kind.BYTES);
       case DEPOSIT, BURN -> gives(Type.UNIT, of, 1, Kind.BYTES);
-      case PAY_HEIR -> {
+      case ESTATE -> {
         Types.expect(Kind.BYTES, of[0]);
         Types.expect(Kind.WIDE, of[1]);
-        yield gives(Type.NAT, of, 2, Kind.BYTES);
+        yield gives(Type.ADDRESS, of, 2, Kind.BYTES);
       }
       case MINT -> {
         Types.expect(Kind.BYTES, of[0]);

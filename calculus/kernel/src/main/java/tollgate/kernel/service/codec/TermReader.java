@@ -80,7 +80,7 @@ final class TermReader {
       case Tag.SCAN ->
           new Term.Scan(at, in.tag(SCANS), index(), index(), terms(), optional(), optional());
       case Tag.CALL -> new Term.Call(at, index(), terms());
-      case Tag.INVOKE -> new Term.Invoke(at, index(), index(), index() - 1, terms());
+      case Tag.INVOKE -> new Term.Invoke(at, index(), index(), index() - 1, terms(), optional());
       case Tag.SCHEDULE -> new Term.Schedule(at, index(), terms(), term(), fuel(), optional());
       default -> throw new MalformedException("a term has the unknown tag " + tag);
     };

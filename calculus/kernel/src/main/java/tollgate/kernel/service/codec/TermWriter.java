@@ -83,6 +83,7 @@ final class TermWriter {
       case Term.Invoke it -> {
         begin(Tag.INVOKE, it.at()).nat(it.service()).nat(it.method());
         all(it.arguments(), out.nat(it.purse() + 1L));
+        write(it.estate());
       }
       case Term.Schedule it -> {
         all(it.arguments(), begin(Tag.SCHEDULE, it.at()).nat(it.method()));
