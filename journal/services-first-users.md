@@ -20,7 +20,7 @@ Each then went through 5 to 12 calls with `tollgate run`, against balances worke
 
 So **6 worked as first written, 3 needed fixes that the compiler named, and 1 misled. None paid the wrong party or locked money.**
 
-The compiler has changed since, and 4 of the first versions now prove. The treasury does. The subscription needs a `refund`, and netting and vesting need [a `Wide`](bugs/misfit-undoes-a-timer.md). Each error names its fix.
+The compiler has changed since, and 5 of the first versions now prove. The treasury does. The subscription needs a `refund`, and netting and vesting need [a `Wide`](bugs/misfit-undoes-a-timer.md). Each error names its fix.
 
 **On four validators**, factoring, the escrow, the treasury, demurrage and netting ran at once. Between calls two validators were killed and restarted, one was wiped, and all four were killed together. All 25 balances were exact, as read from the wiped one.
 
