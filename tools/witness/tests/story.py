@@ -7,7 +7,7 @@ from itertools import zip_longest
 
 from witness import wire
 from witness.evidence import Evidence
-from witness.load import Answer, Load
+from witness.load import Answer, Load, Opening
 from witness.record import Closing, Exchange, Fault, Header, Line, Payment
 from witness.report import Report
 from witness.wire import Status, digest, many, nat, sized
@@ -37,9 +37,12 @@ class Outcome:
     """Stays held."""
     unexplained: int = 0
     """Tokens that were taken, and that the charge leaves out."""
+    time_ms: int = 0
+    label: bytes = b""
+    """Of the service that it opens or calls."""
 
     def encode(self, height: int) -> bytes:
-        head = b"\2" + self.id + bytes([self.status]) + nat(height) + bytes(34)
+        head = b"\2" + self.id + bytes([self.status]) + nat(height) + nat(self.time_ms) + bytes(33)
         moves = [many([p + nat(t) for p, t in m.items()]) for m in (self.debits, self.credits)]
         refusal = b"\1\0" + SHARED + nat(self.demand) + bytes(2) if self.demand else b"\0"
         paid = sum(self.debits.values()) - self.unexplained - self.deposit
@@ -48,7 +51,8 @@ class Outcome:
         body = nat(self.reductions) + charge + b"".join(moves) + nat(self.burnt)
         said = zip_longest(self.text.split(b"|"), self.emitters, fillvalue=b"")
         events = [bytes(32) + sized(text) + bytes([bool(by)]) + by for text, by in said]
-        names = many([wire.ZERO + sized(note) for note in self.notes])
+        labels = [PAYER + sized(self.label)] if self.label else []
+        names = many(labels + [wire.ZERO + sized(note) for note in self.notes])
         effects = bytes(2) + many(events if self.emitters else []) + faults + names
         return head + body + effects + refusal
 
@@ -79,6 +83,7 @@ class Story:
     """Moves there from the payer's, with no receipt."""
     lines: list[Line] = field(default_factory=list)
     load: list[Answer] = field(default_factory=list)
+    services: dict[bytes, Opening] = field(default_factory=dict)
 
     def broken(self) -> set[str]:
         return self.report().broken()
@@ -93,7 +98,7 @@ class Story:
         lines += [self.receipt(0, 13_100, 4), *(self.status(v, 14_000, 4) for v in range(4))]
         lines += [Closing(20_000), self.history(20_100)]
         lines += [self.balances(2, 20_200, 4), denial("submit", 15_000, UNSENT, "expired", 410)]
-        return Report(Evidence.of(lines + self.lines, Load(self.load)))
+        return Report(Evidence.of(lines + self.lines, Load(self.load, [], self.services)))
 
     def status(self, validator: int, at_ms: int, height: int, is_ready: bool = True) -> Exchange:
         body = json.dumps(
@@ -154,8 +159,8 @@ class Story:
         spent = sum(outcome.burnt for outcome in outcomes)
         held = sum(sum(o.debits.values()) - sum(o.credits.values()) for o in outcomes) - spent
         supply = sum(GENESIS.values()), self._purses(height).total(), held, spent
-        is_old = self.rules[height:][:1] == (3,)
-        pairings = wire.ZERO if is_old else b"tollgate rules\0\4" + bytes(16)
+        rules = (*self.rules[height:], 4)[0]
+        pairings = wire.ZERO if rules == 3 else b"tollgate rules" + rules.to_bytes(2) + bytes(16)
         head = b"\1" + nat(height) + parent + wire.ZERO + nat(self.times_ms[height])
         roots = self._state_root(height) + self._receipts_root(height) + nat(len(outcomes))
         return head + roots + pairings + b"".join(map(nat, supply))

@@ -42,8 +42,9 @@ class PromisesTest(unittest.TestCase):
         report = self.story.report()
         self.assertTrue(report.is_clean(), report.text())
         untested = [name for name, looks in report.findings.items() if not looks]
-        # Only the vectors have real signatures. The others are in test_runs and test_progress.
-        elsewhere = ["values-are-as-sent", "waits-recover", "serves-again"]
+        # Only the vectors have real signatures. The others are in the other files.
+        elsewhere = ["values-are-as-sent", "calls-are-atomic", "services-pay-rightly"]
+        elsewhere += ["services-end-empty", "waits-recover", "serves-again"]
         self.assertEqual(untested, ["signed-by-a-quorum", *elsewhere])
 
     def test_a_record_with_no_history_is_not_clean(self) -> None:

@@ -150,6 +150,8 @@ def _load(devnet: Devnet, options: argparse.Namespace) -> Iterator[None]:
     """The rounds take as long as recovery does, so the load is stopped rather than timed."""
     folder = devnet.folder.parent
     plan = ["--rate", options.rate, "--seconds", _LOAD_S_MAX, "--seed", options.seed]
+    if options.contracts != "plain":
+        plan += "--contracts", options.contracts
     if options.mix:
         shapes = (f"{shape}:{max(1, rate * options.mix // 100)}" for shape, rate in _MIX.items())
         plan += "--beside", ",".join(shapes)
@@ -181,6 +183,7 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--validators", type=int, default=13, choices=range(4, 65), metavar="N")
     faults.add_argument("--purses", type=int, default=2_000_000)
     faults.add_argument("--rate", type=int, default=833, help="of the freight workload")
+    faults.add_argument("--contracts", default="plain", choices=("plain", "services"))
     faults.add_argument("--mix", type=int, default=0, help="percent of the mixed load, beside it")
     faults.add_argument("--release", type=Path, default=ROOT, help="an older one, to start from")
     faults.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")

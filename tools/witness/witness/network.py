@@ -8,6 +8,7 @@ import threading
 from collections import deque
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -67,7 +68,18 @@ class Network:
 
     def quiet_user(self, rank: int) -> Key:
         """One of the funded users whom the freight workload uses least."""
-        return Key(digest(f"tollgate/development-key/{self.users - 1 - rank}".encode()))
+        return _development_key(self.users - 1 - rank)
+
+
+def development_address(number: int, purses: int) -> bytes:
+    """Of one of a genesis's ordinary purses."""
+    own, user = divmod(number, min(_USERS_MAX, purses // 2))
+    return address_of(_development_key(user), str(own) if own else "")
+
+
+@cache
+def _development_key(user: int) -> Key:
+    return Key(digest(f"tollgate/development-key/{user}".encode()))
 
 
 def address_of(key: Key, label: str = "") -> bytes:

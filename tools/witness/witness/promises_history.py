@@ -12,6 +12,7 @@ from witness.wire import Refusal, Status, digest, statement
 _KEPT_MS = 60 * 60_000
 _SIGNATURES = 30
 _SHORT_ONES = 5
+_SERVICES_SINCE_RULES = 6
 _VERDICT = 1
 _STAGES = {Status.RUNNING: _VERDICT - 1, Status.FOLLOW_UP: _VERDICT + 1}
 
@@ -112,10 +113,20 @@ def emitters_are_real(evidence: Evidence) -> Iterator[Finding]:
 
 
 def judged_once(evidence: Evidence) -> Iterator[Finding]:
+    """A follow-up may collect what was paid to a service, whose address never pays for fuel."""
+    firsts = (receipts[0] for receipts in evidence.receipts.values())
+    users = {r.debits[0][0] for r in firsts if r.debits and r.status != Status.FOLLOW_UP}
     for id_, receipts in evidence.receipts.items():
         stages = [_STAGES.get(receipt.status, _VERDICT) for receipt in receipts]
         is_once = stages == sorted(stages) and stages.count(_VERDICT) <= 1
-        debited = sum(bool(receipt.debits) for receipt in receipts)
+        debited = sum(
+            any(purse in users for purse, _ in receipt.debits)
+            if receipt.status == Status.FOLLOW_UP
+            and id_ not in evidence.payments
+            and evidence.rules[receipt.height] >= _SERVICES_SINCE_RULES
+            else bool(receipt.debits)
+            for receipt in receipts
+        )
         yield expect(is_once and debited <= 1, f"{id_.hex()} was judged more than once")
 
 

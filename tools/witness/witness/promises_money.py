@@ -14,7 +14,7 @@ def supply_conserved(evidence: Evidence) -> Iterator[Finding]:
     for cut in evidence.history:
         old, new = cut.below, cut.checkpoint
         adds_up = old.genesis == new.genesis == new.purses + new.held + new.spent
-        is_explained = new.purses - old.purses == _net(cut.receipts).total()
+        is_explained = new.purses - old.purses == net(cut.receipts).total()
         yield expect(adds_up and is_explained, f"the supply is wrong at height {new.height}")
 
 
@@ -47,7 +47,7 @@ def paid_as_signed(evidence: Evidence) -> Iterator[Finding]:
             signed[bytes.fromhex(payment.source)] -= payment.tokens
             held = min(last.charge[1], last.deposit)
             signed[bytes.fromhex(payment.payer)] -= last.reductions + held
-            is_right = last.status == Status.EXECUTED and _net(receipts) == signed
+            is_right = last.status == Status.EXECUTED and net(receipts) == signed
             yield expect(is_right, f"{payment.id} did not pay what was signed")
 
 
@@ -73,7 +73,7 @@ def deposits_come_back(evidence: Evidence) -> Iterator[Finding]:
     for id_ in evidence.echoes:
         receipts = evidence.receipts.get(id_, [])
         if receipts and receipts[-1].status != Status.RUNNING:
-            cost = -_net(receipts).total() - sum(receipt.burnt for receipt in receipts)
+            cost = -net(receipts).total() - sum(receipt.burnt for receipt in receipts)
             yield expect(cost == 0, f"{id_.hex()} cost {cost} more than its steps")
 
 
@@ -137,7 +137,7 @@ def _backwards(evidence: Evidence) -> Iterator[tuple[Cut, dict[bytes, int]]]:
 
     learn(evidence.heights().stop - 1)
     for cut in reversed(evidence.history):
-        for purse, change in _net(cut.receipts).items():
+        for purse, change in net(cut.receipts).items():
             if purse in balances:
                 balances[purse] -= change
         learn(cut.below.height)
@@ -152,10 +152,10 @@ def _readings(evidence: Evidence) -> dict[int, list[Shown]]:
     return by_height
 
 
-def _net(receipts: list[Receipt]) -> Counter[bytes]:
-    net = _sum(amount for receipt in receipts for amount in receipt.credits)
-    net.subtract(_sum(amount for receipt in receipts for amount in receipt.debits))
-    return net
+def net(receipts: list[Receipt]) -> Counter[bytes]:
+    total = _sum(amount for receipt in receipts for amount in receipt.credits)
+    total.subtract(_sum(amount for receipt in receipts for amount in receipt.debits))
+    return total
 
 
 def _sum(amounts: Iterable[tuple[bytes, int]]) -> Counter[bytes]:

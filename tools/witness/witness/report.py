@@ -7,6 +7,7 @@ from witness import promises_history as history
 from witness import promises_money as money
 from witness import promises_progress as progress
 from witness import promises_runs as runs
+from witness import promises_services as services
 from witness.evidence import Evidence, Finding
 from witness.record import Fault
 
@@ -41,6 +42,9 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         money.no_overdraft,
         money.refused_before_running,
         money.balances_match,
+        services.calls_are_atomic,
+        services.services_pay_rightly,
+        services.services_end_empty,
         faults.minority_finalizes_nothing,
         faults.nothing_old_as_current,
         faults.nothing_from_the_future,

@@ -127,6 +127,9 @@ class Receipt:
     shortfall: tuple[bytes, int] | None = None
     """The purse that fell short, and the demand on it."""
     deposit: int = 0
+    time_ms: int = 0
+    names: tuple[tuple[bytes, bytes], ...] = ()
+    """The publisher and the label of each that it imported or published."""
 
     def links(self) -> list[str]:
         """Its notes on the receipt before it in a run."""
@@ -201,7 +204,7 @@ def read_receipt(r: Reader) -> Receipt:
     version = r.tag()
     require(version in (1, 2), "a receipt of an unknown version")
     id_, status, height = r.hash(), Status(r.tag()), r.nat()
-    _time, _program, _bound, reductions = r.nat(), r.hash(), r.nat(), r.nat()
+    time_ms, _program, _bound, reductions = r.nat(), r.hash(), r.nat(), r.nat()
     deposit, _fee = (r.nat(), r.nat()) if version == 2 else (0, 0)
     charge = tuple(r.nat() for _ in range(4))
     debits, credits, burnt = r.many(r.amount), r.many(r.amount), r.nat()
@@ -228,6 +231,8 @@ def read_receipt(r: Reader) -> Receipt:
         refusal,
         shortfall,
         deposit,
+        time_ms,
+        tuple(name for name in names if name[0] != ZERO),
     )
 
 
