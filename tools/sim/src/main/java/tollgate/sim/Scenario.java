@@ -31,7 +31,8 @@ public record Scenario(
     List<Fault> faults,
     long faultGapMs,
     int seconds,
-    int rate) {
+    int rate,
+    Traffic traffic) {
 
   /** Small committees are the quickest to run, and the likeliest to hit a bare quorum. */
   private static final List<Integer> SIZES = List.of(4, 4, 4, 4, 5, 6, 7, 7, 7, 8, 10, 10, 13, 16);
@@ -67,7 +68,13 @@ public record Scenario(
         faults.subList(0, random.nextInt(2, 9)),
         random.nextLong(300, 3_000),
         random.nextInt(10, 25),
-        random.nextInt(5, 25));
+        random.nextInt(5, 25),
+        Traffic.PLAIN);
+  }
+
+  public Scenario with(Traffic other) {
+    return new Scenario(
+        seed, size, hasRegions, settings, liars, faults, faultGapMs, seconds, rate, other);
   }
 
   @Override

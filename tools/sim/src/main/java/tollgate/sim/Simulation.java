@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,6 +17,7 @@ import tollgate.host.fake.World;
 import tollgate.load.audit.Audit;
 import tollgate.load.audit.AuditResult;
 import tollgate.load.audit.Witness;
+import tollgate.load.plan.Contracts;
 import tollgate.load.plan.Plan;
 import tollgate.load.plan.Population;
 import tollgate.load.plan.Schedule;
@@ -37,6 +39,7 @@ import tollgate.sim.world.Cluster;
 import tollgate.sim.world.LinkConditions;
 import tollgate.sim.world.Member;
 import tollgate.validator.Phase;
+import tollgate.validator.Settings;
 import tollgate.validator.ValidatorStatus;
 import tollgate.validator.metrics.Count;
 
@@ -53,24 +56,28 @@ public final class Simulation {
 
   private final Scenario scenario;
   private final Cluster cluster;
-  private final Clients clients;
-  private final Plan plan;
+  private final Map<Plan, Clients> loads = new LinkedHashMap<>();
   private final List<String> story = new ArrayList<>();
   private int awaited;
 
   private Simulation(Scenario scenario) {
     this.scenario = scenario;
+    Settings settings =
+        scenario.traffic() == Traffic.UPGRADE
+            ? Upgrade.before(scenario.settings())
+            : scenario.settings();
     cluster =
-        new Cluster(
-            scenario.seed(), scenario.size(), scenario.hasRegions(), GENESIS, scenario.settings());
+        new Cluster(scenario.seed(), scenario.size(), scenario.hasRegions(), GENESIS, settings);
     List<Member> doors = new ArrayList<>();
     scenario
         .liars()
         .forEach((index, lie) -> doors.addAll(Liar.turn(cluster, cluster.member(index), lie)));
     doors.addAll(cluster.honest());
-    clients = new Clients(cluster, doors);
-    plan =
-        new Plan(scenario.seed(), Schedule.steady(scenario.rate(), scenario.seconds()), POPULATION);
+    Schedule schedule = Schedule.steady(scenario.rate(), scenario.seconds());
+    for (Contracts contracts : scenario.traffic().contracts()) {
+      Plan plan = new Plan(scenario.seed() + loads.size(), schedule, POPULATION);
+      loads.put(plan.sentTo(contracts), new Clients(cluster, doors));
+    }
   }
 
   public static Outcome run(Scenario scenario) {
@@ -86,7 +93,7 @@ public final class Simulation {
         scenario,
         failure,
         List.copyOf(simulation.story),
-        simulation.clients.receipts().size(),
+        simulation.receipts().size(),
         simulation.counts(),
         simulation.cluster.trace());
   }
@@ -94,7 +101,10 @@ public final class Simulation {
   private void play() {
     awaitAllReady();
     long startMs = cluster.nowMs();
-    clients.schedule(new Workload(plan, Cluster.DOMAIN, startMs));
+    loads.forEach((plan, clients) -> clients.schedule(new Workload(plan, Cluster.DOMAIN, startMs)));
+    if (scenario.traffic() == Traffic.UPGRADE) {
+      Upgrade.schedule(cluster, scenario.seconds() * SECOND / 2, this::tell);
+    }
     Nemesis nemesis = new Nemesis(cluster, scenario.faults(), this::tell);
     nemesis.start(scenario.faultGapMs() * 1000);
     cluster.world().runFor(scenario.seconds() * SECOND);
@@ -102,14 +112,23 @@ public final class Simulation {
     new Operator(cluster, this::tell).watch();
 
     awaitAllReady();
-    cluster.await("every client had an answer", clients::areAllAnswered);
-    probe();
+    if (scenario.traffic() == Traffic.UPGRADE) {
+      cluster.await(
+          "the rules had switched", () -> cluster.honest().stream().allMatch(Upgrade::hasSwitched));
+    }
+    loads.values().forEach(it -> cluster.await("every client had an answer", it::areAllAnswered));
+    loads.forEach(this::probe);
     for (Member member : cluster.honest()) {
       BrokenPromise.unless(
           member.isTampered() || member.count(Count.DRIFTS) == 0,
           "validator " + member.index() + " drifted by itself");
     }
-    audit(startMs, testify(startMs + scenario.seconds() * 1000L + LAST_TIMER_MS));
+    List<Testimony> witnesses = testify(startMs + scenario.seconds() * 1000L + LAST_TIMER_MS);
+    loads.forEach((plan, clients) -> audit(plan, clients, startMs, witnesses));
+  }
+
+  private List<Receipt> receipts() {
+    return loads.values().stream().flatMap(clients -> clients.receipts().stream()).toList();
   }
 
   private void awaitAllReady() {
@@ -127,10 +146,11 @@ public final class Simulation {
   }
 
   /** Answers of "expired" are no progress. A censor's term may cost a new deployment or two. */
-  private void probe() {
+  private void probe(Plan plan, Clients clients) {
     for (int nonce = 0; nonce < PROBES_MAX; nonce++) {
       Deployment transfer =
-          new Invocation(Example.TRANSFER.program(), DevelopmentPurses.key(0))
+          new Invocation(
+                  Example.TRANSFER.program(plan.contractsOrPlain()), DevelopmentPurses.key(0))
               .purse(DevelopmentPurses.purse(0, 1))
               .arguments(OPENING.getFirst().purse(), 0L)
               .sign(Cluster.DOMAIN, Workload.window(cluster.nowMs()), nonce);
@@ -147,7 +167,7 @@ public final class Simulation {
     cluster.await("the last timers were due", () -> certifiedTimeMs(first) >= endMs);
     List<Testimony> all = cluster.honest().stream().map(it -> new Testimony(cluster, it)).toList();
     List<Hash> purses = OPENING.stream().map(Amount::purse).toList();
-    List<Receipt> saved = clients.receipts();
+    List<Receipt> saved = receipts();
     all.forEach(one -> expect(done -> one.takeBalances(purses, done)));
     all.forEach(one -> saved.forEach(receipt -> expect(done -> one.takeReceipt(receipt, done))));
     cluster.await("every honest validator showed its balances and receipts", () -> awaited == 0);
@@ -157,7 +177,7 @@ public final class Simulation {
     return all;
   }
 
-  private void audit(long startMs, List<? extends Witness> witnesses) {
+  private void audit(Plan plan, Clients clients, long startMs, List<? extends Witness> witnesses) {
     Line.Header header =
         new Line.Header(
             Line.VERSION,

@@ -14,10 +14,16 @@ import java.util.stream.Stream;
 public final class Hunt implements BiFunction<String, String, Optional<String>> {
   private static final int SEEDS_MAX = 60;
 
+  private final Traffic traffic;
+
+  public Hunt(String traffic) {
+    this.traffic = Traffic.valueOf(traffic);
+  }
+
   @Override
   public Optional<String> apply(String fault, String sought) {
     return LongStream.iterate(1, seed -> seed + 1)
-        .mapToObj(Scenario::of)
+        .mapToObj(seed -> Scenario.of(seed).with(traffic))
         .filter(it -> it.size() <= 5 && draws(it, fault))
         .limit(SEEDS_MAX)
         .map(Simulation::run)

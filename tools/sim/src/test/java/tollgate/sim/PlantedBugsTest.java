@@ -24,6 +24,7 @@ import tollgate.sim.faults.Lie;
  */
 class PlantedBugsTest {
   private static final String CONSENSUS = "network/consensus/src/main/java/tollgate/consensus/";
+  private static final String SERVICES = "calculus/service-runtime/src/main/java/tollgate/runtime/";
 
   @TempDir Path patched;
 
@@ -74,6 +75,27 @@ class PlantedBugsTest {
         "if (totals[purse] > balances[purse]) {",
         "if (purse != 1 && totals[purse] > balances[purse]) {");
     assertThat(hunt(Fault.KILL, "invariant broken|OVERDRAFT")).isPresent();
+  }
+
+  @Test
+  void anAbortThatRefundsThePayer() throws Exception {
+    plant(
+        SERVICES + "Accounts.java",
+        "Credit(stack.home(), stack.count())",
+        "Credit(payer, stack.count())");
+    assertThat(hunt(Traffic.SERVICES, Fault.KILL, "RIGHT_OUTCOME, message=Bid")).isPresent();
+  }
+
+  @Test
+  void aTimerThatFiresEarly() throws Exception {
+    plant(SERVICES + "Timers.java", "Math.max(0, dueMs)", "Math.max(0, dueMs - 500)");
+    assertThat(hunt(Traffic.UPGRADE, Fault.PAUSE, "RIGHT_OUTCOME, message=Claim")).isPresent();
+  }
+
+  @Test
+  void aRemovedRowThatComesBackAtARestart() throws Exception {
+    plant(SERVICES + "storage/Records.java", "changes.add(", "if (bytes.length > 0) changes.add(");
+    assertThat(hunt(Traffic.SERVICES, Fault.KILL, "forked|halted|drifted")).isPresent();
   }
 
   @Test
@@ -146,9 +168,18 @@ class PlantedBugsTest {
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }
 
-  @SuppressWarnings("unchecked") // Hunt itself is another class in the other loader.
   private Optional<String> hunt(Enum<?> fault, String sought) throws ReflectiveOperationException {
-    Object hunt = new Patching().loadClass(Hunt.class.getName()).getConstructor().newInstance();
+    return hunt(Traffic.PLAIN, fault, sought);
+  }
+
+  @SuppressWarnings("unchecked") // Hunt itself is another class in the other loader.
+  private Optional<String> hunt(Traffic traffic, Enum<?> fault, String sought)
+      throws ReflectiveOperationException {
+    Object hunt =
+        new Patching()
+            .loadClass(Hunt.class.getName())
+            .getConstructor(String.class)
+            .newInstance(traffic.name());
     return ((BiFunction<String, String, Optional<String>>) hunt).apply(fault.name(), sought);
   }
 

@@ -26,6 +26,13 @@ class SimulationTest {
   }
 
   @Test
+  void servicesKeepThemAloneBesidePlainContractsAndAcrossTheSwitchOfRules() {
+    assertAllPass(
+        Stream.of(Traffic.SERVICES, Traffic.BOTH, Traffic.UPGRADE)
+            .flatMap(it -> LongStream.of(21, 22).mapToObj(seed -> Scenario.of(seed, 4).with(it))));
+  }
+
+  @Test
   void eachLieIsSurvivedWhenTheFirstLeaderTellsIt() {
     assertAllPass(Stream.of(Lie.values()).map(SimulationTest::withOneLiar));
   }
@@ -53,7 +60,8 @@ class SimulationTest {
         List.of(Fault.KILL, Fault.PARTITION),
         4_000,
         8,
-        10);
+        10,
+        Traffic.PLAIN);
   }
 
   /** No validator then waits for an operator, so the simulated one does nothing. */
@@ -67,7 +75,8 @@ class SimulationTest {
         it.faults(),
         it.faultGapMs(),
         it.seconds(),
-        it.rate());
+        it.rate(),
+        it.traffic());
   }
 
   private static void assertAllPass(Stream<Scenario> scenarios) {

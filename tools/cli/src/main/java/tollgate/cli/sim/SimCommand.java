@@ -20,6 +20,7 @@ import tollgate.schema.Json;
 import tollgate.sim.Outcome;
 import tollgate.sim.Scenario;
 import tollgate.sim.Simulation;
+import tollgate.sim.Traffic;
 
 @Command(
     name = "sim",
@@ -48,6 +49,13 @@ final class SimCommand implements Action {
   @Nullable Integer validators;
 
   @Option(
+      names = "--contracts",
+      paramLabel = "KIND",
+      description =
+          "plain, the default; services; both; or upgrade: both, across a switch from rules 5.")
+  Traffic traffic = Traffic.PLAIN;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Seeds run at once. Default: ${DEFAULT-VALUE}.")
@@ -72,6 +80,7 @@ final class SimCommand implements Action {
     VALIDATORS_LOG.setLevel(Level.OFF);
     LongStream.rangeClosed(first, last)
         .mapToObj(seed -> validators == null ? Scenario.of(seed) : Scenario.of(seed, validators))
+        .map(scenario -> scenario.with(traffic))
         .gather(Gatherers.mapConcurrent(threads, Simulation::run))
         .forEach(outcome -> report(outcome, first == last, console));
     console.result(

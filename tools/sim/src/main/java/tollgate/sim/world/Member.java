@@ -123,6 +123,14 @@ public final class Member {
     restart();
   }
 
+  /** The same, but one that a fault has taken down stays so until that is over. */
+  public void install(Settings other) {
+    settings = other;
+    if (isUp() || whyStopped != null) {
+      restart();
+    }
+  }
+
   /** What it said, if it has stopped for lack of the network's rules. */
   public Optional<String> whyStopped() {
     return Optional.ofNullable(whyStopped);

@@ -1,0 +1,22 @@
+package tollgate.sim;
+
+import java.util.List;
+import tollgate.load.plan.Contracts;
+
+/** The forms of the freight workload that a run sends. */
+public enum Traffic {
+  PLAIN,
+  SERVICES,
+  /** Both at once, each with a plan of its own. */
+  BOTH,
+  /** Both, to a network of rules 5 that is upgraded meanwhile. Services wait for the switch. */
+  UPGRADE;
+
+  List<Contracts> contracts() {
+    return switch (this) {
+      case PLAIN -> List.of(Contracts.PLAIN);
+      case SERVICES -> List.of(Contracts.SERVICES);
+      case BOTH, UPGRADE -> List.of(Contracts.values());
+    };
+  }
+}
