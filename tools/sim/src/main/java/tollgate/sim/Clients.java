@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
 import tollgate.load.workload.Order;
 import tollgate.load.workload.Workload;
@@ -29,6 +30,7 @@ import tollgate.validator.door.Admission;
 final class Clients {
   private static final long SILENCE_MICROS = 1_500_000;
   private static final long RETRY_MICROS = 300_000;
+  private static final long LATE_MS_MAX = 6_000;
 
   /** A validator's own limit of 10 s, a read's 5 s, and the clocks' skew. */
   private static final long BALANCE_AGE_MS_MAX = 21_000;
@@ -44,13 +46,21 @@ final class Clients {
     this.doors = doors;
   }
 
-  /** Sends each deployment of a workload at its time. */
-  void schedule(Workload workload) {
+  /**
+   * Sends each deployment of a workload.
+   *
+   * @param dawdles whether loads, and an eighth of the rest, go out late. Trucks then wait on their
+   *     timers, which they seldom do otherwise, and some programs open after their end
+   */
+  void schedule(Workload workload, boolean dawdles) {
     for (Order order : workload) {
       Errand errand = new Errand(workload.sign(order), order.atMs());
       errands.add(errand);
       orders.add(order);
-      cluster.world().after((order.atMs() - cluster.nowMs()) * 1000, errand::send);
+      boolean isLate =
+          dawdles && (order.planned().action() instanceof Action.Post || (errand.id.w2() & 7) == 0);
+      long lateMs = isLate ? Math.floorMod(errand.id.w3(), LATE_MS_MAX) : 0;
+      cluster.world().after((order.atMs() + lateMs - cluster.nowMs()) * 1000, errand::send);
     }
   }
 

@@ -101,7 +101,11 @@ public final class Simulation {
   private void play() {
     awaitAllReady();
     long startMs = cluster.nowMs();
-    loads.forEach((plan, clients) -> clients.schedule(new Workload(plan, Cluster.DOMAIN, startMs)));
+    loads.forEach(
+        (plan, clients) ->
+            clients.schedule(
+                new Workload(plan, Cluster.DOMAIN, startMs),
+                plan.contractsOrPlain() == Contracts.SERVICES));
     if (scenario.traffic() == Traffic.UPGRADE) {
       Upgrade.schedule(cluster, scenario.seconds() * SECOND / 2, this::tell);
     }
