@@ -34,7 +34,7 @@ final class Builtins {
               toAddress(text); toPublicKey(text); hexToBytes(text); toNat(number); toInt(number);
               sha256(bytes); keccak256(bytes); blake2b256(bytes);
               ed25519Verify(data, signature, key); secp256k1Verify(data, signature, key);
-              estate(id, height, heir);
+              address(service); estate(id, height, heir);
               count(stack); home(stack); refund(stack); split(stack, amount); join(stack, other, home);
               rehome(stack, home); deposit(stack, address); draw(purse, amount); collect()"""
                   .split(";\\s"))
@@ -104,6 +104,7 @@ final class Builtins {
       case "blake2b256" -> ofBytes(Primitive.BLAKE2B_256, DIGEST);
       case "ed25519Verify" -> ofBytes(Primitive.VERIFY_ED25519, SourceType.BOOL);
       case "secp256k1Verify" -> ofBytes(Primitive.VERIFY_SECP256K1, SourceType.BOOL);
+      case "address" -> address();
       case "estate" -> estate();
       default -> new Stacks(body, call, arguments, fallback).compile();
     };
@@ -114,12 +115,12 @@ final class Builtins {
     if (call.receiver() != null) {
       var _ = body.value(call.receiver());
     }
-    if (List.of("mint", "burn", "freeze", "address").contains(name)) {
+    if (List.of("mint", "burn", "freeze").contains(name)) {
       return Rejected.of(
           "unsupported",
           call.at(),
           "`" + name + "` is not available",
-          "Keep other assets' balances in a table. For a service's address, give it a view that returns `self()`.");
+          "Keep other assets' balances in a table.");
     }
     return body.errors.unknown(
         call.at(),
@@ -145,6 +146,18 @@ final class Builtins {
         op,
         result,
         arguments.stream().map(it -> body.expect(it, SourceType.ANY_BYTES)).toArray(Term[]::new));
+  }
+
+  private Value address() {
+    ImportedService service =
+        arguments.getFirst() instanceof Name name ? body.globals.imports.get(name.text()) : null;
+    if (service == null) {
+      throw Rejected.invalid(
+          call.at(),
+          "`address` takes the name of an imported service",
+          "A purse's name is its address already, and this service's is `self()`.");
+    }
+    return new Value(new Term.AddressOf(Terms.at(call), service.index()), SourceType.ADDRESS);
   }
 
   private Value estate() {

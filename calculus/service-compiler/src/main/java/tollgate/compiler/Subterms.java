@@ -24,7 +24,8 @@ public final class Subterms {
 
   private static List<Term> parts(Term term) {
     return switch (term) {
-      case Term.Given _, Term.Place _, Term.WideLiteral _, Term.Blank _ -> List.of();
+      case Term.Given _, Term.Place _, Term.WideLiteral _, Term.Blank _, Term.AddressOf _ ->
+          List.of();
       case Term.Block it -> it.terms();
       case Term.Let it -> List.of(it.value());
       case Term.Assign it -> List.of(it.value());

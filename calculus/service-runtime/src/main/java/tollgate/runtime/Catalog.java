@@ -2,10 +2,8 @@ package tollgate.runtime;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -14,7 +12,6 @@ import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.state.Directory;
 import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.OrderedMap;
@@ -75,19 +72,6 @@ final class Catalog {
     return records.get(Family.PROGRAM_USERS.key(hash)) == null
         ? null
         : programs.getOrAdd(hash, () -> load(hash));
-  }
-
-  /** The services that these are or import, as far as they are still there. */
-  List<Hash> footprintOf(List<Hash> imports) {
-    Set<Hash> footprint = new LinkedHashSet<>(imports);
-    for (Hash id : imports) {
-      Deployed imported = find(id);
-      footprint.addAll(imported == null ? List.of() : imported.charter().footprint());
-    }
-    if (footprint.size() >= ServiceLimits.FOOTPRINT_MAX) {
-      throw Transaction.tooManyServices();
-    }
-    return List.copyOf(footprint);
   }
 
   Deployed add(Charter charter, VerifiedProgram program) {

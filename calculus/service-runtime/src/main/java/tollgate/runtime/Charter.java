@@ -1,7 +1,9 @@
 package tollgate.runtime;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -20,6 +22,7 @@ import tollgate.runtime.value.Functions;
  * @param heir zero if it never ends
  * @param latestMs {@link #NEVER} if it never ends
  * @param units the deposit of its payer for this, its cells and its program
+ * @param importAddresses kept, since an import may go first
  * @param footprint the ids of its imports, and of theirs
  */
 record Charter(
@@ -29,13 +32,14 @@ record Charter(
     Hash heir,
     long latestMs,
     long units,
+    List<Hash> importAddresses,
     List<Hash> footprint,
     Bytes intent) {
   static final long NEVER = Long.MAX_VALUE;
 
   private static final int ADDRESS_TAG = 'S';
 
-  static Charter of(DirectCall call, Bindings bindings, long height, List<Hash> footprint) {
+  static Charter of(DirectCall call, Bindings bindings, long height, List<Deployed> imports) {
     VerifiedProgram program = call.instance().program();
     Direct direct = Scope.directOf(program);
     Service service = Objects.requireNonNull(direct.service());
@@ -53,8 +57,21 @@ record Charter(
         ending == null ? NEVER : Functions.clamp(bindings.valueOf(ending.latestMs()), 0, NEVER),
         Prices.serviceRoom(direct.parameters(), service)
             + DirectCall.storageUnits(call.instance(), call.intent()),
-        footprint,
+        imports.stream().map(Deployed::address).toList(),
+        footprintOf(imports),
         call.intent());
+  }
+
+  private static List<Hash> footprintOf(List<Deployed> imports) {
+    Set<Hash> footprint = new LinkedHashSet<>();
+    for (Deployed imported : imports) {
+      footprint.add(imported.id());
+      footprint.addAll(imported.charter().footprint());
+    }
+    if (footprint.size() >= ServiceLimits.FOOTPRINT_MAX) {
+      throw Transaction.tooManyServices();
+    }
+    return List.copyOf(footprint);
   }
 
   static Hash addressOf(Hash id, long height, Hash heir) {
@@ -70,12 +87,14 @@ record Charter(
         in.nat(),
         in.nat(),
         in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash),
+        in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash),
         Bytes.wrap(in.bytes(in.remaining())));
   }
 
   byte[] toBytes() {
     Encoder out = bindings.encode(new Encoder(1024));
     out.hash(program).hash(address).hash(heir).nat(latestMs).nat(units);
+    out.list(importAddresses, (each, next) -> next.hash(each));
     return out.list(footprint, (id, next) -> next.hash(id)).bytes(intent.array()).toArray();
   }
 

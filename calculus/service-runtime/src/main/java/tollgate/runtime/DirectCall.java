@@ -3,6 +3,7 @@ package tollgate.runtime;
 import java.util.List;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.kernel.Header;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.value.Weight;
@@ -25,14 +26,14 @@ public record DirectCall(
 
   /**
    * What a service keeps that its proof does not count: its program, what was signed, and its
-   * header's values.
+   * header's values, with its imports' addresses.
    */
   static long storageUnits(Instance instance, Bytes intent) {
+    Header header = instance.program().program().header();
     return instance.program().program().service() == null
         ? 0
         : Weight.unitsOf(instance.program())
             + Tariff.units(
-                intent.length()
-                    + (long) Hash.BYTES * instance.program().program().header().slots());
+                intent.length() + (long) Hash.BYTES * (header.slots() + header.imports().size()));
   }
 }

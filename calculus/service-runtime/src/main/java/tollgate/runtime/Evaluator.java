@@ -86,6 +86,7 @@ final class Evaluator {
       case Term.Purse purse -> scope.bindings.valueOf(purse);
       case Term.Blank blank -> scope.blank(blank);
       case Term.WideLiteral wide -> Value.of(wide.value());
+      case Term.AddressOf imported -> addressOf(imported);
       case Term.Schedule schedule -> schedule(schedule);
       case Term.Abort abort -> abort(abort);
     };
@@ -291,6 +292,19 @@ final class Evaluator {
       throw Scope.misfit("the result of " + assumed.name(), assumed.result(), result);
     }
     return assumed.result().hasStack() ? handTo(Objects.requireNonNull(caller), result) : result;
+  }
+
+  private Value addressOf(Term.AddressOf term) {
+    step(term.at(), 0);
+    transaction.work(Prices.INVOKE_TICKS);
+    return Value.of(
+        scope.direct.service() == null
+            ? transaction
+                .reach(scope.bindings.imports().get(term.service()))
+                .state()
+                .deployed
+                .address()
+            : scope.state().deployed.charter().importAddresses().get(term.service()));
   }
 
   private Value handTo(Hash home, Value value) {

@@ -14,6 +14,7 @@ import tollgate.codec.Invariant;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.state.Cost;
+import tollgate.machine.value.Fault;
 import tollgate.runtime.storage.Family;
 
 /** The services' part of one cut. */
@@ -93,6 +94,15 @@ public final class ServiceCut {
   /** Undoes the whole cut. */
   public void abandon() {
     services.records.discard();
+  }
+
+  /** It aborts the call if the service has ended. */
+  Deployed living(Hash id) {
+    Deployed service = services.catalog.find(id);
+    if (service == null || timeMs >= service.endMs()) {
+      throw new Fault(Fault.Reason.NO_CONTRACT, "the service has ended");
+    }
+    return service;
   }
 
   boolean hasPurse(Hash address) {

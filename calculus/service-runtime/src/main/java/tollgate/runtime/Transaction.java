@@ -115,12 +115,7 @@ final class Transaction {
     if (visited.size() == ServiceLimits.FOOTPRINT_MAX) {
       throw tooManyServices();
     }
-    Deployed service = cut.services.catalog.find(id);
-    Scope scope = service == null ? null : visit(service);
-    if (scope == null || cut.timeMs >= scope.state().endMs()) {
-      throw new Fault(Fault.Reason.NO_CONTRACT, "the service has ended");
-    }
-    return scope;
+    return visit(cut.living(id));
   }
 
   /** Begins to work on a service, whether or not it has ended. */

@@ -238,10 +238,8 @@ class ServiceEndTest {
   void aServiceThatIsAnHeirSpeaksForTheEstateAndThenItsOwnHeirDoes(boolean hasGone) {
     Published bank = story.deploy("bank", BANK);
     Published trust = story.deploy("trust", (hasGone ? ENDS : "ends never ") + TRUST, bank);
-    Receipt birth = exchange.answer(trust.entry());
-    Hash heir = hasGone ? Exchange.wallet(0).address() : Hash.ZERO;
-    Hash address = new Encoder().u8('S').hash(birth.id()).nat(birth.height()).hash(heir).digest();
-    Published saver = saver("\"" + TextForm.ADDRESS.format(address) + "\".toAddress()", bank);
+    Published saver =
+        saver("\"" + TextForm.ADDRESS.format(addressOf(trust, hasGone)) + "\".toAddress()", bank);
     exchange.runOut();
 
     String call =
@@ -250,6 +248,31 @@ class ServiceEndTest {
             : "trust.reclaim(" + birthOf(saver) + ")";
     exchange.cut(story.block(0, call, hasGone ? bank : trust));
     assertThat(exchange.money(0)).isEqualTo(MONEY + 70);
+  }
+
+  @Test
+  void aServiceKnowsItsImportsAddressEvenAfterThatHasGone() {
+    Published fund = story.deploy("fund", ENDS + "{ view where(): Address { return self() } }");
+    Published shop =
+        story.deploy(
+            "shop", "ends never { method buy(pay: Stack) { deposit(pay, address(fund)) } }", fund);
+    assertThat(story.call(1, "return address(fund) == fund.where()", fund).effects().stdout())
+        .containsExactly("true");
+    story.call(1, "shop.buy(draw(wallet, 5))", shop);
+    exchange.runOut();
+
+    story.call(1, "shop.buy(draw(wallet, 6))", shop);
+    story.call(
+        2,
+        estate(
+            fund, "\"" + TextForm.ADDRESS.format(Exchange.wallet(0).address()) + "\".toAddress()"));
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 11);
+  }
+
+  private Hash addressOf(Published service, boolean ends) {
+    Receipt birth = exchange.answer(service.entry());
+    Hash heir = ends ? Exchange.wallet(0).address() : Hash.ZERO;
+    return new Encoder().u8('S').hash(birth.id()).nat(birth.height()).hash(heir).digest();
   }
 
   /** A service that ends with 70 tokens in the bank. */

@@ -172,6 +172,13 @@ public sealed interface Term {
   }
 
   /**
+   * An imported service's address: {@link Prices#INVOKE_TICKS}. A service knows those of its
+   * imports from its birth, which aborts if one has ended. A block aborts as an {@link Invoke}
+   * would.
+   */
+  record AddressOf(int at, int service) implements Term {}
+
+  /**
    * Sets a timer, which holds its method's steps and room: {@link Prices#timer}. It aborts unless
    * the arguments fit, and fails if the time is past the latest end or is no Int. The method has no
    * caller, and its result is dropped.

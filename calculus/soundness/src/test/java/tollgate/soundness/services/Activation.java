@@ -108,6 +108,11 @@ final class Activation {
           call(
               party, party.service.methods().get(it.method()), all(it.arguments()), frame.caller());
       case Term.Invoke it -> invoke(it, all(it.arguments()));
+      case Term.AddressOf it -> {
+        Model.Party imported = model.services.get(party.call.imports().get(it.service()));
+        require(party.service != null || model.timeMs < imported.endMs);
+        yield Values.of(imported.address);
+      }
       case Term.Schedule it ->
           orElse(schedule(it, all(it.arguments()), step(eval(it.timeMs()))), it.otherwise());
     };

@@ -179,6 +179,10 @@ final class Model {
       draws.add(new Coins(instance.drawAmount(draws.size()), instance.purses().get(draw.purse())));
     }
     worth.merge(party.payer(), -instance.unwrapSteps(), Long::sum);
+    if (party.service != null
+        && call.imports().stream().anyMatch(id -> timeMs >= services.get(id).endMs)) {
+      return new Effect(true, instance.unwrapSteps(), 0);
+    }
     Effect effect = attempt(party, party.code().entry(), draws, party.payer());
     return new Effect(effect.isAborted(), instance.unwrapSteps() + effect.steps(), effect.events());
   }

@@ -349,7 +349,7 @@ final class TermGenerator {
   }
 
   private Term address() {
-    return switch (random.nextInt(6)) {
+    return switch (random.nextInt(7)) {
       case 0 -> isAlone || routine.isView() || !routine.isPublic() ? address() : apply(CALLER);
       case 1 -> service == null ? address() : apply(SELF);
       case 2 -> fallible(Type.ADDRESS, HOME, stackPlace());
@@ -357,6 +357,8 @@ final class TermGenerator {
           oneIn(20)
               ? literal(Bytes.EMPTY)
               : literal(Values.of(Hash.ofText("" + random.nextLong())));
+      case 4 ->
+          imports.isEmpty() ? address() : new Term.AddressOf(at(), random.nextInt(imports.size()));
       default -> new Term.Purse(random.nextInt(1, 3));
     };
   }

@@ -59,7 +59,7 @@ final class CallRules {
   }
 
   Type invoke(Term.Invoke invoke) {
-    Signature method = declared.imported(invoke.service(), invoke.method());
+    Signature method = Declarations.member(declared.imported(invoke.service()), invoke.method());
     if (invoke.purse() == Term.Invoke.NO_PURSE) {
       Refuse.unless(
           declared.isService() || method.isView(),
@@ -87,6 +87,12 @@ final class CallRules {
           || (it.op() == Primitive.ESTATE && passesTo(purse, it.operands().getLast()));
     }
     return address instanceof Term.Purse(int index) && index == purse;
+  }
+
+  Type address(Term.AddressOf term) {
+    declared.imported(term.service());
+    tally.add(0, 0, Prices.INVOKE_TICKS);
+    return Type.ADDRESS;
   }
 
   Type schedule(Term.Schedule timer) {

@@ -60,8 +60,8 @@ final class Declarations {
     return members;
   }
 
-  Signature imported(int service, int method) {
-    return member(member(direct.imports(), service), method);
+  List<Signature> imported(int service) {
+    return member(direct.imports(), service);
   }
 
   Type input(int index) {

@@ -29,6 +29,7 @@ final class Tag {
   static final int SKIP = 24;
   static final int BIND = 25;
   static final int FIELDS = 26;
+  static final int ADDRESS_OF = 27;
 
   private Tag() {}
 }

@@ -85,6 +85,7 @@ final class TermWriter {
         all(it.arguments(), out.nat(it.purse() + 1L));
         write(it.estate());
       }
+      case Term.AddressOf it -> begin(Tag.ADDRESS_OF, it.at()).nat(it.service());
       case Term.Schedule it -> {
         all(it.arguments(), begin(Tag.SCHEDULE, it.at()).nat(it.method()));
         write(it.timeMs());
