@@ -100,7 +100,7 @@ class PlantedBugsTest {
 
   @Test
   void aCutThatRelaysKeepFromOneAnother() throws Exception {
-    plant(CONSENSUS + "Proposer.java", "if (isFirstHand &&", "if (false &&");
+    plant(CONSENSUS + "Proposer.java", "if (isFirstHand)", "if (false)");
     assertFails("LyingLeaderTest", "aRegionThatTheLeaderShunsIsServed");
   }
 
