@@ -31,9 +31,11 @@ public final class Prover {
 
   /** The names of the parameters of a source that parses, which a look-up of its imports needs. */
   public static List<String> parameterNames(String source) {
-    return ServiceParser.recognizes(source)
-        ? ServiceParser.parse(source).parameterNames()
-        : Parser.parse(source).parameters().stream().map(Source.Parameter::name).toList();
+    return DeepStack.call(
+        () ->
+            ServiceParser.recognizes(source)
+                ? ServiceParser.parse(source).parameterNames()
+                : Parser.parse(source).parameters().stream().map(Source.Parameter::name).toList());
   }
 
   /** Proves the source again without the ledger's tolls, to see what they have added. */

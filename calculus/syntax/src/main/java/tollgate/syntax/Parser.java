@@ -18,7 +18,10 @@ public final class Parser {
     this.processes = new ProcessParser(cursor);
   }
 
-  /** Returns the tree of {@code text}, or throws a {@link SyntaxException}. */
+  /**
+   * Returns the tree of {@code text}, or throws a {@link SyntaxException}. The deepest source can
+   * need more than a thread's default stack.
+   */
   public static Source parse(String text) {
     if (text.length() > SOURCE_CHARS_MAX) {
       throw new SyntaxException(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,8 +134,18 @@ class ParserTest {
         "{%"
       })
   void refusesEndlessNestingWithoutOverflow(String unit) {
-    assertThatThrownBy(() -> Parser.parse(unit.repeat(50_000)))
+    assertThatThrownBy(() -> parseOnADeepStack(unit.repeat(50_000)))
         .hasMessageContaining("nests more than");
+  }
+
+  /**
+   * As the prover does. This is room for the limit, however the parser is compiled, but not for
+   * 50,000.
+   */
+  private static void parseOnADeepStack(String source) {
+    CompletableFuture.runAsync(
+            () -> Parser.parse(source), Thread.ofPlatform().stackSize(4 << 20)::start)
+        .join();
   }
 
   @Test
@@ -145,7 +156,7 @@ class ParserTest {
             "for (" + "a <- x;".repeat(5000) + "a <- x) { Nil }",
             "let " + "a <- 1;".repeat(5000) + "a <- 1 in { Nil }",
             "(".repeat(30) + "1" + ("+1".repeat(30) + ")").repeat(30))) {
-      assertThatThrownBy(() -> Parser.parse(source)).hasMessageContaining("nests more than");
+      assertThatThrownBy(() -> parseOnADeepStack(source)).hasMessageContaining("nests more than");
     }
   }
 

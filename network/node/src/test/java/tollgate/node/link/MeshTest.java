@@ -173,19 +173,23 @@ class MeshTest {
     Roster roster = Station.roster(2);
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     CountDownLatch unread = new CountDownLatch(60);
+    Station flooder = keep(new Station(roster, key(1), elsewhere()));
+    byte[] frame = new byte[32 << 10];
     station(roster, 0)
         .start(
             (_, _) -> {
+              // One frame waits at a time. A socket that stays full for 5 s breaks, as on a busy
+              // machine.
+              flooder.send(0, frame);
               long untilNanos = threads.getCurrentThreadCpuTime() + 100_000_000;
               while (threads.getCurrentThreadCpuTime() < untilNanos) {
                 Thread.onSpinWait();
               }
               unread.countDown();
             });
-    Station flooder = keep(new Station(roster, key(1), elsewhere())).start();
-    flooder.awaitLinked(0, true);
+    flooder.start().awaitLinked(0, true);
     long begunNanos = System.nanoTime();
-    IntStream.range(0, 60).forEach(_ -> flooder.send(0, new byte[32 << 10]));
+    flooder.send(0, frame);
     assertThat(unread.await(2 * PATIENCE_SECONDS, SECONDS)).isTrue();
     assertThat(System.nanoTime() - begunNanos).isGreaterThan(SECONDS.toNanos(7));
   }
