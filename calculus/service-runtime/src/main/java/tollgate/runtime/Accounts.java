@@ -24,7 +24,7 @@ final class Accounts {
   private static final int MOVEMENT_TICKS = 400;
 
   /** A receipt has room for 32 debits, of which the demand may take 17. */
-  private static final int COLLECTIONS_MAX = 15;
+  static final int COLLECTIONS_MAX = 15;
 
   private final ServiceCut cut;
   private final Hash deployment;
@@ -60,16 +60,10 @@ final class Accounts {
   /** Takes what earlier cuts paid to a service. */
   Stack collect(Hash address) {
     long tokens = collectable(address);
-    if (tokens > 0 && collected.size() + cut.collectionsFor(deployment) >= COLLECTIONS_MAX) {
+    if (tokens > 0 && collected.size() >= COLLECTIONS_MAX) {
       throw new Fault(
           Fault.Reason.SIZE_LIMIT, "at most " + COLLECTIONS_MAX + " services collect in one call");
     }
-    return sweep(address);
-  }
-
-  /** The same for the last time, which cannot fail. */
-  Stack sweep(Hash address) {
-    long tokens = collectable(address);
     if (tokens > 0) {
       collected.add(new Instance.Claim(address, tokens));
     }

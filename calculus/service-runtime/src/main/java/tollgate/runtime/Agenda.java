@@ -33,6 +33,11 @@ final class Agenda {
     return first == null || timeOf(first.key()) > timeMs ? null : Hash.read(first.value(), 0);
   }
 
+  boolean isDue(Deployed service, long timeMs) {
+    byte[] key = service.state().get(Layout.TURN_KEY);
+    return key != null && timeOf(key) <= timeMs;
+  }
+
   /** Gives a service a turn for the first thing that it has to do, but none before a time. */
   void file(Deployed service, long soonestMs) {
     OrderedMap.Entry timer = Layout.firstTimer(service.state());

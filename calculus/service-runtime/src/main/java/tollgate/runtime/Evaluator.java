@@ -11,6 +11,7 @@ import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
@@ -61,35 +62,39 @@ final class Evaluator {
 
   private @Nullable Value evaluate(Term term) {
     transaction.work(Prices.TERM_TICKS);
-    return switch (term) {
-      case Term.Local local -> slots[local.slot()];
-      case Term.Apply apply -> apply(apply);
-      case Term.Block block -> block(block.terms());
-      case Term.Literal literal -> scope.literal(literal);
-      case Term.Cell cell -> scope.state().cell(cell.index(), scope);
-      case Term.Input input -> scope.bindings.valueOf(input);
-      case Term.If branch -> branch(branch);
-      case Term.Let let -> bind(let.binder(), evaluate(let.value()));
-      case Term.Assign assign -> assign(assign);
-      case Term.Invoke invoke -> invoke(invoke);
-      case Term.Put put -> put(put);
-      case Term.Lookup lookup -> lookUp(lookup);
-      case Term.Scan scan -> scan(scan);
-      case Term.Fit fit -> fit(fit);
-      case Term.Select select ->
-          evaluate(select.tuple()) instanceof Value.Items tuple
-              ? tuple.items()[select.index()]
-              : null;
-      case Term.Return exit -> exit(exit);
-      case Term.Call call -> callOwn(call);
-      case Term.Each loop -> each(loop);
-      case Term.Purse purse -> scope.bindings.valueOf(purse);
-      case Term.Blank blank -> scope.blank(blank);
-      case Term.WideLiteral wide -> Value.of(wide.value());
-      case Term.AddressOf imported -> addressOf(imported);
-      case Term.Schedule schedule -> schedule(schedule);
-      case Term.Abort abort -> abort(abort);
-    };
+    transaction.nesting++;
+    Value value =
+        switch (term) {
+          case Term.Local local -> slots[local.slot()];
+          case Term.Apply apply -> apply(apply);
+          case Term.Block block -> block(block.terms());
+          case Term.Literal literal -> scope.literal(literal);
+          case Term.Cell cell -> scope.state().cell(cell.index(), scope);
+          case Term.Input input -> scope.bindings.valueOf(input);
+          case Term.If branch -> branch(branch);
+          case Term.Let let -> bind(let.binder(), evaluate(let.value()));
+          case Term.Assign assign -> assign(assign);
+          case Term.Invoke invoke -> invoke(invoke);
+          case Term.Put put -> put(put);
+          case Term.Lookup lookup -> lookUp(lookup);
+          case Term.Scan scan -> scan(scan);
+          case Term.Fit fit -> fit(fit);
+          case Term.Select select ->
+              evaluate(select.tuple()) instanceof Value.Items tuple
+                  ? tuple.items()[select.index()]
+                  : null;
+          case Term.Return exit -> exit(exit);
+          case Term.Call call -> callOwn(call);
+          case Term.Each loop -> each(loop);
+          case Term.Purse purse -> scope.bindings.valueOf(purse);
+          case Term.Blank blank -> scope.blank(blank);
+          case Term.WideLiteral wide -> Value.of(wide.value());
+          case Term.AddressOf imported -> addressOf(imported);
+          case Term.Schedule schedule -> schedule(schedule);
+          case Term.Abort abort -> abort(abort);
+        };
+    transaction.nesting--;
+    return value;
   }
 
   /** Leaves the values before {@code from} unset. */
@@ -276,6 +281,9 @@ final class Evaluator {
     }
     step(term.at(), 0);
     transaction.work(Prices.INVOKE_TICKS);
+    if (transaction.nesting > ServiceLimits.INVOKE_NESTING_MAX) {
+      throw new Fault(Fault.Reason.SIZE_LIMIT, "the code is nested too deep, through all services");
+    }
     Signature assumed = scope.direct.imports().get(term.service()).get(term.method());
     Scope callee = transaction.reach(scope.bindings.imports().get(term.service()));
     Routine method = callee.service().methods().get(callee.service().indexOf(assumed.name()));

@@ -22,6 +22,9 @@ public final class ServiceCut {
   /** So many retirements are forgotten in a cut, and one more for each thing that was due. */
   private static final int FORGOTTEN_MIN = 16;
 
+  /** A service goes on for so long, or others' dear timers would leave it one cheap one a round. */
+  private static final int QUANTUM_TICKS = 400_000;
+
   final Services services;
   final long height;
   final long timeMs;
@@ -35,6 +38,9 @@ public final class ServiceCut {
   private int forgettable = FORGOTTEN_MIN;
   private long ticks;
 
+  /** Whether some follow-up might have no room for what one more timer collects. */
+  private boolean hasFullReceipt;
+
   ServiceCut(Services services, long height, long timeMs, World world) {
     this.services = services;
     this.height = height;
@@ -46,11 +52,13 @@ public final class ServiceCut {
   public List<Result> runDue(long ticksMax) {
     List<Result> results = new ArrayList<>();
     for (Hash id = services.agenda.dueAt(timeMs);
-        id != null && ticks < ticksMax;
+        id != null && ticks < ticksMax && !hasFullReceipt;
         id = services.agenda.dueAt(timeMs)) {
-      new Turn(this, Objects.requireNonNull(services.catalog.find(id)))
-          .take()
-          .ifPresent(results::add);
+      Deployed service = Objects.requireNonNull(services.catalog.find(id));
+      long untilTicks = ticks + QUANTUM_TICKS;
+      do {
+        new Turn(this, service).take().ifPresent(results::add);
+      } while (ticks < untilTicks && !hasFullReceipt && services.agenda.isDue(service, timeMs));
     }
     forgettable += results.size();
     return results;
@@ -118,11 +126,6 @@ public final class ServiceCut {
     return collected.contains(address) ? 0 : world.balance(address);
   }
 
-  /** How many services have collected for the one receipt that a deployment gets in this cut. */
-  int collectionsFor(Hash deployment) {
-    return collections.getOrDefault(deployment, 0);
-  }
-
   void count(long moreTicks) {
     ticks += moreTicks;
   }
@@ -145,7 +148,8 @@ public final class ServiceCut {
         sum[0] -= debit.tokens();
         if (debit.isCollected()) {
           collected.add(purse);
-          collections.merge(deployment, 1, Integer::sum);
+          hasFullReceipt |=
+              collections.merge(deployment, 1, Integer::sum) > Accounts.COLLECTIONS_MAX;
         }
       }
       case Movement.Hold hold ->

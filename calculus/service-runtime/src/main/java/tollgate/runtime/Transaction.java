@@ -31,6 +31,9 @@ final class Transaction {
   /** Whose fuel and room it has. */
   final Hash payer;
 
+  /** How many terms are being evaluated, in all services. A fault leaves it behind. */
+  int nesting;
+
   private final Cost limit;
   private final List<Scope> visited = new ArrayList<>(2);
   private final List<Progress.Event> events = new ArrayList<>(0);

@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import tollgate.codec.Hash;
@@ -19,6 +20,9 @@ import tollgate.runtime.value.Value;
 final class Turn {
   private static final int SLICE_TICKS = 100_000;
 
+  /** The value under {@link Layout#WINDING_UP_KEY} once the service has waited to leave. */
+  private static final byte[] HAS_WAITED = {1};
+
   private final ServiceCut cut;
   private final Deployed service;
   private final OrderedMap state;
@@ -34,14 +38,17 @@ final class Turn {
   Optional<Result> take() {
     Agenda agenda = cut.services.agenda;
     agenda.remove(service);
-    boolean isWindingUp = state.get(Layout.WINDING_UP_KEY) != null;
+    byte[] windingUp = state.get(Layout.WINDING_UP_KEY);
+    boolean isWindingUp = windingUp != null;
     if (!isWindingUp || state.ceiling(Layout.CONTENTS) != null) {
       Result result = isWindingUp ? sendSliceHome() : runCode();
       agenda.file(service, cut.timeMs);
       return Optional.of(result);
     }
-    if (cut.touchedPurses().contains(charter.address())) {
-      // What this cut has paid there can be taken only in a later one.
+    if (cut.touchedPurses().contains(charter.address()) && !Arrays.equals(windingUp, HAS_WAITED)) {
+      // What this cut has paid there can be taken only in a later one. It waits only once, since
+      // anyone can pay it in every cut.
+      state.put(Layout.WINDING_UP_KEY, HAS_WAITED);
       cut.count(Prices.rowTicks(0));
       agenda.file(service, cut.timeMs + 1);
       return Optional.empty();
@@ -95,7 +102,7 @@ final class Turn {
   private Result leave() {
     Transaction transaction =
         prepaid(service.id(), charter.payer(), new Cost(0, charter.units(), 0));
-    transaction.pay(transaction.accounts.sweep(charter.address()), charter.heir());
+    transaction.pay(transaction.accounts.collect(charter.address()), charter.heir());
     state.remove(Layout.END_KEY);
     state.remove(Layout.WINDING_UP_KEY);
     cut.services.catalog.remove(service, cut.timeMs);

@@ -11,6 +11,12 @@ public final class ServiceLimits {
   public static final int NESTING_MAX = 96;
 
   /**
+   * The depth of terms, counted through all services, from which one more may be called. The
+   * machine tests it, so that a call never needs more than a quarter of a thread's stack.
+   */
+  public static final int INVOKE_NESTING_MAX = 160;
+
+  /**
    * Each of a service's assets, cells, tables and methods, and the methods assumed of an import.
    */
   public static final int MEMBERS_MAX = 64;

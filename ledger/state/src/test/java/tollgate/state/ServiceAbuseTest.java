@@ -1,0 +1,148 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.MONEY;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.machine.Budget;
+import tollgate.protocol.Receipt;
+import tollgate.state.ServiceStory.Published;
+
+/** What a stranger might do to the validators, or to another's service. */
+class ServiceAbuseTest {
+  private static final String TEN = "[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]";
+
+  private final Exchange exchange = new Exchange(Budget.DEFAULT);
+  private final ServiceStory story = new ServiceStory(exchange);
+
+  @Test
+  void deepTermsInAChainOfServicesAbortWithinHalfOfAThreadsStack() throws Exception {
+    CheckedCut.Entry call = story.block(1, "return s15.f(1)", chain(90));
+    FutureTask<Receipt> run = new FutureTask<>(() -> story.run(call));
+    Thread.ofPlatform().stackSize(512 << 10).start(run);
+    assertThat(Exchange.faults(run.get())).containsExactly("size-limit");
+  }
+
+  @Test
+  void ordinaryTermsRunThroughTheLongestChain() {
+    assertThat(story.call(1, "return s15.f(1) + s15.f(1)", chain(6)).effects().stdout())
+        .containsExactly("194");
+  }
+
+  @Test
+  void aBuyersOtherTimersCannotVoidOneThatCollects() {
+    List<Published> shops = new ArrayList<>();
+    StringBuilder buying = new StringBuilder();
+    for (int i = 0; i < 16; i++) {
+      shops.add(
+          story.deploy(
+              "s" + i,
+              """
+              ends never {
+                private method release() { deposit(collect(), owner) }
+                method buy(pay: Stack) { deposit(pay, self()); release() at 1500000 }
+              }
+              """));
+      buying.append("s%d.buy(draw(wallet, 5))\n".formatted(i));
+    }
+    story.call(1, buying.toString(), shops.toArray(Published[]::new));
+    exchange.runOut();
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 16 * 5);
+  }
+
+  @Test
+  void timersThatCollectMoreThanAReceiptCanListGoOnInTheNextCut() {
+    String source =
+        """
+        ends never {
+          private view id(): Bytes<32> { return sha256(toUtf8Bytes("gone")) }
+          private method claim(birth: Nat) { let _ = estate(id(), birth, owner) else return }
+          method set(pay: Stack) {
+            each tens in [0, 10, 20, 30] { each ones in %s {
+              deposit(pay.split(1) else (), estate(id(), tens + ones, owner))
+              claim(tens + ones) at 0
+            } }
+          }
+        }
+        """;
+    Published heir = story.deploy("heir", source.formatted(TEN));
+    while (exchange.ledger.checkpoint().height() < 40) {
+      exchange.cut();
+    }
+    story.call(1, "heir.set(draw(wallet, 40))", heir);
+    exchange.runOut();
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 40);
+    assertThat(exchange.receipts)
+        .allMatch(it -> Decoder.whole(it.toBytes(), Receipt::decode).equals(it));
+  }
+
+  @Test
+  void aTokenInEveryCutDoesNotKeepTheHeirWaiting() {
+    Published pot =
+        story.deploy(
+            "pot",
+            """
+            ends by 1000300 to owner {
+              cell all: Stack
+              method add(pay: Stack) { all = join(all, pay, self()) }
+            }
+            """);
+    Published drip =
+        story.deploy(
+            "drip",
+            """
+            ends never {
+              private method give(to: Address, pay: Stack) { deposit(pay, to) }
+              method set(to: Address, pay: Stack) { give(to, pay) at 0 }
+            }
+            """);
+    story.call(1, "pot.add(draw(wallet, 900))", pot);
+    Hash address =
+        exchange.ledger.published(pot.name()).orElseThrow().service().orElseThrow().address();
+    String call = "drip.set(\"%s\".toAddress(), draw(wallet, 1))";
+    for (int i = 0; i < 8; i++) {
+      exchange.cut(story.block(2, call.formatted(TextForm.ADDRESS.format(address)), drip));
+    }
+    assertThat(exchange.money(0)).isGreaterThanOrEqualTo(MONEY + 900);
+    assertThat(exchange.ledger.isPublished(pot.name())).isFalse();
+  }
+
+  @Test
+  void cheapTimersShareOneTurnBetweenOthersDearOnes() {
+    String source =
+        """
+        ends never {
+          private method ring() { %s }
+          method set() { each _ in %s { each _ in [1, 2, 3, 4, 5] { ring() at 1500000 } } }
+        }
+        """;
+    String verify = "let b = toByteArray(0); each _ in %s { each _ in [1, 2, 3, 4, 5, 6, 7, 8] {";
+    String dear = verify.formatted(TEN) + " let _ = secp256k1Verify(b, b, b) } }";
+    for (String label : List.of("first", "second", "cheap")) {
+      String body = label.equals("cheap") ? "emit(1)" : dear;
+      story.call(1, label + ".set()", story.deploy(label, source.formatted(body, TEN)));
+    }
+    exchange.nowMs = 1_500_000;
+    exchange.cut();
+    exchange.cut();
+    assertThat(exchange.receipts.stream().flatMap(it -> it.effects().events().stream()))
+        .hasSize(50);
+  }
+
+  /** The last of 16 services, each of which calls the one before it from so deep in a sum. */
+  private Published chain(int additions) {
+    String source =
+        "ends never { view f(x: Int): Int { return %s" + " + x".repeat(additions) + " } }";
+    Published last = story.deploy("s0", source.formatted("x"));
+    for (int i = 1; i < 16; i++) {
+      last = story.deploy("s" + i, source.formatted(last.label() + ".f(x)"), last);
+    }
+    return last;
+  }
+}
