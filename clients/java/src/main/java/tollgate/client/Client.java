@@ -89,6 +89,16 @@ public final class Client implements AutoCloseable {
     return dispatch.options();
   }
 
+  /**
+   * Completes once this client's own threads have done all that waits for them now. If that takes
+   * long, the client is short of CPU, and its waits are not the network's alone.
+   */
+  public CompletableFuture<?> caughtUp() {
+    return CompletableFuture.completedFuture(true)
+        .thenRunAsync(() -> {}, checker)
+        .thenRunAsync(() -> {}, transport.loop());
+  }
+
   /** Validators are numbered as in {@link #network}. Those that handovers bring come after. */
   public ValidatorApi validator(int index) {
     return dispatch.roster().peers().get(index).api();

@@ -67,29 +67,35 @@ final class LoadCommand implements Action {
 
   private record Request(Plan plan, Share share, Optional<FloodPlan> flood) {}
 
+  private record Outcome(Report.Lateness clientLag, Optional<FloodReport> flooded) {}
+
   @Override
   public int run(Console console) throws IOException, InterruptedException {
     NetworkFile network = networkOption.read();
     Request request = request(network);
-    Optional<FloodReport> flooded;
+    Outcome outcome;
     Optional<StreamReport> followed;
     try (Client client =
             Client.open(
                 network, Options.DEFAULT.withPatienceMs(Workload.LIFETIME_MS).withForm(form));
         Followers followers = streamOptions.open(network, request.plan().population())) {
-      flooded = send(request, client, console);
+      outcome = send(request, client, console);
       followed = Optional.ofNullable(followers).map(Followers::report);
     } catch (ExecutionException e) {
       throw new CompletionException(e.getCause());
     }
     Report report = Report.of(Run.read(List.of(history)));
     Map<String, @Nullable Object> json = ReportView.json(report);
-    json.put("hostile", flooded);
+    boolean wasLate = report.generatorLateness().matters() || outcome.clientLag().matters();
+    json.put("clientLag", outcome.clientLag());
+    json.put("generatorWasLate", wasLate);
+    json.put("hostile", outcome.flooded());
     json.put("streams", followed);
     console.result(
         json,
         ReportView.text(report)
-            + flooded.map(ReportView::text).orElse("")
+            + (wasLate ? ReportView.lateWarning(outcome.clientLag()) : "")
+            + outcome.flooded().map(ReportView::text).orElse("")
             + followed.map(StreamOptions::text).orElse(""));
     return OK;
   }
@@ -115,7 +121,7 @@ final class LoadCommand implements Action {
     }
   }
 
-  private Optional<FloodReport> send(Request request, Client client, Console console)
+  private Outcome send(Request request, Client client, Console console)
       throws IOException, ExecutionException, InterruptedException {
     LoadRun run = new LoadRun(client, request.plan(), request.share(), console::progress);
     Optional<Flood> flood =
@@ -123,7 +129,9 @@ final class LoadCommand implements Action {
     long startMs =
         startAtSeconds == null ? System.currentTimeMillis() + LEAD_MS : startAtSeconds * 1000;
     flood.ifPresent(it -> it.start(startMs));
-    run.send(startMs, planOptions.warmUpSeconds, history);
-    return flood.isEmpty() ? Optional.empty() : Optional.of(flood.get().finish(client));
+    Report.Lateness clientLag =
+        run.send(startMs, planOptions.rampSeconds + planOptions.warmUpSeconds, history);
+    return new Outcome(
+        clientLag, flood.isEmpty() ? Optional.empty() : Optional.of(flood.get().finish(client)));
   }
 }

@@ -57,6 +57,12 @@ final class PlanOptions {
   int warmUpSeconds;
 
   @Option(
+      names = "--ramp",
+      paramLabel = "SECONDS",
+      description = "Rises to the first rate over this long, as the start of the warm-up.")
+  int rampSeconds;
+
+  @Option(
       names = "--beside",
       split = ",",
       paramLabel = "SHAPE[:RATE]",
@@ -75,17 +81,21 @@ final class PlanOptions {
 
   Schedule schedule() {
     if (longevity.fill != null) {
-      if (seconds != null || warmUpSeconds != 0 || !laterSteps.isEmpty() || !beside.isEmpty()) {
+      if (seconds != null
+          || warmUpSeconds != 0
+          || rampSeconds != 0
+          || !laterSteps.isEmpty()
+          || !beside.isEmpty()) {
         throw Failure.usage(
-            "--fill goes at one rate until it is done: leave out --seconds, --warm-up, --then"
-                + " and --beside");
+            "--fill goes at one rate until it is done: leave out --seconds, --warm-up, --ramp,"
+                + " --then and --beside");
       }
       return Fill.schedule(longevity.fill, rate);
     }
     if (seconds == null) {
       throw Failure.usage("say for how long: --seconds S");
     }
-    List<Schedule.Step> steps = new ArrayList<>();
+    List<Schedule.Step> steps = new ArrayList<>(Schedule.ramp(rate, rampSeconds));
     if (warmUpSeconds != 0) {
       steps.add(new Schedule.Step(rate, warmUpSeconds));
     }

@@ -66,6 +66,12 @@ final class ReportView {
             ms(report.generatorLateness().maxMs()));
   }
 
+  static String lateWarning(Report.Lateness clientLag) {
+    return ("Its client was behind by %s ms at p99. These waits are partly the generator's own:"
+            + " give it more cores, or a --ramp.%n")
+        .formatted(ms(clientLag.p99Ms()));
+  }
+
   static String text(FloodReport flood) {
     StringBuilder text = new StringBuilder();
     text.append(

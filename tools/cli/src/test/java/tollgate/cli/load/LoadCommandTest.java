@@ -76,6 +76,7 @@ class LoadCommandTest {
             "--start-at 5",
             "--then fast",
             "--warm-up -1",
+            "--ramp -1",
             "--hostile 5 --hostile-at 4",
             "--hostile 5 --hostile-kinds rude",
             "--hostile 5 --hostile-bytes-max 65537")) {

@@ -41,6 +41,11 @@ final class Escrow {
     held -= new Net().move(all.debits(), all.credits()).total() + all.burnt();
     money.move(moneyDebits, moneyCredits);
     if (!isEnding()) {
+      if (!isClosed() && !offers.isEmpty() && offers.getLast().height() < receipt.height()) {
+        // All of these came in time, so only the highest can still win.
+        long best = highestOffer();
+        offers.removeIf(offer -> offer.amount().tokens() < best);
+      }
       moneyDebits.forEach(debit -> offers.add(new Offer(debit, receipt.height())));
     }
     wasAskedToClose |=
@@ -101,7 +106,7 @@ final class Escrow {
    * leads or got back less than the best bid.
    */
   boolean holdsBestBidOrEarlier() {
-    long best = offers.stream().mapToLong(offer -> offer.amount().tokens()).max().orElse(0);
+    long best = highestOffer();
     return money.changes().isEmpty()
         || offers.stream()
             .map(Offer::amount)
@@ -113,6 +118,10 @@ final class Escrow {
                   return rest.size() <= 1
                       && rest.values().stream().allMatch(it -> it > 0 && it < best);
                 });
+  }
+
+  private long highestOffer() {
+    return offers.stream().mapToLong(offer -> offer.amount().tokens()).max().orElse(0);
   }
 
   private boolean isBestBid(long reserve, Function<Amount, List<Amount>> credits) {

@@ -24,8 +24,8 @@ final class EscrowCheck implements Check {
   private final LateDeposits late;
   private final Findings findings;
   private final Map<Name, Escrow> byName = new HashMap<>();
-  private final Map<Hash, Escrow> byDeployment = new HashMap<>();
-  private final Set<Hash> refused = new HashSet<>();
+  private final ByDeployment<Escrow> byDeployment;
+  private final ByDeployment<Boolean> refused;
 
   private long timeMs;
 
@@ -33,6 +33,8 @@ final class EscrowCheck implements Check {
     this.late = late;
     this.subject = subject;
     this.findings = findings;
+    byDeployment = new ByDeployment<>(subject);
+    refused = new ByDeployment<>(subject);
   }
 
   boolean isOpen(Hash opening) {
@@ -45,7 +47,7 @@ final class EscrowCheck implements Check {
     Escrow escrow = byDeployment.get(opening);
     return escrow != null
         ? escrow.isClosed() || escrow.isEnding()
-        : refused.contains(opening)
+        : refused.has(opening)
             || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && r.refusal() != null);
   }
 
@@ -54,7 +56,7 @@ final class EscrowCheck implements Check {
     timeMs = cut.checkpoint().timeMs();
     for (Receipt receipt : cut.receipts()) {
       if (receipt.refusal() != null) {
-        refused.add(receipt.id());
+        refused.put(receipt.id(), true);
         continue;
       }
       Escrow escrow = escrowOf(receipt);
@@ -72,7 +74,7 @@ final class EscrowCheck implements Check {
   @Override
   public void finish() {
     Set<Escrow> judgedOld = new HashSet<>();
-    for (Line.Sent sent : subject.run().sent()) {
+    for (Line.Sent sent : subject.openingsAndOldBids()) {
       if (sent.planned().action() instanceof Action.OldBid) {
         judgeOld(sent, judgedOld);
       } else if (sent.planned().action() instanceof Action.Opening opening) {
@@ -86,9 +88,7 @@ final class EscrowCheck implements Check {
           if (escrow.isClosed()) {
             late.judge(escrow.held() == 0, isOverdue, () -> checkAllWentHome(name, escrow));
           }
-        } else if (sent.answer() != null
-            && !sent.answer().refused()
-            && !refused.contains(sent.id())) {
+        } else if (sent.answer() != null && !sent.answer().refused() && !refused.has(sent.id())) {
           findings.broke(Promise.RIGHT_WINNER, subject.describe(sent.id()) + " published nothing");
         }
       }

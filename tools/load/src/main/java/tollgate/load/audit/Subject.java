@@ -1,13 +1,19 @@
 package tollgate.load.audit;
 
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.Recent;
 import tollgate.load.plan.Action;
 import tollgate.load.plan.Contracts;
 import tollgate.load.plan.Plan;
@@ -20,30 +26,55 @@ import tollgate.protocol.Checkpoint;
 
 /** The run under audit, indexed by the ids and addresses that receipts speak of. */
 final class Subject {
+  /** Each check in turn asks about all the receipts of a cut. */
+  private static final int FOUND_KEPT = 1 << 15;
+
+  private static final long PLACE_MASK = Integer.MAX_VALUE;
+
   private final Run run;
   private final Population population;
-  private final Map<Hash, Line.Sent> sentById = new HashMap<>();
+
+  /** Sorted. Each is the first bits of an id, and then its place in the record. */
+  private final long[] index;
+
+  private final Recent<Hash, Found> found = new Recent<>(FOUND_KEPT);
   private final Set<Hash> fuelPurses;
-  private final List<Line.Sent> answered;
+  private final BitSet answered = new BitSet();
+  private final BitSet openingsAndOldBids = new BitSet();
   private final Map<Long, Long> latestEndsMs = new HashMap<>();
   private long lastAnswerHeight;
   private long lastTimerMs;
 
+  private record Found(int place, Line.@Nullable Sent sent) {}
+
   Subject(Run run) {
+    this(run, Long.MAX_VALUE);
+  }
+
+  private Subject(Run run, long answerHeightMax) {
     this.run = run;
     population = run.header().plan().population();
-    answered = run.sent().stream().filter(sent -> sent.answer() != null).toList();
     long endMs = 1000L * run.header().plan().schedule().seconds() + Plan.GRACE_MS;
+    LongStream.Builder entries = LongStream.builder();
+    int place = -1;
     for (Line.Sent sent : run.sent()) {
-      sentById.put(sent.id(), sent);
+      place++;
       if (sent.answer() != null) {
+        if (sent.answer().height() > answerHeightMax) {
+          continue;
+        }
+        answered.set(place);
         lastAnswerHeight = Math.max(lastAnswerHeight, sent.answer().height());
       }
-      if (sent.planned().action() instanceof Action.Opening opening
-          && opening.closesAtMs() <= endMs) {
+      entries.add((sent.id().w0() & ~PLACE_MASK) | place);
+      Action action = sent.planned().action();
+      openingsAndOldBids.set(
+          place, action instanceof Action.Opening || action instanceof Action.OldBid);
+      if (action instanceof Action.Opening opening && opening.closesAtMs() <= endMs) {
         lastTimerMs = Math.max(lastTimerMs, run.header().startMs() + opening.closesAtMs());
       }
     }
+    index = entries.build().sorted().toArray();
     fuelPurses =
         IntStream.range(0, population.users())
             .parallel()
@@ -72,7 +103,15 @@ final class Subject {
   }
 
   List<Line.Sent> answered() {
-    return answered;
+    return answeredAt(_ -> true);
+  }
+
+  List<Line.Sent> answeredAt(IntPredicate places) {
+    return at(answered.stream().filter(places).toArray());
+  }
+
+  List<Line.Sent> openingsAndOldBids() {
+    return at(openingsAndOldBids.stream().toArray());
   }
 
   boolean hasAnswersAbove(long height) {
@@ -80,11 +119,7 @@ final class Subject {
   }
 
   Subject withoutAnswersAbove(long height) {
-    List<Line.Sent> kept =
-        run.sent().stream()
-            .filter(it -> it.answer() == null || it.answer().height() <= height)
-            .toList();
-    return new Subject(new Run(run.header(), run.openings(), kept));
+    return new Subject(run, height);
   }
 
   /**
@@ -95,7 +130,50 @@ final class Subject {
   }
 
   Line.@Nullable Sent sent(Hash id) {
-    return sentById.get(id);
+    return find(id).sent();
+  }
+
+  /** Its place in the record, or -1. */
+  int placeOf(Hash id) {
+    return find(id).place();
+  }
+
+  private Found find(Hash id) {
+    Found known = found.get(id);
+    if (known == null) {
+      known = search(id);
+      found.put(id, known);
+    }
+    return known;
+  }
+
+  private Found search(Hash id) {
+    long prefix = id.w0() & ~PLACE_MASK;
+    int first = Arrays.binarySearch(index, prefix);
+    for (int i = first < 0 ? -first - 1 : first;
+        i < index.length && (index[i] & ~PLACE_MASK) == prefix;
+        i++) {
+      int place = (int) (index[i] & PLACE_MASK);
+      Line.Sent sent = run.sent().get(place);
+      if (sent.id().equals(id)) {
+        return new Found(place, sent);
+      }
+    }
+    return new Found(-1, null);
+  }
+
+  private List<Line.Sent> at(int[] places) {
+    return new AbstractList<>() {
+      @Override
+      public Line.Sent get(int i) {
+        return run.sent().get(places[i]);
+      }
+
+      @Override
+      public int size() {
+        return places.length;
+      }
+    };
   }
 
   Hash address(int purse) {

@@ -16,12 +16,13 @@ final class VerdictCheck implements Check {
   private final Balances balances;
   private final Findings findings;
   private final Set<Hash> running = new HashSet<>();
-  private final Set<Hash> ended = new HashSet<>();
+  private final ByDeployment<Boolean> ended;
 
   VerdictCheck(Subject subject, Balances balances, Findings findings) {
     this.balances = balances;
     this.subject = subject;
     this.findings = findings;
+    ended = new ByDeployment<>(subject);
   }
 
   @Override
@@ -30,7 +31,7 @@ final class VerdictCheck implements Check {
       Hash id = receipt.id();
       boolean isJudgement = charges(receipt) || receipt.refusal() != null;
       boolean isRun = receipt.status() != Receipt.Status.FOLLOW_UP;
-      if ((isJudgement && running.contains(id)) || ((isJudgement || isRun) && ended.contains(id))) {
+      if ((isJudgement && running.contains(id)) || ((isJudgement || isRun) && ended.has(id))) {
         findings.broke(
             Promise.JUDGED_ONCE, subject.describe(id) + " is judged again at " + cut.height());
       }
@@ -41,7 +42,7 @@ final class VerdictCheck implements Check {
         running.add(id);
       } else if (receipt.status().isFinal()) {
         running.remove(id);
-        ended.add(id);
+        ended.put(id, true);
         compareWithRecord(receipt);
       }
     }
@@ -49,9 +50,9 @@ final class VerdictCheck implements Check {
 
   @Override
   public void finish() {
-    for (Line.Sent sent : subject.run().sent()) {
+    for (Line.Sent sent : subject.answeredAt(place -> !ended.hasPlace(place))) {
       Answer answer = sent.answer();
-      if (answer != null && !ended.contains(sent.id())) {
+      if (answer != null && !ended.has(sent.id())) {
         findings.broke(
             Promise.SAVED,
             "%s was certified at height %d, and is not in the history"

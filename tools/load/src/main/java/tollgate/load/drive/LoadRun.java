@@ -9,10 +9,10 @@ import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import tollgate.client.Client;
 import tollgate.load.plan.Plan;
-import tollgate.load.plan.Shape;
 import tollgate.load.record.Line;
 import tollgate.load.record.RecordWriter;
 import tollgate.load.record.Share;
+import tollgate.load.report.Report;
 import tollgate.load.workload.Workload;
 import tollgate.protocol.DevelopmentPurses;
 
@@ -21,6 +21,7 @@ public final class LoadRun {
   private final Client client;
   private final Plan plan;
   private final Share share;
+  private final NativeSigner signer = new NativeSigner();
   private final long count;
   private final long startHeight;
   private final List<Line.Opening> openingBalances;
@@ -37,16 +38,22 @@ public final class LoadRun {
     startHeight = openings.height();
     progress.accept("proving the programs and deriving the users' keys");
     Workload.PROGRAMS.parallelStream().forEach(it -> it.program(plan.contractsOrPlain()));
-    if (plan.schedule().deployments() > plan.population().users() / 10) {
-      IntStream.range(0, plan.population().users()).parallel().forEach(DevelopmentPurses::key);
-    }
+    // A short run opens only one key, which loads the library.
+    int users = plan.population().users();
+    IntStream.range(0, plan.schedule().deployments() > users / 10 ? users : 1)
+        .parallel()
+        .forEach(user -> signer.sign(DevelopmentPurses.key(user), new byte[0]));
     count = StreamSupport.stream(plan.spliterator(), false).filter(share::holds).count();
     progress.accept("reading the opening balances");
     openingBalances = openings.balances(startHeight, nearbyValidators());
   }
 
-  /** Sends the share on schedule, and returns when all of it is answered or given up. */
-  public void send(long startMs, int warmUpSeconds, Path recordFile)
+  /**
+   * Sends the share on schedule, and returns when all of it is answered or given up.
+   *
+   * @return how long work stood in the client's own queues
+   */
+  public Report.Lateness send(long startMs, int warmUpSeconds, Path recordFile)
       throws IOException, ExecutionException, InterruptedException {
     Line.Header header =
         new Line.Header(
@@ -59,22 +66,18 @@ public final class LoadRun {
             Regions.of(client.network()).names(),
             share);
     try (RecordWriter record = new RecordWriter(recordFile, header);
-        Client newcomers =
-            hasNewcomers() ? Client.open(client.network(), client.options().withIdleMs(0)) : null) {
+        Clients clients = new Clients(client, plan)) {
       for (Line.Opening opening : openingBalances) {
         record.write(opening);
       }
       progress.accept(
           "sending %d deployments, starting in %d ms"
               .formatted(count, startMs - System.currentTimeMillis()));
-      new Sender(client, newcomers == null ? client : newcomers, header, count)
-          .run(record, progress);
+      Report.Lateness clientLag =
+          new Sender(clients, signer, client.network(), header, count).run(record, progress);
       record.write(new Line.End(count));
+      return clientLag;
     }
-  }
-
-  private boolean hasNewcomers() {
-    return plan.extras().stream().anyMatch(extra -> extra.shape() == Shape.NEW_PROGRAMS);
   }
 
   private List<Integer> nearbyValidators() {

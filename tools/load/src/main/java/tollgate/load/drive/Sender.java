@@ -9,75 +9,95 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import tollgate.client.Client;
 import tollgate.client.Fate;
 import tollgate.client.Result;
 import tollgate.codec.Hash;
-import tollgate.load.plan.Action;
 import tollgate.load.plan.Planned;
 import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 import tollgate.load.record.RecordWriter;
+import tollgate.load.report.Durations;
+import tollgate.load.report.Report;
 import tollgate.load.workload.Order;
 import tollgate.load.workload.Workload;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Refusal;
+import tollgate.schema.NetworkFile;
 
 /** Signs, sends and records one process's share of a run. */
 final class Sender {
   private static final int SIGNED_TOGETHER = 64;
-  private static final int BATCHES_AHEAD = 64;
+  private static final int BATCHES_AHEAD_MIN = 64;
+  private static final int BATCHES_AHEAD_MAX = 1024;
+  private static final long PROBE_EVERY_MS = 20;
   private static final long PROGRESS_EVERY_MS = 5_000;
 
-  private final Client client;
-  private final Client newcomers;
+  private final Clients clients;
   private final Line.Header header;
   private final long count;
+  private final NativeSigner signer;
+  private final Workload workload;
   private final Routes routes;
   private final Timeline timeline;
-  private final BlockingQueue<List<Signed>> signed = new ArrayBlockingQueue<>(BATCHES_AHEAD);
+  private final BlockingQueue<Future<List<Signed>>> signed;
+  private final Durations clientLagMs = new Durations();
   private final BlockingQueue<Ended> ended = new LinkedBlockingQueue<>();
 
   private record Signed(Planned planned, Deployment deployment) {}
 
   private record Ended(Hash id, Planned planned, long sentAtMs, long endedAtMs, Result result) {}
 
-  /**
-   * The share must hold exactly {@code count} deployments. {@code newcomers} sends the new
-   * programs.
-   */
-  Sender(Client client, Client newcomers, Line.Header header, long count) {
-    this.client = client;
-    this.newcomers = newcomers;
+  /** The share must hold exactly {@code count} deployments. */
+  Sender(
+      Clients clients, NativeSigner signer, NetworkFile network, Line.Header header, long count) {
+    this.clients = clients;
+    this.signer = signer;
     this.header = header;
     this.count = count;
-    routes = new Routes(Regions.of(client.network()).validators(), header.plan().seed());
+    workload = new Workload(header.plan(), network.domain(), header.startMs());
+    routes = new Routes(Regions.of(network).validators(), header.plan().seed());
     timeline = new Timeline(header.startMs());
+    int peakRate = header.plan().schedule().peakRate();
+    signed =
+        new ArrayBlockingQueue<>(
+            Math.clamp(peakRate / SIGNED_TOGETHER, BATCHES_AHEAD_MIN, BATCHES_AHEAD_MAX));
   }
 
-  /** Returns once every deployment has its line, or as soon as any of the three threads fails. */
-  void run(RecordWriter record, Consumer<String> progress)
+  /**
+   * Returns once every deployment has its line, or as soon as any of the threads fails.
+   *
+   * @return how long work stood in the client's own queues, after the warm-up
+   */
+  Report.Lateness run(RecordWriter record, Consumer<String> progress)
       throws ExecutionException, InterruptedException {
     ExecutorService threads =
         Executors.newCachedThreadPool(Thread.ofPlatform().name("load-", 0).daemon().factory());
+    // The other cores are for the threads whose delays count in every wait.
+    ExecutorService signers =
+        Executors.newFixedThreadPool(
+            Math.ceilDiv(5 * Runtime.getRuntime().availableProcessors(), 8),
+            Thread.ofPlatform().name("signer-", 0).daemon().factory());
     try {
       var tasks = new ExecutorCompletionService<Long>(threads);
-      tasks.submit(this::signAll);
+      tasks.submit(() -> signAll(signers));
+      tasks.submit(this::probeClient);
       tasks.submit(this::sendAll);
       tasks.submit(() -> recordAll(record, progress));
-      for (int i = 0; i < 3; i++) {
+      for (int i = 0; i < 4; i++) {
         tasks.take().get();
       }
+      return Report.Lateness.of(clientLagMs);
     } finally {
       threads.shutdownNow();
+      signers.shutdownNow();
     }
   }
 
-  private long signAll() throws InterruptedException {
-    Workload workload = new Workload(header.plan(), client.network().domain(), header.startMs());
+  private long signAll(ExecutorService signers) throws InterruptedException {
     Iterator<List<Order>> batches =
         workload
             .orders()
@@ -85,27 +105,41 @@ final class Sender {
             .gather(Gatherers.windowFixed(SIGNED_TOGETHER))
             .iterator();
     while (batches.hasNext()) {
-      // Other cores are called on only when one has fallen behind.
       List<Order> batch = batches.next();
-      var orders = signed.size() < BATCHES_AHEAD / 2 ? batch.parallelStream() : batch.stream();
-      signed.put(orders.map(order -> new Signed(order.planned(), workload.sign(order))).toList());
+      signed.put(signers.submit(() -> batch.stream().map(this::sign).toList()));
     }
     return count;
   }
 
-  private long sendAll() throws InterruptedException {
+  private Signed sign(Order order) {
+    return new Signed(order.planned(), workload.sign(order, signer::sign));
+  }
+
+  private long sendAll() throws ExecutionException, InterruptedException {
     for (long sent = 0; sent < count; ) {
-      for (Signed next : signed.take()) {
+      for (Signed next : signed.take().get()) {
         Planned planned = next.planned();
         Hash id = next.deployment().id();
         timeline.sleepUntil(planned.atMs());
         long sentAtMs = timeline.nowMs();
-        (planned.action() instanceof Action.NewProgram ? newcomers : client)
+        clients
+            .of(planned)
             .submit(next.deployment(), routes.of(planned.user(), planned.region()))
             .thenAccept(
                 result -> ended.add(new Ended(id, planned, sentAtMs, timeline.nowMs(), result)));
         sent++;
       }
+    }
+    return count;
+  }
+
+  /** On a schedule too, so that a long stall counts for as many probes as it held up. */
+  private long probeClient() throws ExecutionException, InterruptedException {
+    long endMs = 1000L * header.plan().schedule().seconds();
+    for (long atMs = 1000L * header.warmUpSeconds(); atMs < endMs; atMs += PROBE_EVERY_MS) {
+      timeline.sleepUntil(atMs);
+      clients.caughtUp().get();
+      clientLagMs.add(timeline.nowMs() - atMs);
     }
     return count;
   }

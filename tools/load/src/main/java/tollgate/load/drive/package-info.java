@@ -1,7 +1,7 @@
 /**
  * Sends a workload to a network, in an open loop.
  *
- * <p>One thread signs ahead of time, one hands each deployment to the client at its scheduled
+ * <p>A pool signs ahead of time, one thread hands each deployment to the client at its scheduled
  * moment, and one writes the record. None of them waits for an answer, so a slow network cannot
  * slow the sending and hide its own delay.
  */

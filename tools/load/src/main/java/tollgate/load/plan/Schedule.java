@@ -1,11 +1,14 @@
 package tollgate.load.plan;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The rate over time: steps that follow one another. */
 public record Schedule(List<Step> steps) {
   public static final int RATE_MAX = 1_000_000;
   public static final int SECONDS_MAX = 86_400;
+
+  private static final int RAMP_STEPS_MAX = 9;
 
   /** Exactly {@code rate} deployments in each of {@code seconds} seconds. */
   public record Step(int rate, int seconds) {
@@ -30,8 +33,25 @@ public record Schedule(List<Step> steps) {
     return new Schedule(List.of(new Step(rate, seconds)));
   }
 
+  /** Steps that rise evenly to just short of a rate. */
+  public static List<Step> ramp(int rate, int seconds) {
+    if (seconds == 0) {
+      return List.of();
+    }
+    Step whole = new Step(rate, seconds);
+    int count = Math.min(whole.seconds(), RAMP_STEPS_MAX);
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(
+            i -> new Step(Math.ceilDiv(whole.rate() * i, count + 1), (seconds + i - 1) / count))
+        .toList();
+  }
+
   public int seconds() {
     return steps.stream().mapToInt(Step::seconds).sum();
+  }
+
+  public int peakRate() {
+    return steps.stream().mapToInt(Step::rate).max().orElseThrow();
   }
 
   public long deployments() {

@@ -14,6 +14,8 @@ public final class RecordWriter implements Closeable {
   public RecordWriter(Path file, Line.Header header) throws IOException {
     out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16);
     write(header);
+    // So that whoever watches the run can learn when it starts.
+    out.flush();
   }
 
   public void write(Line line) throws IOException {

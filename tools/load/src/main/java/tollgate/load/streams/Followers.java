@@ -20,7 +20,7 @@ import tollgate.client.http.Transport;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Population;
-import tollgate.load.report.Waits;
+import tollgate.load.report.Durations;
 import tollgate.schema.MediaType;
 import tollgate.schema.NetworkFile;
 
@@ -73,20 +73,18 @@ public final class Followers implements AutoCloseable {
   }
 
   public StreamReport report() {
-    double[] lagsMs =
-        events.stream()
-            .mapToLong(
-                event -> event.nanos() - firstNewsNanos.getOrDefault(event.height(), event.nanos()))
-            .mapToDouble(nanos -> Math.max(0, nanos) / 1e6)
-            .sorted()
-            .toArray();
+    Durations lagsMicros = new Durations();
+    events.stream()
+        .mapToLong(
+            event -> event.nanos() - firstNewsNanos.getOrDefault(event.height(), event.nanos()))
+        .forEach(nanos -> lagsMicros.add(Math.max(0, nanos) / 1000));
     return new StreamReport(
         count,
         lost.get(),
-        lagsMs.length,
-        Waits.percentile(lagsMs, 50),
-        Waits.percentile(lagsMs, 99),
-        Waits.percentile(lagsMs, 100),
+        lagsMicros.count(),
+        lagsMicros.percentile(50) / 1000,
+        lagsMicros.percentile(99) / 1000,
+        lagsMicros.percentile(100) / 1000,
         readyNanosMax.get() / 1e6);
   }
 

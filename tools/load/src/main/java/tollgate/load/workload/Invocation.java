@@ -3,6 +3,7 @@ package tollgate.load.workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
@@ -69,9 +70,16 @@ public final class Invocation {
 
   /** Signed by all, with the program attached. */
   public Deployment sign(Domain domain, Window window, long nonce) {
+    return sign(domain, window, nonce, SigningKey::sign);
+  }
+
+  Deployment sign(
+      Domain domain, Window window, long nonce, BiFunction<SigningKey, byte[], byte[]> signer) {
     Deployment deployment = Deployment.unsigned(intent(domain, window, nonce));
+    byte[] statement = deployment.statement().toBytes();
     for (SigningKey key : keys) {
-      deployment = deployment.fundedBy(key);
+      deployment =
+          deployment.withSignature(key.publicKey(), Bytes.wrap(signer.apply(key, statement)));
     }
     return deployment.withProgram(Bytes.wrap(program.bytes()));
   }

@@ -5,12 +5,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
+import tollgate.crypto.SigningKey;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.load.plan.Action;
 import tollgate.load.plan.Contracts;
@@ -94,7 +96,11 @@ public final class Workload implements Iterable<Order> {
 
   /** The deployment, signed and with its program attached. Any thread may call this. */
   public Deployment sign(Order order) {
-    return invocation(order).sign(domain, window(order.atMs()), nonce(order));
+    return sign(order, SigningKey::sign);
+  }
+
+  public Deployment sign(Order order, BiFunction<SigningKey, byte[], byte[]> signer) {
+    return invocation(order).sign(domain, window(order.atMs()), nonce(order), signer);
   }
 
   /** What {@link #sign} signs. */

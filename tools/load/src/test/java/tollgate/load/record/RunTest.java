@@ -63,6 +63,22 @@ class RunTest {
   }
 
   @Test
+  void aLongRecordInAnyOrderReadsBackInThePlansOrder() throws IOException {
+    List<Line.Sent> all = new ArrayList<>();
+    new Plan(2, Schedule.steady(SentSpool.PARSED_TOGETHER + 1, 2), PLAN.population())
+        .forEach(planned -> all.add(sent(planned)));
+    Path file = file("");
+    try (RecordWriter out = new RecordWriter(file, header(0, Share.ALL))) {
+      for (Line.Sent sent : all.reversed()) {
+        out.write(sent);
+      }
+      out.write(new Line.End(all.size()));
+    }
+    assertThat(Run.read(List.of(file)).sent().stream().toList()).isEqualTo(all);
+    assertThat(new ArrayList<>(Run.read(List.of(file)).sent())).isEqualTo(all);
+  }
+
+  @Test
   void aRecordSavedByAnEditorReadsTheSame() throws IOException {
     Path file = write(0, Share.ALL);
     Run clean = Run.read(List.of(file));
