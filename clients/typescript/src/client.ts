@@ -9,6 +9,8 @@ import { Followers, type Following } from "./followers.js";
 import { Histories } from "./histories.js";
 import { type History, PAGE_ITEMS_MAX, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
+import type { Json } from "./json.js";
+import { Method, readOffer, signatureIn } from "./method.js";
 import type { Network } from "./network.js";
 import { parseJson, type Peer } from "./peer.js";
 import { Leg } from "./place.js";
@@ -250,16 +252,19 @@ export class Client {
 
   /** A name, pinned to the deployment that over a third of the committee say publishes it now. */
   async published(name: Name, minHeight = 0): Promise<Import> {
-    const request = { path: `${pathOf(name)}?minHeight=${minHeight}`, accept: "application/json" };
-    await this.#present.recent();
-    const pin = await this.#read(
-      async (peer, signal) =>
-        parseJson(await peer.fetch(request, signal))
-          .get("deployment")
-          .hash(),
-      new Agreement<Hash>(() => this.#roster.witnessesMin, String),
-    );
+    const pin = await this.#agreedOf(name, minHeight, (json) => json.get("deployment").hash());
     return { publisher: toAddress(name.publisher), label: name.label, pin };
+  }
+
+  /** A service's method, as over a third of the committee give it. Keep it while that service lives. */
+  async method(service: Name, method: string, minHeight = 0): Promise<Method> {
+    const offer = await this.#agreedOf(service, minHeight, readOffer);
+    const pinned = {
+      publisher: toAddress(service.publisher),
+      label: service.label,
+      pin: offer.pin,
+    };
+    return new Method(pinned, signatureIn(offer, method));
   }
 
   /**
@@ -333,6 +338,18 @@ export class Client {
     signal: AbortSignal = new AbortController().signal,
   ): AsyncGenerator<News> {
     return this.#followers.follow(subject, new Leg(String(after), true), signal);
+  }
+
+  async #agreedOf<T>(name: Name, minHeight: number, read: (json: Json) => T): Promise<T> {
+    const request = { path: `${pathOf(name)}?minHeight=${minHeight}`, accept: "application/json" };
+    await this.#present.recent();
+    return this.#read(
+      async (peer, signal) => read(parseJson(await peer.fetch(request, signal))),
+      new Agreement<T>(
+        () => this.#roster.witnessesMin,
+        (answer) => JSON.stringify(answer),
+      ),
+    );
   }
 
   #query<T>(service: Name, question: Question<T>, minHeight: number): Promise<ServiceAnswer<T>> {

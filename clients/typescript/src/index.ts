@@ -10,6 +10,7 @@ export { Deployment, type Import, type Intent, type Name, type Window } from "./
 export type { News, Subject } from "./events.js";
 export type { History } from "./history.js";
 export { type PublicKey, SigningKey } from "./key.js";
+export type { Method } from "./method.js";
 export { type Domain, type Network, parseNetwork, type Validator } from "./network.js";
 export { ApiError, type ErrorCode } from "./problem.js";
 export { type Call, Program, type Sort } from "./program.js";

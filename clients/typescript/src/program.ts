@@ -3,7 +3,7 @@ import { Decoder, demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
 import { checkConditions } from "./conditions.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
 import { Deployment, type Import, type Window, windowStarting } from "./deployment.js";
-import { readHeader } from "./header.js";
+import { readHeader, SERVICE_VERSION } from "./header.js";
 import { Json } from "./json.js";
 import { type PublicKey, SigningKey } from "./key.js";
 import type { Domain } from "./network.js";
@@ -34,6 +34,7 @@ const SORTS = {
 } satisfies Record<string, (data: Data) => boolean>;
 
 export type Sort = keyof typeof SORTS;
+export const SORT_TAGS = Object.keys(SORTS) as readonly Sort[];
 
 /** One call of a program, by the names that its source declares. */
 export interface Call {
@@ -66,9 +67,8 @@ export class Program {
     private readonly conditions: Json | undefined,
   ) {
     const header = readHeader(bytes);
-    const sorts = Object.keys(SORTS) as Sort[];
     this.parameters = header.parameters.map(({ name, sort: tag }) => {
-      const sort = sorts[tag];
+      const sort = SORT_TAGS[tag];
       demand(sort !== undefined, `unknown tag ${tag}`);
       return { name, sort };
     });
@@ -93,6 +93,11 @@ export class Program {
       new TimeArguments(json.find("times")),
       json.find("conditions"),
     );
+  }
+
+  /** An `atomic` block that this package has built. */
+  static ofBlock(bytes: Uint8Array): Program {
+    return new Program(bytes, readHeader(bytes).imports, new TimeArguments(undefined), undefined);
   }
 
   /** A deployment with a new id, signed with the keys at hand. */
@@ -128,7 +133,9 @@ export class Program {
     const names = this.parameters.map(({ name }) => name);
     const given = declared("parameter", names, call.arguments);
     return this.parameters.map(({ name, sort }) => {
-      if (!given.has(name) && sort === "Nat" && LEDGER_PARAMETERS.has(name)) return 0n;
+      const isOptional =
+        this.bytes[0] !== SERVICE_VERSION && sort === "Nat" && LEDGER_PARAMETERS.has(name);
+      if (isOptional && !given.has(name)) return 0n;
       const value = required("parameter", name, given);
       if (sort === "Address" && typeof value === "string") return address(value);
       demand(SORTS[sort](value), `parameter ${name} must be of sort ${sort}`);

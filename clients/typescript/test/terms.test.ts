@@ -1,7 +1,12 @@
 // Reading a contract's terms from real validators, one of which may lie.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
+import { base64, hex } from "@scure/base";
+import { callProgram } from "../src/call-program.js";
+import { Decoder, Encoder } from "../src/codec.js";
 import { address, Purse, SigningKey } from "../src/index.js";
+import { readSignature, writeSignature } from "../src/signature.js";
 import { Devnet } from "./devnet.js";
 import { clientOf, onlyAt, saying, sending } from "./stand-ins.js";
 import { at } from "./vectors.js";
@@ -101,4 +106,52 @@ test("a service shows its terms, views, cells and rows, whatever one validator s
     const terms = await client.terms(squares);
     assert.deepEqual([terms.arguments, terms.uncheckedSource], [{ first: 7n }, source]);
   }
+});
+
+test("the block that calls a method has the Java client's bytes", () => {
+  const lines = readFileSync("vectors/calls.txt", "utf8").trim().split("\n").slice(1);
+  assert.ok(lines.length > 0);
+  for (const words of lines.map((line) => line.split(" "))) {
+    const signature = Decoder.whole(hex.decode(at(words, 1)), readSignature);
+    assert.equal(hex.encode(callProgram(signature)), at(words, 2));
+  }
+});
+
+test("a method is called by name, whatever one validator says of it", async (t) => {
+  const source = `purse owner
+    service "till" ends never {
+      method buy(feeMax: Nat, pay: Stack): Stack {
+        deposit(pay.split(feeMax) else abort "too little", owner)
+        return pay
+      }
+    }`;
+  const program = await net.build("till", net.write("till.rho", source));
+  const { id, height } = await net.deploy(program, { signers: [shipper] });
+  const till = { publisher: name.publisher, label: "till" };
+  const stack = { kind: "Stack", bound: 0, parts: [] } as const;
+  const forged = writeSignature(
+    {
+      name: "buy",
+      isPublic: true,
+      isView: false,
+      parameters: ["feeMax", "pay"].map((name) => ({ name, type: stack })),
+      result: stack,
+      cost: { steps: 99, room: 9, work: 9_999 },
+    },
+    new Encoder(),
+  );
+  const methods = [{ signature: base64.encode(forged.toBytes()) }];
+  const lie = JSON.stringify({ deployment: id, program: { service: { methods } } });
+  const { client } = await clientOf(net.network, t, [onlyAt(TERMS, sending(lie))]);
+
+  const buy = await client.method(till, "buy", height);
+  const signers = [SigningKey.development(1)] as const;
+  const fate = await client.submit(
+    buy.call(net.network, { signers, arguments: { feeMax: 30n, pay: 100n } }),
+  );
+  assert.ok(fate.kind === "final");
+  assert.deepEqual(fate.receipt.output, ["70"]);
+  assert.throws(() => buy.call(net.network, { signers, arguments: { pay: 1n } }), /feeMax/);
+  await assert.rejects(client.method(till, "sell", height), /no method sell/);
+  await assert.rejects(client.method(name, "buy", height), /no service/);
 });

@@ -1,7 +1,6 @@
 package tollgate.compiler;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Signature;
 
@@ -26,16 +25,10 @@ record MethodType(Signature signature, List<SourceType> parameters, SourceType r
 
   /** As another program assumes it. */
   MethodType exported() {
-    List<SourceType> types = parameters.stream().map(SourceType::exported).toList();
-    List<Field> fields =
-        IntStream.range(0, types.size())
-            .mapToObj(i -> new Field(signature.parameters().get(i).name(), types.get(i).erased()))
-            .toList();
-    SourceType given = result.exported();
     return new MethodType(
-        new Signature(name(), true, signature.isView(), fields, given.erased(), signature.cost()),
-        types,
-        given);
+        signature.exported(),
+        parameters.stream().map(SourceType::exported).toList(),
+        result.exported());
   }
 
   @Override

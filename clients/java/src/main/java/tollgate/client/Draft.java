@@ -56,7 +56,7 @@ public final class Draft {
     this.program = program;
     this.header = program.program().header();
     header.parameters().stream()
-        .filter(LedgerParameter::is)
+        .filter(it -> program.program().direct() == null && LedgerParameter.is(it))
         .forEach(parameter -> arguments.put(parameter.name(), LedgerParameter.LEFT_OUT));
   }
 

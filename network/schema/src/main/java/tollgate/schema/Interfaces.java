@@ -17,6 +17,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.codec.SignatureCodec;
 import tollgate.protocol.Name;
 
 /** What a caller needs to know of a program or a published name, in the language's own words. */
@@ -89,12 +90,21 @@ public final class Interfaces {
   }
 
   private static Object of(Signature method) {
+    Encoder signature = new Encoder();
+    SignatureCodec.write(method.exported(), signature);
     return Json.object(
-        "name", method.name(),
-        "isView", method.isView(),
-        "parameters", Json.each(method.parameters(), Interfaces::of),
-        "result", method.result().toString(),
-        "cost", method.cost());
+        "name",
+        method.name(),
+        "isView",
+        method.isView(),
+        "parameters",
+        Json.each(method.parameters(), Interfaces::of),
+        "result",
+        method.result().toString(),
+        "cost",
+        method.cost(),
+        "signature",
+        Shapes.base64(signature.toArray()));
   }
 
   private static Object of(Header.Import wanted) {

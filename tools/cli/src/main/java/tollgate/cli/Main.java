@@ -45,7 +45,7 @@ public final class Main {
   /** Such a command that has worked exits with 0 whatever follows, or a script would pay again. */
   private static boolean mayPay(String[] args) {
     String command = Arrays.stream(args).filter(it -> !it.equals(JSON)).findFirst().orElse("");
-    return List.of("deploy", "transfer", "submit").contains(command);
+    return List.of("deploy", "call", "transfer", "submit").contains(command);
   }
 
   /** Runs one command and returns its exit code. */

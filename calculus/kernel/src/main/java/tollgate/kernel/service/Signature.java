@@ -19,6 +19,22 @@ public record Signature(
     return new Signature(name, isPublic, isView, parameters, result, other);
   }
 
+  /** As another program assumes it, which cannot name this one's assets. */
+  public Signature exported() {
+    List<Field> fields =
+        parameters.stream().map(it -> new Field(it.name(), exported(it.type()))).toList();
+    return new Signature(name, isPublic, isView, fields, exported(result), cost);
+  }
+
+  private static Type exported(Type type) {
+    if (!type.hasStack() || type.equals(Type.TOKENS)) {
+      return type;
+    }
+    return type.kind() == Type.Kind.STACK
+        ? Type.stack(Type.ANY_ASSET)
+        : Type.tuple(type.parts().stream().map(Signature::exported).toList());
+  }
+
   /**
    * Whether a caller that assumed that signature pays enough for this one, and is right about the
    * shapes and the size of the result. Arguments and assets are tested at each call.

@@ -58,7 +58,8 @@ final class ArgumentOptions {
     }
     List<String> missing =
         header.parameters().stream()
-            .filter(it -> !given.containsKey(it.name()) && !LedgerParameter.is(it))
+            .filter(it -> !given.containsKey(it.name()))
+            .filter(it -> program.direct() != null || !LedgerParameter.is(it))
             .map(it -> "--arg " + it.name() + "=VALUE")
             .toList();
     if (!missing.isEmpty()) {

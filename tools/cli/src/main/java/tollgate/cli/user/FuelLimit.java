@@ -14,12 +14,19 @@ import tollgate.prover.Markup;
  * Holds a deployment to about the cost that {@code prove} shows, unless its signer agrees to more.
  */
 final class FuelLimit {
+  /** Enough for a method that works through hundreds of rows. */
+  private static final long METHOD_UNASKED_MAX = 10_000;
+
   @Option(
       names = "--fuel-max",
       paramLabel = "TOKENS",
       description = {
         "Agree to a bound of up to this, whatever tolls others have set.",
-        "Default: twice what prove shows, or " + Markup.UNASKED_MAX + " more."
+        "Default: twice what prove shows, or "
+            + Markup.UNASKED_MAX
+            + " more. For a call: "
+            + METHOD_UNASKED_MAX
+            + "."
       })
   @Nullable Long tokens;
 
@@ -42,6 +49,13 @@ final class FuelLimit {
           program.fuel().constant(),
           "its fuel is " + Notation.of(program.fuel(), program.header()),
           markup);
+    }
+  }
+
+  /** For a call by name, whose whole bound the service's author has set. */
+  void checkMethod(Call call) {
+    if (tokens != null || call.bound() > METHOD_UNASKED_MAX) {
+      requireAgreement(call.bound(), "its bound is " + count(call.bound()), null);
     }
   }
 

@@ -23,16 +23,18 @@ record LiveService(Name name, Hash id, Service declared, long minHeight, Session
     Published found =
         Session.await(
             session.client().borneOut(it -> it.published(name, minHeight), Function.identity()));
-    Service service =
-        found
-            .program()
-            .map(it -> it.program().service())
-            .orElseThrow(
-                () ->
-                    Failure.of(
-                        "no-service",
-                        "that is a plain contract, which has no views, cells or tables"));
-    return new LiveService(name, found.deployment(), service, minHeight, session);
+    return new LiveService(name, found.deployment(), declaredBy(found), minHeight, session);
+  }
+
+  static Service declaredBy(Published found) {
+    return found
+        .program()
+        .map(it -> it.program().service())
+        .orElseThrow(
+            () ->
+                Failure.of(
+                    "no-service",
+                    "that is a plain contract, which has no methods, views, cells or tables"));
   }
 
   ServiceAnswer ask(ServiceQuery query) {

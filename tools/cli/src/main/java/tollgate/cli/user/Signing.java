@@ -100,6 +100,20 @@ final class Signing {
     }
   }
 
+  /** The purse {@code wallet}, if one is named, also pays and calls unless another is. */
+  Party gatherWithWallet(@Nullable String wallet) throws IOException {
+    if (wallet == null) {
+      return gather(Map.of());
+    }
+    if (payer == null) {
+      payer = wallet;
+    }
+    if (keys.isEmpty() && !References.isPasted(wallet) && References.ownerOf(wallet).isPresent()) {
+      keys = List.of(wallet);
+    }
+    return gather(Map.of("wallet", wallet));
+  }
+
   Party gather(Map<String, String> namedPurses) throws IOException {
     Party party = new Party(new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>());
     for (String key : keys) {
@@ -133,10 +147,11 @@ final class Signing {
 
   /** It is unsigned until {@link #finish}. A command checks it, with what the network knows. */
   Draft draft(VerifiedProgram program, Party party) throws IOException {
-    Draft draft =
-        new Draft(sending.target.network().domain(), program)
-            .window(window(party))
-            .allowingFaults();
+    return draft(new Draft(sending.target.network().domain(), program), party);
+  }
+
+  Draft draft(Draft draft, Party party) throws IOException {
+    draft.window(window(party)).allowingFaults();
     party.keys().forEach(key -> draft.coSigner(key.publicKey()));
     party.coSigners().forEach(draft::coSigner);
     party.purses().forEach(draft::purse);

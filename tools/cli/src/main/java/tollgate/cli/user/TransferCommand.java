@@ -1,8 +1,6 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,15 +39,9 @@ final class TransferCommand implements Action {
     if (tokens <= 0) {
       throw Failure.usage("TOKENS must be above 0");
     }
-    if (signing.payer == null) {
-      signing.payer = from;
-    }
     try (var _ = signing.sending.open()) {
       Hash recipient = signing.recipients.address(to);
-      if (signing.keys.isEmpty() && from != null && isKey(from)) {
-        signing.keys = List.of(from);
-      }
-      Signing.Party party = signing.gather(from == null ? Map.of() : Map.of("wallet", from));
+      Signing.Party party = signing.gatherWithWallet(from);
       Draft draft =
           signing
               .draft(Example.TRANSFER.program(), party)
@@ -57,9 +49,5 @@ final class TransferCommand implements Action {
               .argument("amount", tokens);
       return signing.finish(draft.build(), party, console);
     }
-  }
-
-  private static boolean isKey(String purse) throws IOException {
-    return !References.isPasted(purse) && References.ownerOf(purse).isPresent();
   }
 }

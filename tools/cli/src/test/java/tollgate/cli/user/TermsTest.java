@@ -20,7 +20,10 @@ import tollgate.cli.Call;
 import tollgate.cli.user.StandIns.Reply;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
+import tollgate.client.Draft;
+import tollgate.client.Fate;
 import tollgate.client.Published;
+import tollgate.client.ServiceMethod;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
@@ -163,6 +166,36 @@ class TermsTest {
     assertThat(desk.run("name dev:0 rate").out())
         .contains("has been upgraded", "fee = 7")
         .doesNotContain("warning");
+  }
+
+  @Test
+  void aMethodIsCalledByName() {
+    deploy("examples/services/auction.rho --arg lot=8 --arg reserve=5 --arg closeAt=4000000000000");
+    String bid = "call dev:0 lot/8 bid --from dev:2 --arg offer=";
+    Call first = desk.run(bid + 30);
+    assertThat(first.exitCode()).as(first.err()).isZero();
+    assertThat(desk.run("call dev:0 lot/8 leading").out()).contains(", 30)");
+    assertThat(desk.run("view dev:0 lot/8 leading").out())
+        .contains(TextForm.ADDRESS.format(address(2)));
+
+    Call low = desk.run(bid + 20);
+    assertThat(low.exitCode()).isEqualTo(1);
+    assertThat(low.out()).contains("the best bid is 30");
+    assertThat(desk.run(bid + "-1 --json").errorCode()).isEqualTo("bad-argument");
+    assertThat(desk.run(bid + "40 --fuel-max 1 --json").errorCode()).isEqualTo("over-fuel-max");
+    assertThat(desk.run(bid + "40 --payer dev:3").exitCode()).isZero();
+    assertThat(desk.run("call dev:0 lot/8 bid").exitCode()).isEqualTo(2);
+    assertThat(desk.run("call dev:0 lot/8 buy --json").errorCode()).isEqualTo("no-member");
+
+    try (Client client = Client.open(network)) {
+      ServiceMethod method =
+          ServiceMethod.find(client, new Name(address(0), "lot/8"), "bid").join();
+      Draft draft = method.draft(network.domain()).signedBy(DevelopmentPurses.key(1));
+      Fate fate = client.submit(draft.argument("offer", 50).build()).join().fate();
+      long height = ((Fate.Final) fate).receipt().height();
+      assertThat(desk.run("view dev:0 lot/8 leading --min-height " + height).out())
+          .contains(TextForm.ADDRESS.format(address(1)) + ", 50");
+    }
   }
 
   @Test

@@ -1,0 +1,98 @@
+package tollgate.client;
+
+import static java.util.Collections.nCopies;
+import static tollgate.kernel.Position.NONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Header;
+import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
+import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Binder;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
+
+/**
+ * Builds the {@code atomic} block that calls one method. It depends on the signature alone, so
+ * services of one kind share it. {@code vectors/calls.txt} pins its bytes for both clients.
+ */
+final class CallProgram {
+  static final String IMPORT = "service";
+  private static final int WALLET = 1;
+
+  /** Takes a result apart, and puts it together with a count for each stack. */
+  private record Counting(Binder binder, Term value) {}
+
+  private int nextSlot;
+
+  private CallProgram(int firstSlot) {
+    nextSlot = firstSlot;
+  }
+
+  static VerifiedProgram of(Signature method) {
+    List<Header.Draw> draws = new ArrayList<>();
+    List<Term> arguments = new ArrayList<>();
+    for (int i = 0; i < method.parameters().size(); i++) {
+      if (method.parameters().get(i).type().hasStack()) {
+        Linear amount = new Linear(0, List.of(new Linear.Term(1, Measure.of(i))));
+        arguments.add(apply(Primitive.MOVE, List.of(new Term.Local(draws.size()))));
+        draws.add(new Header.Draw(WALLET, new Header.Amount.Money(amount)));
+      } else {
+        arguments.add(new Term.Input(i));
+      }
+    }
+
+    Term body = new Term.Invoke(NONE, 0, 0, WALLET, arguments);
+    if (method.result().hasStack()) {
+      Counting result = new CallProgram(draws.size()).counting(method.result());
+      body = new Term.Block(List.of(new Term.Let(result.binder(), body), result.value()));
+    }
+
+    Header header =
+        new Header(
+            method.parameters().stream()
+                .map(it -> new Header.Parameter(it.name(), it.type().counted().sort()))
+                .toList(),
+            List.of(Draft.PAYER, ServiceMethod.WALLET),
+            List.of(new Header.Import(IMPORT, ChannelType.PLAIN)),
+            List.of(),
+            List.of(),
+            draws);
+    Direct block =
+        new Direct(
+            method.parameters().stream().map(it -> it.type().counted()).toList(),
+            nCopies(draws.size(), Type.TOKENS),
+            List.of(List.of(method.exported())),
+            null,
+            new Routine(NONE, Signature.unnamed(method.result().counted()), 0, body),
+            List.of());
+    return Checker.check(ProgramCodec.encode(Checker.price(new Program(header, block, ""))))
+        .orThrow();
+  }
+
+  private Counting counting(Type type) {
+    if (type.hasStack() && type.kind() == Type.Kind.TUPLE) {
+      List<Counting> fields = type.parts().stream().map(this::counting).toList();
+      return new Counting(
+          new Binder.Fields(fields.stream().map(Counting::binder).toList()),
+          apply(Primitive.TUPLE, fields.stream().map(Counting::value).toList()));
+    }
+    Term local = new Term.Local(nextSlot);
+    return new Counting(
+        new Binder.Bind(nextSlot++),
+        type.hasStack() ? apply(Primitive.COUNT, List.of(local)) : local);
+  }
+
+  private static Term apply(Primitive op, List<Term> operands) {
+    return new Term.Apply(NONE, op, operands, null);
+  }
+}

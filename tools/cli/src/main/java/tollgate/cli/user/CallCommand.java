@@ -1,0 +1,70 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.client.Draft;
+import tollgate.client.Published;
+import tollgate.client.ServiceMethod;
+import tollgate.kernel.Program;
+import tollgate.kernel.service.Signature;
+import tollgate.protocol.Call;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
+
+@Command(
+    name = "call",
+    description = "Calls a service's method, and waits for its certified receipt.",
+    footer = "A Stack argument is a number of tokens. Exits with 1 if it is refused or aborts.")
+final class CallCommand implements Action {
+  @Mixin PublishedName published;
+
+  @Parameters(index = "2", paramLabel = "METHOD", description = "As `tollgate name` lists it.")
+  String method;
+
+  @Option(
+      names = "--from",
+      paramLabel = "PURSE",
+      description = {
+        References.PURSE_HELP,
+        "It is the caller, and gives the stacks. It also pays the fuel, unless --payer does."
+      })
+  @Nullable String from;
+
+  @Mixin ArgumentOptions arguments;
+  @Mixin FuelLimit fuel;
+  @Mixin Signing signing;
+
+  @Override
+  public int run(Console console) throws IOException {
+    Name name = published.name();
+    try (Target target = signing.sending.open()) {
+      Signing.Party party = signing.gatherWithWallet(from);
+      Published found = target.session().published(name);
+      Signature wanted =
+          LiveService.member(
+              "method", method, LiveService.declaredBy(found).published(), Signature::name);
+      ServiceMethod callee = new ServiceMethod(new Import(name, found.deployment()), wanted);
+      Program program = callee.program().program();
+
+      Draft draft = signing.draft(callee.draft(target.network().domain()), party);
+      arguments.addTo(draft, program, signing.recipients);
+      Deployment deployment = draft.build();
+      Call call = Call.of(deployment.intent(), callee.program()).orThrow();
+      PayableHex hex = new PayableHex(program, List.of(Optional.empty()));
+      arguments.showTo(hex, program, call.instance().arguments());
+      signing.recipients.add(hex.found(), List.of(), call);
+      fuel.checkMethod(call);
+      Review.warningsAbout(name.label(), found, target.session()).forEach(console::progress);
+      return signing.finish(deployment, party, console);
+    }
+  }
+}
