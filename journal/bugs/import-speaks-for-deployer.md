@@ -14,4 +14,4 @@
 **Rejected.** Having the machine pass the stranger on as the caller: any contract that a user calls could then spend that user's coins. Having it bounce: running contracts that mean to pay from their deployer's account would stop.
 Refusing whatever the receiver does: that refuses every contract that asks an oracle.
 
-**Not covered.** A send on an open name, whose receiver cannot be known. Anyone can listen there, so it is no place for an account.
+**Open names.** A model tester then emptied part of a vault on `@"pay"` through its owner's other contract. The sender cannot be refused: it may be plain Rholang, and its receiver is unknown. So a receive on an open name may not ask for `caller()` (`DeputiesTest.noCallerIsAskedForOnAnOpenName`). One that already runs [stays exposed](old-bytes-keep-their-flaws.md), and `terms` warns of it.

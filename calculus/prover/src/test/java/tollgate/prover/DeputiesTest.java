@@ -44,4 +44,22 @@ class DeputiesTest {
             .formatted(onABid, beside),
         verdict);
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          contract @"pay"(@n) = { emit(caller(), 1) }; is an open name
+          contract @("pay/" ++ lot)(@n) = { emit(caller(), 1) }; is an open name
+          contract @["pay", lot](@n) = { emit(caller(), 1) }; is an open name
+          for (_ <- @"pay") { emit(caller(), 1) }; is an open name
+          new own in { contract @"pay"() = { own!() } | contract own() = { emit(caller()) } }; is an open name
+          contract @"pay"(@n) = { emit(lot) }; proves
+          new pay in { publish pay | contract pay() = { @"log"!(caller()) } }; proves
+          new pay in { publish pay | contract pay() = { for (_ <<- @"rate") { emit(caller()) } } }; proves
+          """)
+  void noCallerIsAskedForOnAnOpenName(String source, String verdict) {
+    AbsencesTest.assertVerdict(COIN, "param lot: String\n" + source, verdict);
+  }
 }

@@ -112,6 +112,31 @@ final class LostCallers {
             "Move the work to a contract on a name that is not published, and call that from both. `caller()` in it is whoever called the published one. Or send only under `if (caller() == who)`, where `who` is `deployer()`, a parameter or a literal. In an upgrade, an import counts as the first version's unless `from` gives the two different sources, and two deployments publish them.");
       }
     }
+    paths.needed.stream().filter(paths::asksOffPublishedNames).forEach(this::requireNoOpenName);
+  }
+
+  /**
+   * Any program, even plain Rholang, may pass a stranger's message on to an open name, and then
+   * speaks for its deployer. That sender cannot know who listens, so the rule is on the receiver.
+   */
+  private void requireNoOpenName(Proc.Receive receive) {
+    for (Proc.Bind bind : receive.binds()) {
+      if (flow.values(bind.channel()).stream().anyMatch(LostCallers::isData)
+          || (!flow.values(bind.channel()).isEmpty()
+              && flow.within(List.of(bind.channel())).stream()
+                  .allMatch(it -> isData(it) || it instanceof Value.Collection))) {
+        throw new Objection(
+            CODE,
+            receive.at(),
+            "`%s` is an open name, where `caller()` may be someone whose program only passed on a stranger's message"
+                .formatted(paths.routes.of(bind).name()),
+            "Take these calls on a name that you `publish`, and have callers `import` it.");
+      }
+    }
+  }
+
+  private static boolean isData(Value value) {
+    return value instanceof Value.Constant || value instanceof Value.Computed;
   }
 
   /** The deployer is the caller of a process only if no one else's message has come since. */

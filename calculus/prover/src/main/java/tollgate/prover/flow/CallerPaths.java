@@ -109,6 +109,11 @@ public final class CallerPaths {
     return isPublished(receive) || flow.successions().callerOf(receive) != null;
   }
 
+  /** Whether it gets its caller from the machine, on names that are not published. */
+  public boolean asksOffPublishedNames(Proc.Receive receive) {
+    return source(receive) instanceof Asked && !isPublished(receive);
+  }
+
   private boolean isPublished(Proc.Receive receive) {
     return receive.binds().stream().anyMatch(it -> flow.isPublishedName(it.channel()));
   }
