@@ -354,11 +354,11 @@ final class Recovery {
     }
     standing = Standing.READY;
     hasBeenReady = true;
-    LOG.log(Level.INFO, "ready in view {0,number,#}", certificates.currentView());
+    LOG.log(Level.INFO, Warnings.READY_NOTICE + "{0,number,#}", certificates.currentView());
   }
 
   private void becomeLost(String reason) {
-    LOG.log(Level.WARNING, "this validator will catch up before it votes: {0}", reason);
+    LOG.log(Level.WARNING, Warnings.LOST_NOTICE + "{0}", reason);
     voteLog.markLost();
     standing = Standing.LOST;
   }

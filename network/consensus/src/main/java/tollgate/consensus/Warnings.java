@@ -17,6 +17,12 @@ public record Warnings(
 
   public static final String AWAITED_ADVICE =
       "the network is stalled, and validators that are silent or have lost their disks may have seen"
-          + " votes that this one's disk lacks. Start them. Only if no disk was restored from a backup"
-          + " or an image, go on without them by: tollgate resume";
+          + " votes that this one's disk lacks. Start any that are stopped. One that has lost its disk"
+          + " cannot end this wait. Only if no waiting validator's disk was restored from a backup or"
+          + " an image, go on without them by: tollgate resume";
+
+  /** In the log, from when a disk is known to be lost until {@link #READY_NOTICE}. */
+  public static final String LOST_NOTICE = "this validator will catch up before it votes: ";
+
+  public static final String READY_NOTICE = "ready in view ";
 }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import tollgate.codec.MalformedException;
+import tollgate.consensus.Warnings;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.SetupException;
 import tollgate.state.UnsupportedRulesException;
@@ -97,5 +98,10 @@ public final class NodeMain {
     } finally {
       Runtime.getRuntime().halt(EXIT_HALTED);
     }
+  }
+
+  /** Whether a validator's log says that it has lost its disk, and has not been ready since. */
+  public static boolean showsLostDisk(String log) {
+    return log.lastIndexOf(Warnings.LOST_NOTICE) > log.lastIndexOf(Warnings.READY_NOTICE);
   }
 }

@@ -69,13 +69,25 @@ public final class Fleet {
   /** Waits until all are ready for clients. Throws if one exits, or the time runs out. */
   public void awaitReady(Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
-    await(Fleet::isReady, timeout, progress);
+    await(Fleet::isReady, timeout, progress, /* isWholeNetwork= */ false);
+  }
+
+  /**
+   * As {@link #awaitReady} for a whole network, but throws as soon as only an operator can help.
+   */
+  public void awaitReadyUnaided(Duration timeout, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    await(Fleet::isReady, timeout, progress, /* isWholeNetwork= */ true);
   }
 
   /** Waits until all answer, ready or not: they may depend on hosts that have yet to start. */
   public void awaitListening(Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
-    await(validator -> ReadyProbe.statusOf(validator) > 0, timeout, progress);
+    await(
+        validator -> ReadyProbe.statusOf(validator) > 0,
+        timeout,
+        progress,
+        /* isWholeNetwork= */ false);
   }
 
   /** Shuts all down, and kills any that do not go. */
@@ -94,7 +106,11 @@ public final class Fleet {
     return ReadyProbe.statusOf(validator) == HttpURLConnection.HTTP_OK;
   }
 
-  private void await(Predicate<ValidatorProcess> isDone, Duration timeout, Consumer<String> news)
+  private void await(
+      Predicate<ValidatorProcess> isDone,
+      Duration timeout,
+      Consumer<String> news,
+      boolean isWholeNetwork)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
     Duration nextNews = PROGRESS_PERIOD;
@@ -119,9 +135,36 @@ public final class Fleet {
       }
       if (waited.compareTo(nextNews) > 0) {
         nextNews = waited.plus(PROGRESS_PERIOD);
+        if (isWholeNetwork) {
+          requireNoWaitForLostDisks();
+        }
         news.accept("waiting for validator " + next.index() + whyItWaits(next));
       }
     }
+  }
+
+  /** With none ready and over a tenth of the disks lost, no answer can end a wait. */
+  private void requireNoWaitForLostDisks() throws IOException {
+    int lost = 0;
+    String why = "";
+    for (ValidatorProcess validator : members()) {
+      if (Files.exists(validator.logFile())) {
+        lost += NodeMain.showsLostDisk(logOf(validator)) ? 1 : 0;
+        String own = ownsItsPorts(validator) ? whyItWaits(validator) : "";
+        why = own.isEmpty() ? why : "validator " + validator.index() + own;
+      }
+    }
+    if (!why.isEmpty()
+        && 10 * lost > members().size()
+        && members().stream().noneMatch(Fleet::isReady)) {
+      throw new SetupException(
+          "needs-resume",
+          "all are running, but an operator must resume " + why + " --config DIR/*/config.json");
+    }
+  }
+
+  private static String logOf(ValidatorProcess validator) throws IOException {
+    return new String(Files.readAllBytes(validator.logFile()), StandardCharsets.UTF_8);
   }
 
   private boolean ownsItsPorts(ValidatorProcess validator) throws IOException {
@@ -144,10 +187,7 @@ public final class Fleet {
   }
 
   private static List<String> logTail(ValidatorProcess validator) throws IOException {
-    List<String> lines =
-        new String(Files.readAllBytes(validator.logFile()), StandardCharsets.UTF_8)
-            .lines()
-            .toList();
+    List<String> lines = logOf(validator).lines().toList();
     return lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size());
   }
 

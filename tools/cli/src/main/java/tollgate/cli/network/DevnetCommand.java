@@ -76,7 +76,7 @@ final class DevnetCommand {
       devnet.startMissing(lies.main());
       Duration timeout =
           timeoutSeconds == null ? devnet.patience() : Duration.ofSeconds(timeoutSeconds);
-      devnet.fleet().awaitReady(timeout, console::progress);
+      devnet.fleet().awaitReadyUnaided(timeout, console::progress);
       return FleetReport.print(console, devnet.fleet());
     }
   }

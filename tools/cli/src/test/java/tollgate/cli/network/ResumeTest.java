@@ -79,6 +79,8 @@ class ResumeTest {
     restart();
     devnet.start(3);
     awaitWaiting();
+    assertThat(Call.of("devnet", "up", "--dir", dir, "--json").errorCode())
+        .isEqualTo("needs-resume");
     THREE.forEach(it -> assertThat(resume(it).exitCode()).isZero());
     devnet.up(_ -> {});
   }
