@@ -10,6 +10,9 @@
 - [Proving ordinary business programs](business-programs.md)
 - [Saying it in the bytes](saying-it-in-the-bytes.md)
 - [Where a piece of a pool may be](pieces-of-a-pool.md)
+- [Blunt rules for plain contracts](blunt-rules.md)
+- [The language of services](services-language.md)
+- [The proof of a service](services-proof.md)
 
 ## The machine
 
@@ -37,6 +40,8 @@
 - [Rules that switch on by themselves](switching-rules.md)
 - [Rules 5: gates in one machine](rules-5.md)
 - [A checksummed form for addresses](addresses.md)
+- [Reading a contract's terms](contract-terms.md)
+- [Running services](services-runtime.md)
 
 ## Consensus and the network
 
@@ -52,6 +57,8 @@
 - [Three hundred validators](scale.md)
 - [Short receipts](short-receipts.md)
 - [Verifying signatures](signatures.md)
+- [Links state the kinds of frame that they read](kinds-of-frames.md)
+- [When a restarted validator trusts its disk](trusting-a-disk.md)
 
 ## A validator
 
@@ -88,6 +95,9 @@
 - [Release 0.4.0 on real machines](real-machines.md)
 - [Two changes of 0.4.0 that seemed to gain nothing](two-doubted-changes.md)
 - [What the fixes of 0.5.0 cost](cost-of-0.5.0.md)
+- [Quick and steady tests](quick-tests.md)
+- [Services, as a newcomer writes them](services-first-users.md)
+- [Trying to rob services](services-robbery.md)
 
 ## Designs that have been replaced
 

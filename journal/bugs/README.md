@@ -11,28 +11,19 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice` | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [A bad index, key or size can fault every call before it takes the pot](fault-bars-the-way.md) | `prover/fault-bars-the-way` | [`OpenBugsTest.anIndexFromAnImportThatBarsTheWayToThePotIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.soMayAnIndexAKeyOrASize`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) and [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) pass |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | none | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
 | [Lying or silent leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [The state files of two runs, laid together, may be read as one state](mixed-state-logs.md) | none | [`DiskTest.aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | none | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
-| [A look-up with a timeout misses an entry that a long call has in hand, and can pay twice](short-timeout-pays-twice.md) | `final4/short-timeout-pays-twice` | [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) is expected to fail. [`GapsTest.aTimeoutShowsNothingIfACallMayKeepTheEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) passes |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
-| [A kept name that is made late is listed as empty if only an upgrade sends on it](state-misses-late-kept-name.md) | `web/state-misses-late-kept-name` | [`ContentsTest.soIsOneThatIsMadeAfterAReceive`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
-| [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark`, `break-prover5/try-skips-retire-or-credit` | [`OpenBugsTest.aMarkOnANameFromAnAnswerThatACallerCanHaveSkippedIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`MarksTest.norDoesWhatItTellsAnotherProgram`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) and [`MarksTest.aRightThatALaterCallCashesIsAPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) pass |
-| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`OpenBugsTest.aTotalOfTokensThatGoRoundAfterSomeTimeIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) is expected to fail. [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) passes |
-| [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts` | [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) and [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail, and so are [`GapsTest.norDoesAnElseWaitForStateThatAMatchByShapeMayDrop`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.norForStateThatGoesBackOnASignalWhichMayNotBeSent`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java). [`PassedCallsTest.soIsOneThatASecondLookUpHasInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`GapsTest.anElseWaitsOnlyForWhatIsSureToBeThere`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) and [`GapsTest.aJoinIsNoTurnForAnEmptyEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java) pass |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [A validator that hears its peers but is not heard goes on admitting](unheard-door-admits.md) | none | [`BoundsUnderFaultsTest.oneThatHearsButIsNotHeardAdmitsNothingAfterFiveSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [An earlier release's small archive is pruned if its first start has a wrong config](unmarked-archive-is-pruned.md) | none | [`RetentionMarkTest.anEarlierReleasesSmallArchiveOutlivesAWrongConfig`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java) |
-| [A slow copy of a running 0.4.0 validator goes unnoticed, and a folder made under a fast clock seems a copy](unmarked-folders-misjudged.md) | `break-saved7/fast-clock-upgrade-seems-copied` | [`DataFolderTest.evenIfItsLogWasCopiedSlowly`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) and [`DataFolderTest.anEarlierReleasesFolderThatWasMadeUnderAFastClockIsNoCopy`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) are expected to fail |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39 | [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java), for N38 |
 
@@ -44,8 +35,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | none | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
-| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
-| [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
 | [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [The tools of release 0.3.0 give wrong verdicts on later data](tools-of-0.3.0.md) | N19 | none: the fault is in released builds |
@@ -68,10 +58,12 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The command signed other arguments than were typed](arguments-not-as-typed.md) | `commands/date-as-subtraction`, `commands/commas-split-amounts`, `commands/repeats-dropped`, `commands/java-surrogate`, `clients/arguments-rewritten` | [`LiteralsTest`](../../calculus/prover/src/test/java/tollgate/prover/LiteralsTest.java), [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`OneValidatorsWordTest.halfASurrogatePairIsNotSigned`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
 | [A pool's map passed for its books, whatever it held](books-that-are-no-balances.md) | `contracts/dated-balances-lose-principal`, `break-prover/kept-rest-refunds-wrong-party` | [`SaversTest`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [`deploy` refused a built program that peeks at its state, though its source proved](built-peeker-refused.md) | none | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aBundlerPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A TypeScript stream of one busy purse fell behind without bound](busy-purse-outruns-typescript.md) | `exchange4/busy-purse-outruns-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
+| [A buyer voided a timer that collects](buyer-voids-a-collecting-timer.md) | `buyer-voids-a-collecting-timer` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [A stranger voids a proved contract with an ordinary value](caller-can-fault-missed.md) | `programs/escrow-voided-by-a-stranger`, `programs/caller-can-fault-missed`, `programs/long-text-voids-state`, `programs/sort-in-let-is-not-tested` | [`RewritesTest.noCallerVoidsAnEscrowThatProves`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Dismissing a censor gave the next leader more time](censor-stretches-timeouts.md) | F | [`BoundsUnderFaultsTest.aCensorBuysTheNextLeaderNoTime`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A change of committee could give two validators one peer address](change-repeats-an-address.md) | none | [`SharedAddressTest`](../../tools/cli/src/test/java/tollgate/cli/user/SharedAddressTest.java) |
@@ -86,7 +78,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Events to chosen addresses freeze the API of every validator that has a follower](colliding-topics.md) | `guards/colliding-topics-stall-api` | [`SubjectTest`](../../network/validator/src/test/java/tollgate/validator/history/SubjectTest.java) |
 | [A power cut brought back the mark of a copied folder](copied-returns-after-power-cut.md) | `record4/copied-returns-after-power-cut` | none: the suite cannot cut a real folder's power, so only the tester's script shows it |
-| [Two tests of copied folders could fail on a busy machine](copy-tests-need-a-quick-disk.md) | none | [`DataFolderTest.aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
+| [Two tests of copied folders could fail on a busy machine](copy-tests-need-a-quick-disk.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [`count` of an item depends on the order of `|`](count-beside-payment.md) | `break-programs/count-beside-payment-is-zero` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [`count` of a stack in a collection is taken too early](count-of-item-too-early.md) | `programs/count-of-collected-stack` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
 | [One crash as a recovery ends leaves the network halted](crash-at-end-of-recovery.md) | `upkeep/crash-at-end-of-recovery-halts` | [`HandoverCrashTest.aLostDiskThatCrashesAsARecoveryEndsVotesInTheNextEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
@@ -99,6 +91,8 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A validator that finds its history damaged says that a payment never ran](damaged-history-denies-receipts.md) | `operator/damaged-newest-history-is-hidden`, `core/damage-answers-pruned` | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [A start with no whole snapshot makes a whole vote log count as lost](damaged-state-counts-as-lost.md) | `operator/damaged-state-counts-as-lost` | [`StateOnDiskTest.oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A deadline beats a call that was accepted in time but needs over one slice to arrive](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`DeadlineTest.soDoesALongOneThatImportsTheContract`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) and the three after it |
+| [An escrow whose deadline was in seconds was returned at once](deadline-in-seconds.md) | `deadline-in-seconds` | [`TimeArgumentsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/TimeArgumentsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [Dear timers starved cheap ones](dear-timers-starve-cheap-ones.md) | `dear-timers-starve-cheap-ones` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [A declined direct debit still writes the "paid" state](declined-debit-erases-debt.md) | `break-programs/declined-debit-erases-debt`, `break-heap/declined-debit-still-erases-debt`, `break-heap/declined-debit-drops-earlier-payment` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [When a validator died, two fast clocks of four made time jump](denied-time-comes-back.md) | `core/two-fast-clocks-jump-time`, `break-core/slow-clocks-in-turn-stop-time` | [`ClockTest.norIsOneThatMoreThanMayBeFaultyHaveDeniedWhenOneOfThoseDies`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java), [`SlowClockTest.norDoTwoThatAreSlowInTurn`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [Adding two validators to a devnet, as documented, stops it for good](devnet-growth-stalls.md) | `record/devnet-growth-stalls` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
@@ -117,6 +111,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`host start` makes no archive of a successor that joins before the old one leaves](early-successor-prunes.md) | `ops5/early-successor-prunes` | [`FoundingCommandsTest.aSuccessorThatJoinsBeforeTheArchiveLeavesIsOneToo`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Eight more changes of committee made an archive's successor forget the leaver](eight-changes-forget-leaver.md) | `ops4/eight-changes-forget-leaver`, `break-saved4/marked-archive-forgets-leaver` | [`MovedValidatorsTest.anArchiveStillKnowsALeaverAfterManyChanges`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java), [`BackfillTest.oneThatLeftLongAgoIsAskedByAnArchiveUntilTheGapIsGivenUp`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Builds that run side by side can leave empty jars in Maven's cache](empty-jars-in-maven-cache.md) | none | none: it is a race inside Maven |
+| [A list of no items hid a huge type](empty-list-hides-a-huge-type.md) | `empty-list-hides-a-huge-type` | [`ServiceRulesTest.java`](../../calculus/kernel/src/test/java/tollgate/kernel/service/ServiceRulesTest.java) |
 | [A call to an upgradable contract holds its publisher's timers after it has ended](ended-call-holds-deadlines.md) | `break-machine3/ended-call-holds-deadlines` | [`DeadlineTest.aRunThatHasEndedHoldsNoneOfThatPublishersTimers`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [An entry's own values got no check for a fault that comes on every call](entries-lock-their-tokens.md) | `programs4/keyed-entry-locks`, `programs4/heavy-argument-voids-close` | [`LocksTest.anEntryIsStateWhicheverCallMadeIt`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.anArgumentIsWeighedInAContractToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`TotalsTest.aTestOfATextsBytesKeepsItsEntryPayable`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
@@ -128,6 +123,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A payment that ran, or could still run, was said never to have run](false-never-ran.md) | `clients/n21-false-expired`, `commands/x1-invalid-then-runs`, N21, X1 | [`HandoverTest.thoseWhoHaveLeftCannotCallAPaymentExpired`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`OneValidatorsWordTest.whatLaterRulesMayTakeIsNotInvalid`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's false pin bound a call to code that was not yet on the ledger](false-pin.md) | `commands/x13-false-pin`, X13 | [`OneValidatorsWordTest.aPinIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A fast clock's announcement of new rules outlived its validator](fast-clock-announces-for-long.md) | none | [`SwitchCertificateTest.aFastClocksAnnouncementCountsNoLongerThanAnyOther`](../../network/validator/src/test/java/tollgate/validator/rules/SwitchCertificateTest.java) |
+| [A bad index, key or size can fault every call before it takes the pot](fault-bars-the-way.md) | `prover/fault-bars-the-way` | [`LocksTest.anImportsAnswerMayBarTheWayToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.soMayAnIndexAKeyOrASize`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.norDoesALength`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A fault put an entry back behind the empty one, and a gift was paid again](fault-leaves-an-empty-entry.md) | `programs4/fault-leaves-empty-entry` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The witness's default run left out the rounds that failed, and some checks became looser after 0.3.0](fault-tests-loosened.md) | T1, T7, T8, T11 | [`LateDepositsTest`](../../tools/load/src/test/java/tollgate/load/audit/LateDepositsTest.java), [`AuditTest.anAcceptedRunFaultsForRoom`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java) |
 | [A caller faulted one activation of its call, and kept what the others had done](fault-undoes-half-a-call.md) | `programs4/buyer-voids-auto-release`, `programs4/paid-before-marked`, `break-prover4/imported-gift-paid-twice`, `break-prover4/tuple-voids-release` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aCallToAnImportWithTokensMayPay`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aPaymentIsAtStakeInsideATupleToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
@@ -170,6 +166,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`host start` drops an operator's settings, pins old ports, and reports a dead validator as started](host-start-settings.md) | `upkeep/host-start-discards-settings`, `operator/host-keeps-old-ports`, `operator/host-start-false-success`, `break-saved/host-start-drops-edited-listen` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`FoundingCommandsTest.aHostDoesNotTakeAnotherProcessAtItsPortForItsValidator`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [`host stop` lists validators as stopped while they run](host-stop-says-stopped.md) | `ops6/host-stop-says-stopped` | [`FoundingCommandsTest.aHostFindsItsValidatorWhateverBecameOfItsLogs`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), and `aHostDoesNotStopAnotherKeysValidatorThatHasItsDataFolder` beside it |
 | [A validator whose disk hangs says that it is ready, and does not vote](hung-disk-says-ready.md) | `operator/hung-disk-says-ready` | [`StateOnDiskTest.oneWhoseDiskHangsIsNotReadyUntilItAnswers`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
+| [A stranger's bid spent the seller's coins](import-speaks-for-deployer.md) | `inputs/import-speaks-for-deployer` | [`DeputiesTest.aSendThatStrangersSetOffDoesNotSpeakForTheDeployer`](../../calculus/prover/src/test/java/tollgate/prover/DeputiesTest.java) |
 | [A Java follower that caught up kept every page, and ran out of heap](java-catch-up-fills-heap.md) | `exchange4/java-catch-up-fills-heap` | [`HistoryTest.aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [In a private join, `caller()` is whoever called first](join-names-earlier-caller.md) | `programs/join-names-an-earlier-caller` | [`RewritesTest.whoeverCalledIsTheCallerAtTheEndOfAnyChain`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [With pruned history and one member down, new validators never become ready](joiners-never-ready.md) | `operator/joiners-never-ready` | [`DenialsTest`](../../network/validator/src/test/java/tollgate/validator/history/DenialsTest.java) |
@@ -218,7 +215,9 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
 | [A join of lists of many deployments' names runs a validator out of heap](many-owners-fill-heap.md) | none | [`HeavyTermsTest.noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
+| [A number that did not fit undid a timer or a service's end](misfit-undoes-a-timer.md) | none | [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and two stories in the compiler's `sources.txt` |
 | [A validator that misses a handover hangs unless it can reach its peers' APIs](missed-handover-needs-api.md) | N54 | [`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
+| [The state files of two runs, laid together, may be read as one state](mixed-state-logs.md) | none | [`DiskTest.aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [After any handover, edited addresses in the network file are ignored in silence](move-ignored-after-handover.md) | `operator/move-ignored-after-handover` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Rotating the key of an archive that has moved loses all old history](moved-archive-strands-history.md) | `operator/moved-archive-strands-history` | [`MovedValidatorsTest.aLeaverIsStillFoundWhereAnEditHadMovedIt`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
 | [A validator that missed the change which moved it cannot start](moved-away-cannot-start.md) | `operator/moved-away-cannot-start` | [`MovedValidatorsTest.oneThatMissedTheChangeWhichMovedItListensAtItsNewAddresses`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
@@ -244,6 +243,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A stranger who waited on an open name faulted every body that used it](open-name-squatter.md) | `contracts/open-name-squatter-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Empty programs that declare a few open names hold up everyone who declares one](open-names-queue-stalls.md) | `break-heap/open-names-queue-stalls` | [`MergeLoadsTest`](../../ledger/state/src/test/java/tollgate/state/MergeLoadsTest.java) |
 | [A fifth of the open runs that are allowed fill the heap](open-runs-fill-heap.md) | `ledger/open-runs-fill-heap` | [`OpenRunsTest`](../../calculus/machine/src/test/java/tollgate/machine/state/OpenRunsTest.java), for the deposits. The receipts have only the find's script |
+| [The clients failed in ordinary set-ups](ordinary-set-ups.md) | `url-password-not-sent`, `replace-drops-owner`, `node-timer-overflow`, `underscore-host`, `first-address-only`, `expired-certificate-unsaid`, `start-cache-machine-code`, `proxy-holds-events`, `proxy-breaks-names` | [`EndpointTest.java`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`TextFileTest.java`](../../network/schema/src/test/java/tollgate/schema/TextFileTest.java), [`AddressComplaintsTest.java`](../../network/node/src/test/java/tollgate/node/config/AddressComplaintsTest.java), [`ApiExceptionTest.java`](../../clients/java/src/test/java/tollgate/client/ApiExceptionTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A stranger's loop with its own row in hand kept another's deadline open](other-row-holds-deadline.md) | `break-machine4/other-row-holds-deadline` | [`PassedCallsTest.norIfItHasAnotherRowOfThatNameInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [A stranger passes `caller() == deployer()` through a send on the program's own name](own-name-speaks-for-deployer.md) | `programs/own-published-name-speaks-for-deployer` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anUpgradeDoesNotCallItsOwnProgramAsTheDeployerForAStranger`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A change that was proposed from a file with its own routes halted every validator](own-route-halts-all.md) | `ops4/own-route-halts-all`, `ops4/recover-says-propose-again` | [`RunbooksTest.aChangeIsNotProposedWithTheProposersOwnRouteToAValidator`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
@@ -277,16 +277,20 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
-| [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`DataFolderTest.aCopyOfAnEarlierReleasesFolderIsKnownByItsLogs`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [The runbook called an archive's backup useless, and left out the certificate of an https address](runbook-omits-steps.md) | `ops4/archive-backup-is-of-use`, `ops4/https-card-serves-plain` | none: the faults were in the text. The tester's controls are the steps that it now gives |
 | [A running total that gained a time or a pot's count on each call overflowed, and locked the pot](running-total-overflows.md) | `break-prover3/sums-of-products` | [`TotalsTest.noTotalLocksItsPot`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java), [`LocksTest.aRunningTotalAddsOnlyWhatIsNewOrIsTested`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
+| [A sealed auction that closed before its reveal took a tenth of every bid](sealed-no-reveal-window.md) | `inputs/sealed-no-reveal-window` | [`SealedAuctionTest.anAuctionWithNoTimeToOpenABidTakesNone`](../../tools/load/src/test/java/tollgate/load/examples/SealedAuctionTest.java) |
 | [After a restore, sealing one history file replaces another](sealing-overwrites-a-volume.md) | `ops6/sealing-overwrites-a-volume` | [`ShelfTest.theFilesOfTwoRunsThatAreLaidTogetherLoseNoHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
 | [A send is left out for its toll, and the rest of the deal goes on](send-left-out.md) | `programs/known-N14-N65-send-left-out`, N14, N65 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [A chain of services overflowed the stack](services-overflow-the-stack.md) | `services-overflow-the-stack` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [`genesis` reads `1000,000` as 1,000 tokens, against `--decimal-mark .`](sheet-ignores-decimal-mark.md) | `operator/sheet-ignores-decimal-mark` | [`BalanceSheetTest.aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused`](../../network/node/src/test/java/tollgate/node/genesis/BalanceSheetTest.java) |
 | [A third of the validators' keys could forge the receipt that clients took by default](short-receipt-by-default.md) | N11, N12 | [`OneValidatorsWordTest.theFullFormIsTheDefault`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
+| [A look-up with a timeout misses an entry that a long call has in hand, and can pay twice](short-timeout-pays-twice.md) | `final4/short-timeout-pays-twice` | [`GapsTest.aTimeoutShowsNothingIfACallMayKeepTheEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`PassedCallsTest.noNewContractHasThoseFlaws`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [`sign` showed different payments alike, vouched for false signatures, and lost true ones](sign-misleads.md) | `clients/sign-hides`, `commands/sign-unchecked`, `commands/sign-race` | [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [`sign` says `expired` of a payment that ran](sign-says-expired-of-paid.md) | `clients6/sign-says-expired-of-paid` | [`OfflineCommandsTest.whatHasExpiredIsShownButNotSigned`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
 | [A wiped validator pays a round trip for each 440 KiB of old receipts](slow-backfill.md) | N26 | [`BackfillTest.aLongGapTakesFewerRoundTripsThanAQuarterOfItsBatches`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
@@ -304,19 +308,23 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [With a small history budget, a validator fetches and prunes one height without end](small-budget-never-ready.md) | `upkeep/small-budget-never-ready` | [`BackfillTest.aHeightThatIsPrunedAsSoonAsItIsFetchedIsNotFetchedAgain`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Sound programs that 0.4.0 proved were refused, with advice that did not work](sound-programs-refused.md) | `contracts/sound-programs-refused` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A URL in the source makes an escrow pay a stranger](source-text-decides-caller.md) | `programs/url-in-source-pays-stranger`, N9 | [`SourceTest.aUrlInTheSourceChangesNothing`](../../calculus/machine/src/test/java/tollgate/machine/SourceTest.java), [`RightPartyTest.noProgramStartsWhoseMeaningRestsOnItsSource`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [A sponsor paid a user's bond](sponsor-pays-bond.md) | `sponsor-pays-bond` | [`SponsoringTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A squatter on an open name still voided a close, by a toll that has no value](squatters-toll-voids-close.md) | `break-machine/squatters-toll-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [The prover missed places where a fault loses something](stakes-missed.md) | `contracts/close-in-a-contract-voided`, `contracts/item-payment-half-commits`, `contracts/private-join-bounces-entry`, `contracts/empty-entry-hides-custody`, `contracts/poisoned-state-locks-pot`, `break-prover/second-key-hides-custody`, `break-prover/full-log-locks-pot` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A validator that lacks the newest heights answers as if nothing were missing](stale-answers-pass-for-whole.md) | `operator/left-validator-hides-history`, `core/stale-page-skips-receipts`, `clients/history-hole-on-stale`, `clients/receipt-denied-by-cut-off`, `clients/events-replays-from-stale` | [`WholeHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`ApiTest.aStaleValidatorDoesNotSayWhatHeightIsNow`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [A validator that restarts across a handover says that it has caught up while it replays](stale-before-caught-up.md) | `record4/stale-before-caught-up` | [`ChangingCommitteeTest.oneThatRestartsAsItsEpochEndsHasNotCaughtUpWhileItReplays`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A channel that holds messages is listed as empty](state-channel-empty.md) | `commands/state-channel-empty`, `clients/state-channel-late-name` | [`ContentsTest`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [A large state uses up the process's file descriptors](state-log-uses-up-descriptors.md) | none; a lead from reading | [`StateLogTest`](../../network/validator/src/test/java/tollgate/validator/snapshot/StateLogTest.java) |
+| [A kept name that is made late is listed as empty if only an upgrade sends on it](state-misses-late-kept-name.md) | `web/state-misses-late-kept-name` | [`ContentsTest.soIsOneThatIsMadeAfterAReceive`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [A kept name is listed as empty if only an upgrade sends on it](state-misses-upgrades-channel.md) | `clients6/state-misses-upgrades-channel` | [`ContentsTest.aKeptNameIsKnownThoughOnlyAnUpgradeSendsOnIt`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [`devnet down` and `host stop` can return while the data folder is still locked](stop-returns-too-soon.md) | none; a test that failed once | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A follower's cursor jumps over the receipts just under a damaged file](stranded-heights-skipped.md) | `core/damaged-file-stream-skips-receipts` | [`ShelfTest.heightsWhoseCertificateLiesInAGapArePartOfIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
+| [A stranger kept the heir waiting](stranger-keeps-the-heir-waiting.md) | `stranger-keeps-the-heir-waiting` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [Strangers make an accepted run fault as `no-room`](strangers-cause-no-room.md) | `ledger/N1-strangers-cause-no-room`, N1 | [`CreditTest.howeverManyRunsWaitForRoomNoneFaultsAndOthersAreServed`](../../ledger/state/src/test/java/tollgate/state/CreditTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [A stranger's code that a call wakes can make that call wait for room](strangers-code-stops-a-run.md) | E | [`HeldUpTest.aStrangersCodeThatACallWakesDoesNotStopIt`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItUseUpTheDepositFirstOrGetLost`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`RationedHistoriesTest.soItIsWhileStrangersListenAndTheirCodeAllRuns`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [The switch to rules 5 locks a purse that is bound to some built programs](switch-locks-bound-purse.md) | `machine/bound-purse-locked` | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) |
+| [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
@@ -327,19 +335,25 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [TLS buffers lie outside the API's limits, and use up direct memory](tls-buffers.md) | `guards/tls-slow-readers-exhaust-direct-memory`, N48 | [`ReservationTest.halfSentTlsRecordsCountAndADroppedConnectionClosesAtOnce`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
 | [A deployment was sent although its tolls could not be tried](tolls-untried-in-silence.md) | none | [`SignedAsShownTest.aDeploymentWhoseTollsCannotBeTriedIsNotSent`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [A program that a later checker accepts would split a network that still runs rules 4](too-new-program-splits-rules-4.md) | C | [`OtherRulesTest.soItIsUnderLaterRulesThatKnowOnlyTheOlderVersion`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
+| [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark`, `break-prover5/try-skips-retire-or-credit` | [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`MarksTest.norDoesWhatItTellsAnotherProgram`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) |
 | [A TypeScript backend that follows thousands of idle purses stops paying](ts-followers-starve-backend.md) | `break-clients/ts-followers-starve-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "idle followers make few requests" and the two after it; [`HistoryTest.followersShareWhatAValidatorSaysOfItself`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`FloodTest.aCrowdThatAsksForTheStatusHoldsUpNoProbe`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [For a purse `#P`, TypeScript spends the caller's main purse](ts-spends-main-purse.md) | `clients6/ts-spends-main-purse` | [`network.test.ts`](../../clients/typescript/test/network.test.ts), "a program's own purse is the payer's that is bound to it, as for the command" |
+| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A key that runs in two places goes on voting](twins-go-on-voting.md) | N51 | [`RecoveryTest.aTwinStopsVotingUntilTheOtherHasGone`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`HostileTest.aTwinIsKnownByItsVoteInACertificate`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [No whole run of the tests had been made on 2 cores](two-cores-untested.md) | N69 | `taskset -c 0,1 .ci/run` |
 | [Two direct debits beside state were refused](two-debits-refused.md) | `money/two-debits-refused` | [`BusinessTest`, "so do a price and a fee"](../../tools/cli/src/test/resources/business.txt) |
+| [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts` | [`GapsTest.norDoesAnElseWaitForStateThatAMatchByShapeMayDrop`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`GapsTest.norForStateThatGoesBackOnASignalWhichMayNotBeSent`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`GapsTest.aTurnIsOneMessage`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`PassedCallsTest.noNewContractHasThoseFlaws`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [Two payers' stacks in one join pass for one party's](two-payers-are-a-pool.md) | `break-heap/join-of-two-payers-is-no-pool` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [TypeScript gave up honest pages while it verified them](typescript-gives-up-pages.md) | `break-clients/full-page-never-verifies`, `break-clients/busy-follower-skips-archive` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's large answers could fill a TypeScript process](typescript-holds-large-answers.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "only a few of one validator's large answers are held at a time" |
 | [Validators that had just come back kept a dead leader, or unseated a sound one](unfit-keeps-a-dead-leader.md) | none | [`HealingTest.thoseWhoHaveJustRestartedHelpToReplaceADeadLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), [`HealingTest.oneThatIsCutOffObjectsToNoLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
+| [An earlier release's small archive is pruned if its first start has a wrong config](unmarked-archive-is-pruned.md) | none | [`RetentionMarkTest.anEarlierReleasesSmallArchiveOutlivesAWrongConfig`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java) |
+| [A slow copy of a running 0.4.0 validator goes unnoticed, and a folder made under a fast clock seems a copy](unmarked-folders-misjudged.md) | `break-saved7/fast-clock-upgrade-seems-copied` | [`DataFolderTest.anEarlierReleasesFolderIsNeitherCalledACopyNorKnownToBeNone`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`RunbooksTest.aFolderFromBeforeTheMarksIsNoSurvivorUntilItsOperatorVouchesForIt`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Some nodes of a program cost no ticks, or far too few, so one run makes everyone wait](unmetered-nodes.md) | `proofs/empty-new-is-free`, `proofs/overweight-quote-undercharged` | [`TicksTest`](../../calculus/machine/src/test/java/tollgate/machine/TicksTest.java) |
 | [A left archive that restarted on an empty folder made its successor say ready](unmounted-leaver-denies.md) | `ops4/unmounted-leaver-denies` | [`ChangingCommitteeTest.norDoesOneThatStartsOnAnEmptyFolder`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [While all reads of history failed, its files piled up without end](unread-files-pile-up.md) | none | [`DamagedHistoryTest.aDiskThatGoesOnFailingReadsHaltsItsValidatorAndLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [An upgrade whose imports named no source let a stranger pass as the deployer](upgrade-calls-as-deployer.md) | `contracts/upgrade-calls-first-version-as-deployer`, `break-prover/built-upgrade-speaks-as-deployer` | [`MeaningTest.anImportIsTheFirstVersionsUnlessItsSourceIsAnother`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.andUnlessItIsPinnedToAnotherDeployment`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [An upgrade with one more field silenced its contract](upgrade-changes-arity.md) | `inputs/upgrade-changes-arity` | [`HandoversTest.anUpgradeThatWouldLeaveCallsUnansweredIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/HandoversTest.java) |
 | [An upgrade's own tokens could be locked for good](upgrade-locks-its-own-state.md) | `checker/upgrade-locks-own-state` | [`MeaningTest.anUpgradeMayLockOnlyWhatTheNextOneGets`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [After an upgrade, one bad call empties the contract](upgrade-loses-the-pot.md) | `programs/upgrade-loses-the-pot` | [`RightPartyTest.aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`MeaningTest.anUpgradeIsCheckedForFaultsWithTheSortsOfTheFirstVersion`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [After an upgrade, calls to two contracts of one program cut into each other](upgrade-splits-calls.md) | `programs4/upgrade-splits-calls` | [`PassedCallsTest.anUpgradeToTheSameBodyKeepsShortCallsWhole`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.anEntryIsMissingOnlyOnce`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
@@ -353,7 +367,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |
 | [Tests of the TypeScript client and the explorer took it that no validator lags](web-tests-read-too-soon.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run from ending" |
 | [One liar's answers to polls stopped a Java client's payments](wide-answers-stop-java.md) | `exchange4/wide-answers-stop-java` | [`ReadTest.whatOneValidatorsAnswerTakesHoldsUpNoOther`](../../clients/java/src/test/java/tollgate/client/ReadTest.java), and the two after it |
-| [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index`, `break-prover7/negative-index-from-a-map` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.aFlagThatACallBringsOnOneWayRoundALoopIsNoPhase`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
+| [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index`, `break-prover7/negative-index-from-a-map` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A wiped folder that restarts before its first vote can be taken for a copy](wiped-folder-seems-copied.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
 | [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |

@@ -1,5 +1,10 @@
 # A number that did not fit undid a timer or a service's end
 
+- Ids: none
+- Status: fixed, but for numbers past 256 bits
+- Found by: a model developer
+- Test: [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and two stories in the compiler's `sources.txt`
+
 **Seen.** `on end { deposit(pot, owner); c -= 1 }` proved. With `c` at 0 it aborted, and the pot went back to its payer. A caller could force the same on `total += x` by choosing `x`.
 
 **Cause.** The compiler refuses what can abort there, but left out numbers, since all arithmetic has the type `Wide` and every stored result would have been refused.
@@ -17,5 +22,3 @@ The error names three ways out: a `Wide`, `min` or `max`, and the new `toNat(n) 
 None of those was built. Of ten contracts that were written before the rule, it refuses two, which then needed a `Wide` in three places: see [the tally](../services-first-users.md).
 
 **Open.** Arithmetic past 256 bits still aborts there. That takes a caller's `Wide`, or a product of five 64-bit numbers.
-
-**Tests.** Two stories in the compiler's `sources.txt`, and `RangeTest`.
