@@ -98,6 +98,7 @@
 - [Quick and steady tests](quick-tests.md)
 - [Services, as a newcomer writes them](services-first-users.md)
 - [Trying to rob services](services-robbery.md)
+- [Trying the fixes of 0.6.0](trying-the-fixes-of-0.6.0.md)
 
 ## Designs that have been replaced
 
