@@ -31,6 +31,8 @@ The third rule was missed at first, and the compiler's own advice led into the t
 - **Columns have names**, with `type` and `const`. Names are not in the terms. An import gets them from its file, or from the source attached to the deployed service where the types agree.
 - **Methods stand in any order.** Each is compiled when first called, which gives the order that the checker needs.
 - **A method may be named `deposit` or `refund`.** Its arguments tell it from the function, or the call is refused.
+- **A stack pays for a timer by `tick() at t from fuel`**, since in `{% tick() at t %}[fuel]` the `%` reads as a remainder. Such a timer may run a later method, so a second pass fills in its index.
+  It fails once the service has ended: timers due by the end come first, so `at min(next, endsAt())` would repeat until the stack was empty.
 - **Strings have escapes.** Plain Rholang keeps a backslash as it is written.
 - **Arithmetic past 256 bits is allowed to abort a timer.** The design refuses whatever can fail there, which would refuse every sum. [All other misfits are refused](bugs/misfit-undoes-a-timer.md).
 - **A file that parses as plain Rholang is plain.** So no word is newly reserved, and old sources keep their bytes.

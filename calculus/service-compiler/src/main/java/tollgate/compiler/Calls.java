@@ -112,44 +112,7 @@ final class Calls {
         method.result());
   }
 
-  Value timer(Node.Timer timer, Fallback fallback) {
-    Node.Call call = timer.call();
-    Declaration.Method declared = body.globals.methods.declared.get(call.name());
-    if (declared == null || call.receiver() != null || call.speaker() != null) {
-      throw body.errors.unknown(
-          call.at(),
-          "method of this service called",
-          call.name(),
-          "A timer runs one of those: put this in a `private method`.");
-    }
-    Methods.Compiled method = body.globals.methods.get(declared, call.at());
-    String where = "the timer of line " + timer.at().line();
-    if (body.globals.methods.timed.add(call.name())) {
-      method.effects().refuseCallers(body.errors, where, "Pass the address as an argument.");
-    }
-    if (!timer.mayAbort() && body.globals.methods.timedWithoutTry.add(call.name())) {
-      method
-          .effects()
-          .refuseAborts(
-              body.errors, where, " To let it abort, write `try " + call.name() + "(...) at ...`.");
-    }
-    body.effects.change(timer, "setting a timer");
-
-    List<Term> arguments = arguments(call, method.type());
-    Term time =
-        body.globals.hasEnd
-            ? body.expressions.matching(timer.time(), SourceType.INT).term()
-            : body.expect(timer.time(), SourceType.INT);
-    Fallback.Operation operation =
-        otherwise ->
-            new Term.Schedule(Terms.at(timer), method.index(), arguments, time, null, otherwise);
-    return body.globals.hasEnd
-        ? fallback.optional(
-            timer, "a timer that is past the latest end", SourceType.UNIT, operation)
-        : Value.statement(operation.with(null));
-  }
-
-  private List<Term> arguments(Node.Call call, MethodType method) {
+  List<Term> arguments(Node.Call call, MethodType method) {
     int count = method.parameters().size();
     if (call.arguments().size() != count) {
       throw wrongCount(call, method.toString());

@@ -62,7 +62,7 @@ final class Expressions {
       case Node.Binary it -> new Operators(body).binary(it, fallback);
       case Node.Index it -> new Operators(body).index(it, fallback);
       case Node.Call it -> body.calls.call(it, fallback);
-      case Node.Timer it -> body.calls.timer(it, fallback);
+      case Node.Timer it -> new Timers(body).compile(it, fallback);
       default -> value(node, null);
     };
   }

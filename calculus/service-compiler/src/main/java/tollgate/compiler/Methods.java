@@ -1,12 +1,14 @@
 package tollgate.compiler;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Routine;
@@ -16,6 +18,7 @@ import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Declaration;
+import tollgate.syntax.service.Node;
 import tollgate.syntax.service.Node.Name;
 import tollgate.syntax.service.TypeName;
 
@@ -23,17 +26,23 @@ import tollgate.syntax.service.TypeName;
 final class Methods {
   record Compiled(int index, MethodType type, Routine routine, Effects effects) {}
 
+  /** All of a method but its body. What has errors is left out. */
+  private record Head(
+      boolean isView,
+      Map<Name, SourceType> parameters,
+      @Nullable SourceType result,
+      Optional<MethodType> type) {}
+
   final Map<String, Declaration.Method> declared = new LinkedHashMap<>();
   final Map<String, Compiled> compiled = new LinkedHashMap<>();
 
-  /** Those whose effects have been held to the rules of timers. */
-  final Set<String> timed = new HashSet<>();
-
-  final Set<String> timedWithoutTry = new HashSet<>();
+  final List<Node.Timer> timers = new ArrayList<>();
 
   private final Globals globals;
   private final Set<String> begun = new HashSet<>();
   private final List<String> open = new ArrayList<>();
+  private final Map<String, Head> heads = new HashMap<>();
+  private List<String> order = List.of();
 
   Methods(Globals globals) {
     this.globals = globals;
@@ -47,8 +56,48 @@ final class Methods {
     }
   }
 
+  /** A timer that a stack pays for may run a later method, whose index a first pass finds. */
   void compileAll() {
+    compileEach();
+    order = List.copyOf(compiled.keySet());
+    if (globals.errors.rejections() == 0 && timers.stream().anyMatch(it -> it.fuel() != null)) {
+      compiled.clear();
+      begun.clear();
+      compileEach();
+    }
+  }
+
+  private void compileEach() {
     declared.values().forEach(it -> globals.errors.passes(() -> get(it, it.name().at())));
+  }
+
+  /** Of no use in the first pass. */
+  int indexToBe(String name) {
+    return order.indexOf(name);
+  }
+
+  /** Holds each method that a timer runs to the rules of timers, once. */
+  void checkTimers() {
+    Set<String> timed = new HashSet<>();
+    Set<String> timedWithoutTry = new HashSet<>();
+    for (Node.Timer timer : timers) {
+      String name = timer.call().name();
+      String where = "the timer of line " + timer.at().line();
+      Compiled method = compiled.get(name);
+      if (method != null && timed.add(name)) {
+        method.effects().refuseCallers(globals.errors, where, "Pass the address as an argument.");
+      }
+      if (method != null && !timer.mayAbort() && timedWithoutTry.add(name)) {
+        method
+            .effects()
+            .refuseAborts(
+                globals.errors, where, " To let it abort, write `try " + name + "(...) at ...`.");
+      }
+    }
+  }
+
+  MethodType typeOf(Declaration.Method method) {
+    return headOf(method).type().orElseThrow(Rejected::silently);
   }
 
   boolean isBeingCompiled(String name) {
@@ -61,11 +110,11 @@ final class Methods {
       throw Rejected.of(
           "unbounded",
           usedAt,
-          "a method cannot call itself or set its own timer: "
+          "a method cannot call itself or pay for its own timer: "
               + String.join(" -> ", open.subList(open.indexOf(name), open.size()))
               + " -> "
               + name,
-          "Loop with `each`, or let each call work out from `now()` what has become due.");
+          "Loop with `each`. Pay for a timer from a stack: `tick() at time from fuel else return`.");
     }
     if (begun.add(name)) {
       open.add(name);
@@ -76,6 +125,35 @@ final class Methods {
   }
 
   private void compile(Declaration.Method method) {
+    Diagnostics errors = globals.errors;
+    Head head = headOf(method);
+    Body body = new Body(globals, head.result(), 0);
+    Term term = body.statements.routine(head.parameters(), method.body());
+    if (head.isView()) {
+      body.effects.refuseChanges(errors);
+      body.effects.refuseCallers(
+          errors,
+          "a view",
+          "Take the address as a parameter, or declare this a `method` or a `private method`.");
+    }
+    MethodType type = typeOf(method);
+    if (head.isView()
+        && (type.result().has(Kind.STACK)
+            || type.parameters().stream().anyMatch(it -> it.is(Kind.STACK)))) {
+      throw Rejected.stack(
+          method.name().at(),
+          "a view takes and gives no stack",
+          "Use a `Nat`, from `count(stack)`.");
+    }
+    Routine routine = new Routine(Terms.at(method.name()), type.signature(), 0, term);
+    compiled.put(type.name(), new Compiled(compiled.size(), type, routine, body.effects));
+  }
+
+  private Head headOf(Declaration.Method method) {
+    return heads.computeIfAbsent(method.name().text(), _ -> read(method));
+  }
+
+  private Head read(Declaration.Method method) {
     Diagnostics errors = globals.errors;
     boolean isView =
         method.kind() == Declaration.Kind.VIEW || method.kind() == Declaration.Kind.PRIVATE_VIEW;
@@ -94,36 +172,14 @@ final class Methods {
         written == null
             ? SourceType.UNIT
             : errors.attempt(() -> globals.types.resolve(written)).orElse(null);
-    Body body = new Body(globals, result, 0);
-    Term term = body.statements.routine(parameters, method.body());
-    if (isView) {
-      body.effects.refuseChanges(errors);
-      body.effects.refuseCallers(
-          errors,
-          "a view",
-          "Take the address as a parameter, or declare this a `method` or a `private method`.");
-    }
     if (result == null || parameters.size() < method.parameters().size()) {
-      throw Rejected.silently();
-    }
-    if (isView
-        && (result.has(Kind.STACK)
-            || parameters.values().stream().anyMatch(it -> it.is(Kind.STACK)))) {
-      throw Rejected.stack(
-          method.name().at(),
-          "a view takes and gives no stack",
-          "Use a `Nat`, from `count(stack)`.");
+      return new Head(isView, parameters, result, Optional.empty());
     }
     List<Field> fields = new ArrayList<>();
     parameters.forEach((name, type) -> fields.add(new Field(name.text(), type.erased())));
     Signature signature =
         new Signature(method.name().text(), isPublic, isView, fields, result.erased(), Cost.ZERO);
-    compiled.put(
-        signature.name(),
-        new Compiled(
-            compiled.size(),
-            new MethodType(signature, List.copyOf(parameters.values()), result),
-            new Routine(Terms.at(method.name()), signature, 0, term),
-            body.effects));
+    MethodType type = new MethodType(signature, List.copyOf(parameters.values()), result);
+    return new Head(isView, parameters, result, Optional.of(type));
   }
 }

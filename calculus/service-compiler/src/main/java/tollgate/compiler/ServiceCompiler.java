@@ -111,6 +111,7 @@ public final class ServiceCompiler {
     Service.Ending ending = lifecycle.ending(service).orElse(null);
     Routine start = lifecycle.start(service);
     lifecycle.requireWayOut();
+    globals.methods.checkTimers();
     return direct(
         new Service(
             List.of(),

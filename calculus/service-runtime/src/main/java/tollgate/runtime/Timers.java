@@ -29,6 +29,9 @@ record Timers(Transaction transaction, Scope scope) {
     Hash payer = transaction.payer;
     if (fuel == null) {
       transaction.setAside(held.steps(), held.room(), service.id());
+    } else if (transaction.cut.timeMs >= service.endMs()) {
+      // Timers due by the end come before it, so one that set itself again would hold it off.
+      return "no stack pays for a timer once the service has ended";
     } else {
       long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(held.room());
       if (!fuel.asset().equals(Stack.TOKEN) || fuel.count() < tokens) {

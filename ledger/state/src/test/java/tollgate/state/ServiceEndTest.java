@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -73,6 +74,35 @@ class ServiceEndTest {
     assertThat(events()).containsExactly("1", "2", "\"end\"");
     assertThat(exchange.money(0)).isEqualTo(MONEY + 3);
     assertThat(exchange.money(2)).isEqualTo(MONEY);
+    assertNothingIsLeft();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 3", "1000, 4"})
+  void aTimerSetsItselfAgainUntilItsStackRunsOutOrItsServiceEnds(int fuel, int turns) {
+    String members =
+        """
+        {
+          cell fuel: Stack
+          method start(pay: Stack) { fuel = pay; arm(1) }
+          private method arm(n: Wide) {
+            tick(n) at min(1200000 + n * 200000, endsAt()) from fuel else emit("stop")
+          }
+          private method tick(n: Wide) { say(n); arm(n + 1) }
+          private method say(n: Wide) { emit(n) }
+        }
+        """;
+    Published clock = story.deploy("clock", ENDS + members);
+    story.call(1, "clock.start(draw(wallet, %d))".formatted(fuel), clock);
+    exchange.runOut();
+
+    assertThat(events()).hasSize(turns + 1).endsWith("" + turns, "\"stop\"");
+    long later =
+        exchange.receipts.stream()
+            .filter(it -> !it.effects().events().isEmpty())
+            .mapToLong(Receipt::reductions)
+            .sum();
+    assertThat(exchange.money(1)).isEqualTo(MONEY - later);
     assertNothingIsLeft();
   }
 

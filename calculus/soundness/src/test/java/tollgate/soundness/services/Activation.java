@@ -336,6 +336,7 @@ final class Activation {
     long price = Model.tokens(Prices.timer(method.signature()));
     if (!Values.fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
+        || (timer.fuel() != null && model.timeMs >= frame.party().endMs)
         || (timer.fuel() != null && ((Coins) eval(timer.fuel())).count() < price)) {
       return Failure.FAILED;
     }

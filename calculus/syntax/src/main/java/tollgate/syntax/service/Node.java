@@ -69,8 +69,9 @@ public sealed interface Node {
 
   record Return(Position at, @Nullable Node value) implements Node {}
 
-  /** {@code call at time}, which may abort if {@code try} comes before it. */
-  record Timer(Position at, Call call, Node time, boolean mayAbort) implements Node {}
+  /** {@code call at time from fuel}, which may abort if {@code try} comes before it. */
+  record Timer(Position at, Call call, Node time, @Nullable Node fuel, boolean mayAbort)
+      implements Node {}
 
   /** Text that did not parse. Its error has been reported. */
   record Broken(Position at) implements Node {}

@@ -92,12 +92,14 @@ final class StatementParser {
     } else if (first.is("{") && cursor.peek(1).is("%")) {
       throw new SyntaxException(
           first.at(),
-          "a timer that pays for itself from a stack is not available; set each timer from a method");
+          "to pay for a timer from a stack, write `tick() at time from fuel else return`");
     }
     boolean mayAbort = cursor.accept("try");
     Node value = values.expression();
     if (value instanceof Node.Call call && !cursor.startsLine() && cursor.acceptWord("at")) {
-      return values.withFallback(new Node.Timer(first.at(), call, values.operand(), mayAbort));
+      Node time = values.operand();
+      Node fuel = !cursor.startsLine() && cursor.acceptWord("from") ? values.operand() : null;
+      return values.withFallback(new Node.Timer(first.at(), call, time, fuel, mayAbort));
     }
     if (mayAbort) {
       throw new SyntaxException(

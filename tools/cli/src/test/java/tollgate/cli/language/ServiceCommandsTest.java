@@ -45,6 +45,22 @@ class ServiceCommandsTest {
   }
 
   @Test
+  void proveShowsWhoseEstateIsSpokenFor() throws IOException {
+    String source =
+        """
+        param id: Bytes<32>
+        purse wallet
+        import service lot = "lot/7" from "auction.rho"
+        atomic as estate(id, 5, wallet) { lot.close(); lot.close() as estate(sha256(id), 5, wallet) }
+        """;
+    Files.copy(EXAMPLES.resolve("auction.rho"), folder.resolve("auction.rho"));
+    assertThat(Call.of("prove", file(source)).out())
+        .contains(
+            "the estate that service id left to wallet, to lot.close",
+            "the estate that any service left to wallet, to lot.close");
+  }
+
+  @Test
   void anImportsOwnImportsAreBesideItAndItsFaultNamesIt() throws IOException {
     Path board = EXAMPLES.resolve("load-board.rho");
     Path source =
