@@ -12,6 +12,11 @@ final class Edwards {
 
   private Edwards() {}
 
+  /** The base point's encoding. */
+  static byte[] base() {
+    return toBytes(fraction(4, 5));
+  }
+
   static BigInteger fraction(int numerator, int denominator) {
     return BigInteger.valueOf(denominator)
         .modInverse(P)

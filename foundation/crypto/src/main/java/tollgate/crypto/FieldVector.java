@@ -33,7 +33,13 @@ final class FieldVector {
   /** Multiplying by this changes nothing, since 2^255 is 19. */
   private static final double WRAP = 19 * 0x1p-255;
 
+  static final FieldVector ZERO = of(BigInteger.ZERO);
+  static final FieldVector ONE = of(BigInteger.ONE);
+
   private final double[] limbs = new double[LIMBS * LANES];
+
+  /** Scratch space, so an element that threads share may be an operand and nothing else. */
+  private final long[] digits = new long[LIMBS];
 
   /** The same number, from 0 to 2^255 - 1, in every lane. */
   static FieldVector of(BigInteger value) {
@@ -55,32 +61,30 @@ final class FieldVector {
     }
   }
 
-  /** A lane's least residue, little-endian. */
-  byte[] encode(int lane) {
-    long[] digits = new long[LIMBS];
-    Arrays.setAll(digits, i -> (long) Math.scalb(limbs[i * LANES + lane], -STARTS[i]));
-    // With 19 added, a number from 19 to 2^255 - 1 stands for itself, and one below has wrapped.
-    long excess = carry(digits, 19);
-    while (excess != 0) {
-      excess = carry(digits, 19 * excess);
-    }
-    carry(digits, 19 * carry(digits, -19));
-    byte[] bytes = new byte[PublicKey.BYTES];
+  /** Writes a lane's least residue, as 32 little-endian bytes. */
+  void encode(int lane, byte[] bytes) {
+    reduce(lane);
+    Arrays.fill(bytes, (byte) 0);
     for (int i = 0; i < LIMBS; i++) {
       long bits = digits[i] << STARTS[i] % 8;
       for (int at = STARTS[i] / 8; bits != 0; at++, bits >>= 8) {
         bytes[at] |= (byte) bits;
       }
     }
-    return bytes;
   }
 
   boolean isZero(int lane) {
-    return Arrays.equals(encode(lane), new byte[PublicKey.BYTES]);
+    reduce(lane);
+    long bits = 0;
+    for (long digit : digits) {
+      bits |= digit;
+    }
+    return bits == 0;
   }
 
   boolean isOdd(int lane) {
-    return (encode(lane)[0] & 1) == 1;
+    reduce(lane);
+    return (digits[0] & 1) == 1;
   }
 
   void copyLane(int lane, FieldVector from) {
@@ -95,9 +99,10 @@ final class FieldVector {
     }
   }
 
-  void loadLane(int lane, double[] row, int offset) {
+  /** The sign is 1, or -1 for the opposite of what was stored. */
+  void loadLane(int lane, double[] row, int offset, double sign) {
     for (int i = 0; i < LIMBS; i++) {
-      limbs[i * LANES + lane] = row[offset + i];
+      limbs[i * LANES + lane] = sign * row[offset + i];
     }
   }
 
@@ -178,44 +183,45 @@ final class FieldVector {
     return this;
   }
 
-  FieldVector plus(FieldVector other) {
-    return new FieldVector().setSum(this, other);
+  /** The power p - 2. This element, {@code a} and {@code scratch} must all differ. */
+  FieldVector setInverse(FieldVector a, FieldVector scratch) {
+    setRootPower(a, scratch).square(3);
+    return setProduct(this, scratch.setProduct(a, a).setProduct(scratch, a));
   }
 
-  FieldVector minus(FieldVector other) {
-    return new FieldVector().setDifference(this, other);
-  }
-
-  FieldVector times(FieldVector other) {
-    return new FieldVector().setProduct(this, other);
-  }
-
-  /** The power p - 2. */
-  FieldVector inverse() {
-    return toRootPower().squared(3).times(squared(1).times(this));
-  }
-
-  /** The power (p - 5) / 8, from which square roots are made. */
-  FieldVector toRootPower() {
-    return toPowerOfOnes(250).squared(2).times(this);
+  /** The power (p - 5) / 8, from which square roots are made. All three must differ. */
+  FieldVector setRootPower(FieldVector a, FieldVector scratch) {
+    return setPowerOfOnes(a, 250, scratch).square(2).setProduct(this, a);
   }
 
   /** The power 2^ones - 1. */
-  private FieldVector toPowerOfOnes(int ones) {
+  private FieldVector setPowerOfOnes(FieldVector a, int ones, FieldVector scratch) {
     if (ones == 1) {
-      return this;
+      return set(a);
     }
-    FieldVector half = toPowerOfOnes(ones / 2);
-    FieldVector even = half.squared(ones / 2).times(half);
-    return ones % 2 == 0 ? even : even.squared(1).times(this);
+    scratch.set(setPowerOfOnes(a, ones / 2, scratch));
+    square(ones / 2).setProduct(this, scratch);
+    return ones % 2 == 0 ? this : square(1).setProduct(this, a);
   }
 
-  private FieldVector squared(int times) {
-    FieldVector result = times(this);
-    for (int i = 1; i < times; i++) {
-      result.setProduct(result, result);
+  private FieldVector square(int times) {
+    for (int i = 0; i < times; i++) {
+      setProduct(this, this);
     }
-    return result;
+    return this;
+  }
+
+  /** Sets {@link #digits} to a lane's least residue. */
+  private void reduce(int lane) {
+    for (int i = 0; i < LIMBS; i++) {
+      digits[i] = (long) Math.scalb(limbs[i * LANES + lane], -STARTS[i]);
+    }
+    // With 19 added, a number from 19 to 2^255 - 1 stands for itself, and one below has wrapped.
+    long excess = carry(digits, 19);
+    while (excess != 0) {
+      excess = carry(digits, 19 * excess);
+    }
+    carry(digits, 19 * carry(digits, -19));
   }
 
   /** Adds a small number, brings each digit into its range, and returns what passes 2^255. */

@@ -2,127 +2,156 @@ package tollgate.crypto;
 
 import static tollgate.crypto.FieldVector.LANES;
 import static tollgate.crypto.FieldVector.LIMBS;
+import static tollgate.crypto.FieldVector.ONE;
+import static tollgate.crypto.FieldVector.ZERO;
 
 import java.math.BigInteger;
-import java.util.BitSet;
 
 /**
  * One point of the curve in each lane, in the extended coordinates of RFC 8032, section 5.1. Its
  * formulas hold for all points, of whatever order. Coordinates have a size of at most 2.
  */
 final class PointVector {
-  private static final FieldVector ZERO = FieldVector.of(BigInteger.ZERO);
-  private static final FieldVector ONE = FieldVector.of(BigInteger.ONE);
   private static final FieldVector D = FieldVector.of(Edwards.fraction(-121665, 121666));
-  private static final FieldVector TWO_D = D.plus(D);
+  private static final FieldVector TWO_D = new FieldVector().setSum(D, D);
   private static final FieldVector ROOT_OF_MINUS_ONE =
       FieldVector.of(BigInteger.TWO.modPow(Edwards.P.shiftRight(2), Edwards.P));
 
-  /** A point in the form that is quickest to add: y + x, y - x, 2z and 2dt. */
-  record Addend(FieldVector sum, FieldVector difference, FieldVector twoZ, FieldVector twoDt) {
-    static final int DOUBLES = 4 * LIMBS;
+  /** A point in the form that is quickest to add: y + x, y - x and 2dt. Its z is kept apart. */
+  record Addend(FieldVector sum, FieldVector difference, FieldVector twoDt) {
+    static final int DOUBLES = 3 * LIMBS;
 
     Addend() {
-      this(new FieldVector(), new FieldVector(), new FieldVector(), new FieldVector());
+      this(new FieldVector(), new FieldVector(), new FieldVector());
     }
 
-    Addend negated() {
-      return new Addend(/* sum= */ difference, /* difference= */ sum, twoZ, ZERO.minus(twoDt));
+    void scale(FieldVector factor) {
+      sum.setProduct(sum, factor);
+      difference.setProduct(difference, factor);
+      twoDt.setProduct(twoDt, factor);
+    }
+
+    void setNeutral(int lane) {
+      sum.copyLane(lane, ONE);
+      difference.copyLane(lane, ONE);
+      twoDt.copyLane(lane, ZERO);
     }
 
     void storeLane(int lane, double[] row, int offset) {
       sum.storeLane(lane, row, offset);
       difference.storeLane(lane, row, offset + LIMBS);
-      twoZ.storeLane(lane, row, offset + 2 * LIMBS);
-      twoDt.storeLane(lane, row, offset + 3 * LIMBS);
+      twoDt.storeLane(lane, row, offset + 2 * LIMBS);
     }
 
-    void loadLane(int lane, double[] row, int offset) {
-      sum.loadLane(lane, row, offset);
-      difference.loadLane(lane, row, offset + LIMBS);
-      twoZ.loadLane(lane, row, offset + 2 * LIMBS);
-      twoDt.loadLane(lane, row, offset + 3 * LIMBS);
+    /** With {@code opposite} 1 and not 0, it loads the point's opposite. A branch would be slow. */
+    void loadLane(int lane, double[] row, int offset, int opposite) {
+      sum.loadLane(lane, row, offset + opposite * LIMBS, 1);
+      difference.loadLane(lane, row, offset + (1 - opposite) * LIMBS, 1);
+      twoDt.loadLane(lane, row, offset + 2 * LIMBS, 1 - 2 * opposite);
     }
   }
 
   private final FieldVector x = new FieldVector();
   private final FieldVector y = new FieldVector().set(ONE);
   private final FieldVector z = new FieldVector().set(ONE);
-  private final FieldVector t = new FieldVector();
+
+  // The coordinate t is the product of these two. Doubling does not need it, so it is not kept.
+  private final FieldVector e = new FieldVector();
+  private final FieldVector h = new FieldVector();
 
   // Scratch space, named as in the RFC.
   private final FieldVector a = new FieldVector();
   private final FieldVector b = new FieldVector();
   private final FieldVector c = new FieldVector();
   private final FieldVector d = new FieldVector();
-  private final FieldVector e = new FieldVector();
   private final FieldVector f = new FieldVector();
   private final FieldVector g = new FieldVector();
-  private final FieldVector h = new FieldVector();
 
   void setNeutral() {
     x.set(ZERO);
     y.set(ONE);
     z.set(ONE);
-    t.set(ZERO);
+    e.set(ZERO);
+    h.set(ZERO);
   }
 
-  /** Takes an encoding for each lane, with y reduced and x not 0. Returns those on the curve. */
-  BitSet decode(byte[][] encodings) {
+  void negate() {
+    x.setDifference(ZERO, x);
+    e.setDifference(ZERO, e);
+  }
+
+  /**
+   * Takes an encoding for each lane, with y reduced and x not 0.
+   *
+   * @return a bit for each lane whose point is on the curve
+   */
+  int decode(byte[][] encodings) {
     for (int lane = 0; lane < LANES; lane++) {
       y.decode(lane, encodings[lane]);
     }
-    FieldVector yy = y.times(y);
-    FieldVector u = yy.minus(ONE);
-    FieldVector v = yy.times(D).plus(ONE);
-    x.setProduct(u, u.times(v).toRootPower());
-    FieldVector vxx = x.times(x).times(v);
-    FieldVector zeroIfRoot = vxx.minus(u);
-    FieldVector zeroIfTurned = vxx.plus(u);
-    FieldVector turned = x.times(ROOT_OF_MINUS_ONE);
-    BitSet onCurve = new BitSet();
+    FieldVector yy = a.setProduct(y, y);
+    FieldVector u = b.setDifference(yy, ONE);
+    FieldVector v = c.setProduct(yy, D).setSum(c, ONE);
+    x.setRootPower(a.setProduct(u, v), d).setProduct(x, u);
+    FieldVector vxx = a.setProduct(x, x).setProduct(a, v);
+    FieldVector zeroIfRoot = f.setDifference(vxx, u);
+    FieldVector zeroIfTurned = g.setSum(vxx, u);
+    FieldVector turned = d.setProduct(x, ROOT_OF_MINUS_ONE);
+    int onCurve = 0;
     for (int lane = 0; lane < LANES; lane++) {
       if (zeroIfTurned.isZero(lane)) {
         x.copyLane(lane, turned);
-        onCurve.set(lane);
-      } else {
-        onCurve.set(lane, zeroIfRoot.isZero(lane));
+        onCurve |= 1 << lane;
+      } else if (zeroIfRoot.isZero(lane)) {
+        onCurve |= 1 << lane;
       }
     }
-    FieldVector opposite = ZERO.minus(x);
+    FieldVector opposite = d.setDifference(ZERO, x);
     for (int lane = 0; lane < LANES; lane++) {
       if (x.isOdd(lane) != (encodings[lane][PublicKey.BYTES - 1] < 0)) {
         x.copyLane(lane, opposite);
       }
     }
     z.set(ONE);
-    t.setProduct(x, y);
+    e.set(x);
+    h.set(y);
     return onCurve;
   }
 
-  /** Each lane's canonical encoding. */
-  byte[][] encode() {
-    FieldVector inverse = z.inverse();
+  /** Writes the canonical encodings of the first few lanes. */
+  void encode(byte[][] encodings, int lanes) {
+    FieldVector inverse = c.setInverse(z, d);
     a.setProduct(x, inverse);
     b.setProduct(y, inverse);
-    byte[][] encodings = new byte[LANES][];
-    for (int lane = 0; lane < LANES; lane++) {
-      encodings[lane] = b.encode(lane);
+    for (int lane = 0; lane < lanes; lane++) {
+      b.encode(lane, encodings[lane]);
       encodings[lane][PublicKey.BYTES - 1] |= (byte) (a.isOdd(lane) ? 0x80 : 0);
     }
-    return encodings;
   }
 
-  /** Its parts have a size of at most 3. */
-  Addend toAddend() {
-    return new Addend(y.plus(x), y.minus(x), z.plus(z), t.times(TWO_D));
+  /** The addend's parts get a size of at most 3, and its z of 1. */
+  void toAddend(Addend addend, FieldVector itsZ) {
+    addend.sum().setSum(y, x);
+    addend.difference().setDifference(y, x);
+    addend.twoDt().setProduct(c.setProduct(e, h), TWO_D);
+    itsZ.set(z);
   }
 
+  /** For a point whose z is 1. */
   void add(Addend other) {
+    addGiven(z, other);
+  }
+
+  void add(Addend other, FieldVector itsZ) {
+    addGiven(d.setProduct(z, itsZ), other);
+  }
+
+  private void addGiven(FieldVector productOfZs, Addend other) {
+    c.setProduct(e, h);
+    d.setSum(productOfZs, productOfZs);
     a.setDifference(y, x);
     b.setSum(y, x);
-    c.setProduct(t, other.twoDt());
-    d.setProduct(z, other.twoZ());
+    c.setProduct(c, other.twoDt());
     a.setProduct(a, other.difference());
     b.setProduct(b, other.sum());
     f.setDifference(d, c);
@@ -130,10 +159,9 @@ final class PointVector {
     e.setDifference(b, a);
     h.setSum(b, a);
     finish();
-    t.setProduct(e, h);
   }
 
-  /** Multiplies by 2^bits, for 1 bit or more. */
+  /** Multiplies by 2^bits. */
   void shiftLeft(int bits) {
     for (int i = 0; i < bits; i++) {
       e.setSum(x, x);
@@ -148,7 +176,6 @@ final class PointVector {
       f.setDifference(g, c);
       finish();
     }
-    t.setProduct(e, h);
   }
 
   private void finish() {

@@ -3,6 +3,7 @@ package tollgate.crypto;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -15,22 +16,30 @@ public final class Signatures {
   /** As many as fill the widest vectors. More at once cost no less each. */
   public static final int GROUP = 8;
 
-  /** The fewest for which the vectors are quicker, since they take as long when part empty. */
-  private static volatile int vectorsFrom = Integer.MAX_VALUE;
+  /** Keys' tables may take one part in so many of the heap. */
+  private static final int HEAP_PARTS = 16;
+
+  /** Apart, so that the vectors' classes are not loaded before their module is. */
+  private static final class OfThread {
+    private static final KeyTables TABLES =
+        new KeyTables(Runtime.getRuntime().maxMemory() / HEAP_PARTS);
+    static final ThreadLocal<LaneScheduler> SCHEDULER =
+        ThreadLocal.withInitial(() -> new LaneScheduler(TABLES));
+  }
+
+  /** Null until the vectors have won. */
+  private static volatile @Nullable Timings inUse;
 
   private Signatures() {}
 
   /** The places of the valid ones. */
   public static BitSet verify(List<Signed> all) {
-    BitSet valid = new BitSet();
-    int done = 0;
-    while (all.size() - done >= vectorsFrom) {
-      int start = done;
-      done = Math.min(all.size(), start + FieldVector.LANES);
-      VectorVerifier.ofThread().verify(all.subList(start, done)).stream()
-          .forEach(lane -> valid.set(start + lane));
+    Timings timings = inUse;
+    if (timings != null) {
+      return OfThread.SCHEDULER.get().verify(all, timings);
     }
-    for (int i = done; i < all.size(); i++) {
+    BitSet valid = new BitSet();
+    for (int i = 0; i < all.size(); i++) {
       valid.set(i, all.get(i).isValid());
     }
     return valid;
@@ -46,35 +55,53 @@ public final class Signatures {
 
     private final List<Signed> samples =
         IntStream.range(0, FieldVector.LANES).mapToObj(Trial::sample).toList();
-    private long vectorNanos = Long.MAX_VALUE;
-    private long libraryNanos = Long.MAX_VALUE;
+    private final VectorVerifier vectors = new VectorVerifier();
+    private final TableMaker maker = new TableMaker(Comb.OF_KEYS);
+    private final byte[][] keys =
+        samples.stream().map(sample -> sample.key().bytes().array()).toArray(byte[][]::new);
+    private Timings best = Timings.UNKNOWN;
 
     /** Runs both for a few milliseconds, and from now on uses whichever has had the best time. */
     public void run() {
       long begun = System.nanoTime();
-      BitSet valid;
+      long tablesNanos = best.tablesNanos();
+      long groupNanos = best.groupNanos();
+      long libraryNanos = best.libraryNanos();
+      int valid;
       do {
         long start = System.nanoTime();
-        valid = VectorVerifier.ofThread().verify(samples);
-        vectorNanos = Math.min(vectorNanos, System.nanoTime() - start);
+        maker.make(keys);
+        long made = System.nanoTime();
+        for (int lane = 0; lane < samples.size(); lane++) {
+          vectors.set(lane, samples.get(lane), maker.table(lane));
+        }
+        valid = vectors.verify(samples.size());
+        tablesNanos = Math.min(tablesNanos, made - start);
+        groupNanos = Math.min(groupNanos, System.nanoTime() - made);
       } while (System.nanoTime() - begun < RUN_NANOS);
       for (int i = 0; i < samples.size(); i++) {
         long start = System.nanoTime();
-        Invariant.check(samples.get(i).isValid() == valid.get(i), "both verifiers agree");
+        Invariant.check(
+            samples.get(i).isValid() == ((valid >> i & 1) == 1), "both verifiers agree");
         libraryNanos = Math.clamp(System.nanoTime() - start, 1, libraryNanos);
       }
-      vectorsFrom = isWon() ? (int) (vectorNanos / libraryNanos) + 1 : Integer.MAX_VALUE;
+      best = new Timings(tablesNanos, groupNanos, libraryNanos);
+      inUse = isWon() ? best : null;
     }
 
     /** Whether the vectors have been the quicker, which they are not until they are compiled. */
     public boolean isWon() {
-      return vectorNanos / libraryNanos < samples.size();
+      return !best.equals(Timings.UNKNOWN) && best.areTablesWorthMaking(samples.size(), 0);
     }
 
     @Override
     public String toString() {
-      return "a signature takes %d µs in vectors of %d, and %d µs alone"
-          .formatted(vectorNanos / samples.size() / 1000, samples.size(), libraryNanos / 1000);
+      return "a signature takes %d µs in vectors of %d, %d more for a new key, and %d µs alone"
+          .formatted(
+              best.groupNanos() / samples.size() / 1000,
+              samples.size(),
+              best.tablesNanos() / samples.size() / 1000,
+              best.libraryNanos() / 1000);
     }
 
     /** Every other one is for another message. */

@@ -2,33 +2,35 @@ package tollgate.crypto;
 
 import static tollgate.crypto.FieldVector.LANES;
 
-import java.math.BigInteger;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
+import java.util.stream.Stream;
 import tollgate.crypto.PointVector.Addend;
 
 /**
  * Verifies one signature in each lane, by the rule of {@link PublicKey}: [S]B - [k]A must encode to
- * R. Lanes share nothing, so no verdict depends on its neighbours.
+ * R. Lanes share nothing, so no verdict depends on its neighbours. It serves one thread.
  */
 final class VectorVerifier {
-  private static final int KEY_BITS = 4;
-  private static final int BASE_BITS = 8;
   private static final int BYTES = PublicKey.BYTES;
-  private static final byte[] BASE = Edwards.toBytes(Edwards.fraction(4, 5));
-  private static final Multiples OF_BASE = multiplesOfBase();
-  private static final ThreadLocal<VectorVerifier> OF_THREAD =
-      ThreadLocal.withInitial(VectorVerifier::new);
+  private static final double[] OF_MINUS_BASE = tableOfMinusBase();
 
   private final MessageDigest sha512;
-  private final Multiples ofKeys = new Multiples(KEY_BITS, LANES);
+  private final byte[] digest = new byte[64];
   private final PointVector point = new PointVector();
-  private final Addend addend = new Addend();
+  private final Addend ofKey = new Addend();
+  private final Addend ofBase = new Addend();
+  private final byte[][] results = new byte[LANES][BYTES];
 
-  private VectorVerifier() {
+  private final byte[][] signatures = new byte[LANES][];
+  private final double[][] tables = new double[LANES][];
+  private final Scalar[] ss = Stream.generate(Scalar::new).limit(LANES).toArray(Scalar[]::new);
+  private final Scalar[] ks = Stream.generate(Scalar::new).limit(LANES).toArray(Scalar[]::new);
+  private final boolean[] isCanonical = new boolean[LANES];
+
+  VectorVerifier() {
     try {
       sha512 = MessageDigest.getInstance("SHA-512");
     } catch (NoSuchAlgorithmException e) {
@@ -36,72 +38,72 @@ final class VectorVerifier {
     }
   }
 
-  static VectorVerifier ofThread() {
-    return OF_THREAD.get();
+  /** It must have passed {@link PublicKey#mayVerify}, and its key must be on the curve. */
+  void set(int lane, Signed signed, double[] tableOfKey) {
+    byte[] signature = signed.signature().array();
+    sha512.update(signature, 0, BYTES);
+    sha512.update(signed.key().bytes().array());
+    sha512.update(signed.message().array());
+    try {
+      sha512.digest(digest, 0, digest.length);
+    } catch (DigestException e) {
+      throw new IllegalStateException(e);
+    }
+    ks[lane].setReduced(digest);
+    isCanonical[lane] = ss[lane].setCanonical(signature, BYTES);
+    signatures[lane] = signature;
+    tables[lane] = tableOfKey;
   }
 
-  /** Which of these, at most one for each lane, are valid. */
-  BitSet verify(List<Signed> group) {
-    byte[][] keys = inEachLane(BASE);
-    byte[][] baseDigits = inEachLane(new byte[BYTES]);
-    byte[][] keyDigits = inEachLane(new byte[BYTES]);
-    BitSet valid = new BitSet();
-    for (int lane = 0; lane < group.size(); lane++) {
-      Signed signed = group.get(lane);
-      byte[] signature = signed.signature().array();
-      if (signed.key().mayVerify(signature)) {
-        BigInteger s = Edwards.toNumber(signature, BYTES, 2 * BYTES);
-        if (s.compareTo(Edwards.L) < 0) {
-          valid.set(lane);
-          keys[lane] = signed.key().bytes().array();
-          baseDigits[lane] = OF_BASE.toDigits(s);
-          keyDigits[lane] = ofKeys.toDigits(challenge(signed));
-        }
+  /** A bit for each of the first few lanes, set if its signature is valid. */
+  int verify(int lanes) {
+    combine(lanes);
+    point.negate();
+    point.encode(results, lanes);
+    int valid = 0;
+    for (int lane = 0; lane < lanes; lane++) {
+      if (isCanonical[lane] && Arrays.equals(results[lane], 0, BYTES, signatures[lane], 0, BYTES)) {
+        valid |= 1 << lane;
       }
-    }
-    valid.and(point.decode(keys));
-    ofKeys.fill(point.toAddend().negated());
-    byte[][] results = combine(baseDigits, keyDigits);
-    for (int lane = valid.nextSetBit(0); lane >= 0; lane = valid.nextSetBit(lane + 1)) {
-      byte[] signature = group.get(lane).signature().array();
-      valid.set(lane, Arrays.equals(results[lane], 0, BYTES, signature, 0, BYTES));
     }
     return valid;
   }
 
-  private BigInteger challenge(Signed signed) {
-    sha512.update(signed.signature().array(), 0, BYTES);
-    sha512.update(signed.key().bytes().array());
-    byte[] digest = sha512.digest(signed.message().array());
-    return Edwards.toNumber(digest, 0, digest.length).mod(Edwards.L);
+  /** Finds [k]A + [S](-B). Both products share their doublings. */
+  private void combine(int lanes) {
+    point.setNeutral();
+    for (int column = Comb.OF_KEYS.columns() - 1; column >= 0; column--) {
+      addColumn(column, lanes);
+    }
+    for (int lane = 0; lane < lanes; lane++) {
+      Comb.OF_KEYS.loadRemainder(tables[lane], ks[lane], ofKey, lane);
+      Comb.OF_BASE.loadRemainder(OF_MINUS_BASE, ss[lane], ofBase, lane);
+    }
+    point.add(ofKey);
+    point.add(ofBase);
   }
 
-  /** Straus's method: both products share their doublings. */
-  private byte[][] combine(byte[][] baseDigits, byte[][] keyDigits) {
-    point.setNeutral();
-    for (int bit = 256 - KEY_BITS; bit >= 0; bit -= KEY_BITS) {
-      point.add(ofKeys.select(keyDigits, bit, addend));
-      if (bit % BASE_BITS == 0) {
-        point.add(OF_BASE.select(baseDigits, bit, addend));
-      }
-      if (bit > 0) {
-        point.shiftLeft(KEY_BITS);
+  /** The loads come first, so that the doubling hides their wait. */
+  private void addColumn(int column, int lanes) {
+    boolean hasBase = column < Comb.OF_BASE.columns();
+    for (int lane = 0; lane < lanes; lane++) {
+      Comb.OF_KEYS.loadColumn(tables[lane], ks[lane], column, ofKey, lane);
+      if (hasBase) {
+        Comb.OF_BASE.loadColumn(OF_MINUS_BASE, ss[lane], column, ofBase, lane);
       }
     }
-    return point.encode();
+    point.shiftLeft(1);
+    point.add(ofKey);
+    if (hasBase) {
+      point.add(ofBase);
+    }
   }
 
-  private static Multiples multiplesOfBase() {
-    PointVector base = new PointVector();
-    base.decode(inEachLane(BASE));
-    Multiples multiples = new Multiples(BASE_BITS, 1);
-    multiples.fill(base.toAddend());
-    return multiples;
-  }
-
-  private static byte[][] inEachLane(byte[] bytes) {
-    byte[][] all = new byte[LANES][];
-    Arrays.fill(all, bytes);
-    return all;
+  private static double[] tableOfMinusBase() {
+    byte[] opposite = Edwards.base();
+    opposite[BYTES - 1] ^= (byte) 0x80;
+    TableMaker maker = new TableMaker(Comb.OF_BASE);
+    maker.make(Stream.generate(() -> opposite).limit(LANES).toArray(byte[][]::new));
+    return maker.table(0);
   }
 }

@@ -21,9 +21,9 @@ final class FieldVectorTest {
     for (int round = 0; round < 6_000; round++) {
       FieldVector a = nearTheEdge(sizes[round % sizes.length][0], round % 7 == 0);
       FieldVector b = nearTheEdge(sizes[round % sizes.length][1], round % 7 == 0);
-      FieldVector product = a.times(b);
+      FieldVector product = new FieldVector().setProduct(a, b);
       for (int lane = 0; lane < LANES; lane++) {
-        assertThat(Edwards.toNumber(product.encode(lane), 0, 32))
+        assertThat(encoded(product, lane))
             .isEqualTo(valueOf(a, lane).multiply(valueOf(b, lane)).mod(P));
         double[] limbs = limbsOf(product, lane);
         for (int i = 0; i < limbs.length; i++) {
@@ -39,10 +39,16 @@ final class FieldVectorTest {
     FieldVector zero = new FieldVector();
     for (int i = 0; i < 80; i++) {
       FieldVector small = FieldVector.of(BigInteger.valueOf(i));
-      FieldVector near = top.minus(small);
+      FieldVector near = new FieldVector().setDifference(top, small);
       for (FieldVector each :
-          new FieldVector[] {small, zero.minus(small), near, zero.minus(near), near.plus(top)}) {
-        assertThat(Edwards.toNumber(each.encode(0), 0, 32)).isEqualTo(valueOf(each, 0).mod(P));
+          new FieldVector[] {
+            small,
+            new FieldVector().setDifference(zero, small),
+            near,
+            new FieldVector().setDifference(zero, near),
+            new FieldVector().setSum(near, top)
+          }) {
+        assertThat(encoded(each, 0)).isEqualTo(valueOf(each, 0).mod(P));
       }
     }
   }
@@ -50,8 +56,14 @@ final class FieldVectorTest {
   @Test
   void anInverseUndoesAProduct() {
     BigInteger number = new BigInteger(255, random);
-    assertThat(FieldVector.of(number).inverse().encode(LANES - 1))
-        .isEqualTo(Edwards.toBytes(number.modInverse(P)));
+    FieldVector inverse = new FieldVector().setInverse(FieldVector.of(number), new FieldVector());
+    assertThat(encoded(inverse, LANES - 1)).isEqualTo(number.modInverse(P));
+  }
+
+  private static BigInteger encoded(FieldVector element, int lane) {
+    byte[] bytes = new byte[32];
+    element.encode(lane, bytes);
+    return Edwards.toNumber(bytes, 0, bytes.length);
   }
 
   /** Limbs of one sign give the largest columns. */
@@ -65,7 +77,7 @@ final class FieldVectorTest {
         limbs[i] =
             Math.scalb((double) (isOfOneSign || random.nextBoolean() ? digit : -digit), STARTS[i]);
       }
-      result.loadLane(lane, limbs, 0);
+      result.loadLane(lane, limbs, 0, 1);
     }
     return result;
   }
