@@ -119,11 +119,12 @@ final class FieldVector {
     return setSum(a, b, -1);
   }
 
-  private FieldVector setSum(FieldVector a, FieldVector b, double sign) {
-    DoubleVector signs = DoubleVector.broadcast(SPECIES, sign);
+  /** Adds b to a, a small whole number of times. */
+  FieldVector setSum(FieldVector a, FieldVector b, double times) {
+    DoubleVector factor = DoubleVector.broadcast(SPECIES, times);
     for (int at = 0; at < LIMBS * LANES; at += LANES) {
       DoubleVector.fromArray(SPECIES, b.limbs, at)
-          .fma(signs, DoubleVector.fromArray(SPECIES, a.limbs, at))
+          .fma(factor, DoubleVector.fromArray(SPECIES, a.limbs, at))
           .intoArray(limbs, at);
     }
     return this;
@@ -183,10 +184,74 @@ final class FieldVector {
     return this;
   }
 
+  /**
+   * The product of an element of size 3 or less with itself, which may be this one. The columns are
+   * those of {@link #setProduct}, with equal terms taken together: 21 in place of 36.
+   */
+  FieldVector setSquare(FieldVector a) {
+    DoubleVector wrap = DoubleVector.broadcast(SPECIES, WRAP);
+    // The limbs on both sides of the middle one. They slide along by one for each pair of columns.
+    DoubleVector middle = DoubleVector.fromArray(SPECIES, a.limbs, 0);
+    DoubleVector up1 = DoubleVector.fromArray(SPECIES, a.limbs, LANES);
+    DoubleVector up2 = DoubleVector.fromArray(SPECIES, a.limbs, 2 * LANES);
+    DoubleVector down1 = DoubleVector.fromArray(SPECIES, a.limbs, 5 * LANES).mul(wrap);
+    DoubleVector down2 = DoubleVector.fromArray(SPECIES, a.limbs, 4 * LANES).mul(wrap);
+    DoubleVector carry = DoubleVector.broadcast(SPECIES, 0.0);
+    for (int pair = 0; pair < LIMBS / 2; pair++) {
+      // Only limbs below 2 * pair have been overwritten, and this one is above them.
+      DoubleVector up3 = DoubleVector.fromArray(SPECIES, a.limbs, (pair + 3) * LANES);
+      DoubleVector down3 = up3.mul(wrap);
+      DoubleVector twice1 = up1.add(up1);
+      DoubleVector twice2 = up2.add(up2);
+      DoubleVector twice3 = up3.add(up3);
+
+      DoubleVector rounder = DoubleVector.broadcast(SPECIES, ROUNDERS[2 * pair]);
+      DoubleVector h3 = up3.fma(down3, rounder);
+      DoubleVector h2 = twice2.fma(down2, h3);
+      DoubleVector h1 = twice1.fma(down1, h2);
+      DoubleVector h0 = middle.fma(middle, h1);
+      DoubleVector low =
+          up3.fma(down3, rounder.sub(h3))
+              .add(twice2.fma(down2, h3.sub(h2)))
+              .add(twice1.fma(down1, h2.sub(h1)))
+              .add(middle.fma(middle, h1.sub(h0)))
+              .add(carry);
+      DoubleVector high = h0.add(low);
+      low.sub(high.sub(h0)).intoArray(limbs, 2 * pair * LANES);
+      carry = high.sub(rounder);
+
+      rounder = DoubleVector.broadcast(SPECIES, ROUNDERS[2 * pair + 1]);
+      h3 = twice3.fma(down2, rounder);
+      h2 = twice2.fma(down1, h3);
+      h1 = twice1.fma(middle, h2);
+      low =
+          twice3
+              .fma(down2, rounder.sub(h3))
+              .add(twice2.fma(down1, h3.sub(h2)))
+              .add(twice1.fma(middle, h2.sub(h1)))
+              .add(carry);
+      high = h1.add(low);
+      low.sub(high.sub(h1)).intoArray(limbs, (2 * pair + 1) * LANES);
+      carry = high.sub(rounder);
+
+      down2 = down1;
+      down1 = middle;
+      middle = up1;
+      up1 = up2;
+      up2 = up3;
+    }
+    DoubleVector rounder = DoubleVector.broadcast(SPECIES, ROUNDERS[0]);
+    DoubleVector first = carry.fma(wrap, DoubleVector.fromArray(SPECIES, limbs, 0));
+    DoubleVector excess = first.add(rounder).sub(rounder);
+    first.sub(excess).intoArray(limbs, 0);
+    DoubleVector.fromArray(SPECIES, limbs, LANES).add(excess).intoArray(limbs, LANES);
+    return this;
+  }
+
   /** The power p - 2. This element, {@code a} and {@code scratch} must all differ. */
   FieldVector setInverse(FieldVector a, FieldVector scratch) {
     setRootPower(a, scratch).square(3);
-    return setProduct(this, scratch.setProduct(a, a).setProduct(scratch, a));
+    return setProduct(this, scratch.setSquare(a).setProduct(scratch, a));
   }
 
   /** The power (p - 5) / 8, from which square roots are made. All three must differ. */
@@ -206,7 +271,7 @@ final class FieldVector {
 
   private FieldVector square(int times) {
     for (int i = 0; i < times; i++) {
-      setProduct(this, this);
+      setSquare(this);
     }
     return this;
   }

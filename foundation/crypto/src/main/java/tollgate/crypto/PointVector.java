@@ -9,7 +9,8 @@ import java.math.BigInteger;
 
 /**
  * One point of the curve in each lane, in the extended coordinates of RFC 8032, section 5.1. Its
- * formulas hold for all points, of whatever order. Coordinates have a size of at most 2.
+ * formulas hold for all points, of whatever order. Between steps, x and z have a size of at most 1,
+ * y and h of 2, and e of 3.
  */
 final class PointVector {
   private static final FieldVector D = FieldVector.of(Edwards.fraction(-121665, 121666));
@@ -89,11 +90,11 @@ final class PointVector {
     for (int lane = 0; lane < LANES; lane++) {
       y.decode(lane, encodings[lane]);
     }
-    FieldVector yy = a.setProduct(y, y);
+    FieldVector yy = a.setSquare(y);
     FieldVector u = b.setDifference(yy, ONE);
     FieldVector v = c.setProduct(yy, D).setSum(c, ONE);
     x.setRootPower(a.setProduct(u, v), d).setProduct(x, u);
-    FieldVector vxx = a.setProduct(x, x).setProduct(a, v);
+    FieldVector vxx = a.setSquare(x).setProduct(a, v);
     FieldVector zeroIfRoot = f.setDifference(vxx, u);
     FieldVector zeroIfTurned = g.setSum(vxx, u);
     FieldVector turned = d.setProduct(x, ROOT_OF_MINUS_ONE);
@@ -164,16 +165,16 @@ final class PointVector {
   /** Multiplies by 2^bits. */
   void shiftLeft(int bits) {
     for (int i = 0; i < bits; i++) {
-      e.setSum(x, x);
-      c.setSum(z, z);
-      a.setProduct(x, x);
-      b.setProduct(y, y);
-      c.setProduct(c, z);
-      e.setProduct(e, y);
-      // The signs are those of Hisil, Wong, Carter and Dawson.
-      g.setDifference(b, a);
-      h.setDifference(ZERO, a).setDifference(h, b);
-      f.setDifference(g, c);
+      e.setSum(x, y);
+      c.setSquare(z);
+      a.setSquare(x);
+      b.setSquare(y);
+      e.setSquare(e);
+      h.setSum(a, b);
+      g.setDifference(a, b);
+      // These get the sizes 4 and 3, the most that a product allows.
+      f.setSum(g, c, 2);
+      e.setDifference(h, e);
       finish();
     }
   }

@@ -21,14 +21,26 @@ final class FieldVectorTest {
     for (int round = 0; round < 6_000; round++) {
       FieldVector a = nearTheEdge(sizes[round % sizes.length][0], round % 7 == 0);
       FieldVector b = nearTheEdge(sizes[round % sizes.length][1], round % 7 == 0);
-      FieldVector product = new FieldVector().setProduct(a, b);
-      for (int lane = 0; lane < LANES; lane++) {
-        assertThat(encoded(product, lane))
-            .isEqualTo(valueOf(a, lane).multiply(valueOf(b, lane)).mod(P));
-        double[] limbs = limbsOf(product, lane);
-        for (int i = 0; i < limbs.length; i++) {
-          assertThat(Math.abs(limbs[i])).isLessThan(Math.scalb(0.5001, STARTS[i + 1]));
-        }
+      assertIsProduct(new FieldVector().setProduct(a, b), a, b);
+    }
+  }
+
+  @Test
+  void squaresInPlaceAreExactUpToTheLargestSize() {
+    for (int round = 0; round < 3_000; round++) {
+      FieldVector a = nearTheEdge(1 + round % 3, round % 7 == 0);
+      FieldVector square = new FieldVector().set(a);
+      assertIsProduct(square.setSquare(square), a, a);
+    }
+  }
+
+  private static void assertIsProduct(FieldVector product, FieldVector a, FieldVector b) {
+    for (int lane = 0; lane < LANES; lane++) {
+      assertThat(encoded(product, lane))
+          .isEqualTo(valueOf(a, lane).multiply(valueOf(b, lane)).mod(P));
+      double[] limbs = limbsOf(product, lane);
+      for (int i = 0; i < limbs.length; i++) {
+        assertThat(Math.abs(limbs[i])).isLessThan(Math.scalb(0.5001, STARTS[i + 1]));
       }
     }
   }
