@@ -128,6 +128,9 @@
         <version>3.5.4</version>
         <configuration>
           <argLine>${jvm.modules} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx${test.heap}</argLine>
+          <environmentVariables>
+            <TOLLGATE_NODE_MEMORY>1g</TOLLGATE_NODE_MEMORY>
+          </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <tollgate.root>${maven.multiModuleProjectDirectory}</tollgate.root>

@@ -60,6 +60,7 @@ import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.history.Leaver;
 import tollgate.validator.history.Retention;
+import tollgate.validator.snapshot.StateSizes;
 
 /** A running validator, wired to its threads, disk, links and HTTP server. */
 final class Node {
@@ -126,6 +127,7 @@ final class Node {
                     .withRemoteRegions(committee.isFounding() ? network.remoteRegions() : Set.of())
                     .withOutwaitsSilence(config.outwaitsSilence() && data.copyWatch().canTell()))
             .withRetention(retention)
+            .withState(StateSizes.forHeap(Runtime.getRuntime().maxMemory()))
             .withRulebook(rulebook)
             .withSwitchWaitMs(
                 config

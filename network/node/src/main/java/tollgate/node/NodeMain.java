@@ -59,7 +59,7 @@ public final class NodeMain {
           stop(Objects.requireNonNull(running.get()));
         };
     Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "shutdown"));
-    HeapTrim.start();
+    HeapSizer.start();
     WarmUp.start(() -> Objects.requireNonNull(running.get()).phase());
     while (true) {
       Node node = Objects.requireNonNull(running.get());

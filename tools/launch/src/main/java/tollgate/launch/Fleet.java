@@ -59,10 +59,9 @@ public final class Fleet {
       children.remove(validator);
       unheardLogs.remove(validator);
     } else {
-      int evenShare = Runtime.getRuntime().availableProcessors() / Math.max(1, validators.size());
+      Share share = Share.ofThisMachine().among(Math.max(1, validators.size()), cores);
       unheardLogs.put(validator, validator.logFile().toFile().length());
-      children.put(
-          validator, validator.start(main, cores, cores.count() == 0 ? evenShare : cores.count()));
+      children.put(validator, validator.start(main, cores, share));
     }
   }
 

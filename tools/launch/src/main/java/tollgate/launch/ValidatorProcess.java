@@ -36,7 +36,6 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   public static final String CACHE_VARIABLE = "TOLLGATE_NODE_CACHE";
 
   private static final Duration STOP_TIME_MAX = Duration.ofSeconds(15);
-  private static final int GC_THREADS_MAX = 4;
 
   /** The usual name of a validator's own folder. */
   static String nameOf(int index) {
@@ -125,9 +124,8 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
    * Starts it in a session of its own, on these cores if any are given, and does not wait.
    *
    * @param main {@link NodeMain}, or a tool's class whose name also ends in {@code Main}
-   * @param share how many cores it can count on
    */
-  Process start(Class<?> main, Cores cores, int share) throws IOException {
+  Process start(Class<?> main, Cores cores, Share share) throws IOException {
     List<String> command = new ArrayList<>(List.of("setsid"));
     if (cores.count() > 0) {
       command.addAll(List.of("taskset", "-c", cores.toString()));
@@ -205,12 +203,12 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
     return folder.resolve("pid");
   }
 
-  private List<String> jvmOptions(int coreShare) throws IOException {
+  private List<String> jvmOptions(Share share) throws IOException {
     try (InputStream in = ValidatorProcess.class.getResourceAsStream("validator.options")) {
       String usual = new String(Objects.requireNonNull(in).readAllBytes(), StandardCharsets.UTF_8);
       String extra = System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("%i", "" + index());
-      String collector = "-XX:ParallelGCThreads=" + Math.clamp(coreShare, 1, GC_THREADS_MAX);
-      return Stream.concat(usual.lines(), Stream.of((collector + " " + extra).split("\\s+")))
+      return Stream.of(usual.lines().toList(), share.jvmOptions(), List.of(extra.split("\\s+")))
+          .flatMap(List::stream)
           .filter(option -> !option.isBlank() && !option.startsWith("#"))
           .toList();
     }

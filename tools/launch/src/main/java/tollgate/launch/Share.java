@@ -1,0 +1,37 @@
+package tollgate.launch;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/** The part of a machine that one validator can count on. Its JVM sizes all else by it. */
+record Share(int cores, long memoryBytes) {
+  /** The variable that says how much memory each validator may use, such as {@code 8g}. */
+  private static final String MEMORY_VARIABLE = "TOLLGATE_NODE_MEMORY";
+
+  private static final long BYTES_PER_CORE_MAX = 4L << 30;
+
+  /** A validator's bounds add up to this. It uses far less unless it must. */
+  private static final long BYTES_MIN = 1L << 30;
+
+  /** All that this process may use, which in a container is the container's. */
+  static Share ofThisMachine() {
+    return new Share(
+        Runtime.getRuntime().availableProcessors(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+  }
+
+  /** The part of one of so many validators, which may have cores of its own. */
+  Share among(int validators, Cores own) {
+    int coresEach = own.count() > 0 ? own.count() : Math.max(1, cores / validators);
+    return new Share(
+        coresEach, Math.clamp(memoryBytes / validators, BYTES_MIN, coresEach * BYTES_PER_CORE_MAX));
+  }
+
+  List<String> jvmOptions() {
+    String stated = System.getenv().getOrDefault(MEMORY_VARIABLE, "");
+    return List.of(
+        "-XX:ActiveProcessorCount=" + cores,
+        "-XX:MaxRAM=" + (stated.isEmpty() ? (memoryBytes >> 20) + "m" : stated));
+  }
+}
