@@ -4,11 +4,19 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Writes values for {@link Decoder} to read. */
 public final class Encoder {
+  /** A thread keeps its buffer only up to this size, which holds a full cut's receipts. */
+  private static final int SPARE_BYTES_MAX = 1 << 20;
+
+  private static final ThreadLocal<Encoder> SPARE = ThreadLocal.withInitial(Encoder::new);
+
   private byte[] buffer;
   private int size;
+  private boolean isLent;
 
   public Encoder() {
     this(128);
@@ -16,6 +24,11 @@ public final class Encoder {
 
   public Encoder(int capacityBytes) {
     buffer = new byte[capacityBytes];
+  }
+
+  /** The hash of what a writer writes. The encoder is the thread's own, and must not be kept. */
+  public static Hash hashOf(Consumer<Encoder> writer) {
+    return withSpare(writer, Encoder::digest);
   }
 
   public Encoder u8(int value) {
@@ -112,6 +125,21 @@ public final class Encoder {
   /** The hash of all that has been written. */
   public Hash digest() {
     return Hash.of(buffer, 0, size);
+  }
+
+  private static <T> T withSpare(Consumer<Encoder> writer, Function<Encoder, T> result) {
+    Encoder spare = SPARE.get();
+    Encoder out = spare.isLent ? new Encoder() : spare.reset();
+    out.isLent = true;
+    try {
+      writer.accept(out);
+      return result.apply(out);
+    } finally {
+      out.isLent = false;
+      if (out.buffer.length > SPARE_BYTES_MAX) {
+        SPARE.remove();
+      }
+    }
   }
 
   private Encoder unsigned(long value) {

@@ -9,11 +9,7 @@ public record Domain(Hash networkId, long epoch) {
    * The 32 bytes to sign in order to say {@code content} for one purpose, here and nowhere else.
    */
   public Hash statement(String purpose, Hash content) {
-    return new Encoder()
-        .text("tollgate/" + purpose)
-        .hash(networkId)
-        .nat(epoch)
-        .hash(content)
-        .digest();
+    return Encoder.hashOf(
+        out -> out.text("tollgate/" + purpose).hash(networkId).nat(epoch).hash(content));
   }
 }

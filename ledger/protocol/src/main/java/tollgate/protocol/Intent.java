@@ -95,7 +95,7 @@ public record Intent(
 
   /** Computed at each call; {@link Deployment#id} remembers it. */
   public Hash id() {
-    return encode(new Encoder(384 + arguments.length()).u8(HASH_TAG)).digest();
+    return Encoder.hashOf(out -> encode(out.u8(HASH_TAG)));
   }
 
   /** Collects an intent's lists in order. */

@@ -47,7 +47,7 @@ public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program
   }
 
   public Hash hash() {
-    return encode(new Encoder().u8(HASH_TAG), List.of()).digest();
+    return Encoder.hashOf(out -> encode(out.u8(HASH_TAG), List.of()));
   }
 
   /** How many more of this policy's keys would have to join the signers. */

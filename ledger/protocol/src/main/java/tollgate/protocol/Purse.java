@@ -25,7 +25,7 @@ public record Purse(Policy policy, String label) {
   }
 
   public static Hash address(Hash policyHash, String label) {
-    return new Encoder(48).u8(HASH_TAG).hash(policyHash).text(label).digest();
+    return Encoder.hashOf(out -> out.u8(HASH_TAG).hash(policyHash).text(label));
   }
 
   public Hash address() {

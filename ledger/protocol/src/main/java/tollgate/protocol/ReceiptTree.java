@@ -50,7 +50,7 @@ public final class ReceiptTree {
   }
 
   public static Hash leaf(byte[] encodedReceipt) {
-    return new Encoder(1 + encodedReceipt.length).u8(LEAF_TAG).raw(encodedReceipt).digest();
+    return Encoder.hashOf(out -> out.u8(LEAF_TAG).raw(encodedReceipt));
   }
 
   public Hash root() {
@@ -73,7 +73,7 @@ public final class ReceiptTree {
   }
 
   static Hash join(Hash left, Hash right) {
-    return new Encoder(1 + 2 * Hash.BYTES).u8(JOIN_TAG).hash(left).hash(right).digest();
+    return Encoder.hashOf(out -> out.u8(JOIN_TAG).hash(left).hash(right));
   }
 
   private static Hash[] above(Hash[] level) {

@@ -10,7 +10,7 @@ public final class Topics {
   private Topics() {}
 
   public static Hash of(Name name) {
-    return name.encode(new Encoder()).digest();
+    return Encoder.hashOf(name::encode);
   }
 
   /** The purses that a receipt moved or fell short in, its events' topics, and its names. */
