@@ -31,6 +31,11 @@ public final class Encoder {
     return withSpare(writer, Encoder::digest);
   }
 
+  /** Likewise the bytes, for which it makes one array of just their size. */
+  public static byte[] bytesOf(Consumer<Encoder> writer) {
+    return withSpare(writer, Encoder::toArray);
+  }
+
   public Encoder u8(int value) {
     reserve(1);
     buffer[size++] = (byte) value;

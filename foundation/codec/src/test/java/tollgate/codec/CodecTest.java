@@ -19,6 +19,28 @@ final class CodecTest {
   }
 
   @Test
+  void aWriterMayEncodeAndHashInTheMiddleOfItsOwnWriting() {
+    byte[] nested =
+        Encoder.bytesOf(
+            out ->
+                out.u8(1)
+                    .hash(Encoder.hashOf(in -> in.u8(2)))
+                    .raw(Encoder.bytesOf(in -> in.u8(3))));
+    assertThat(nested).isEqualTo(new Encoder().u8(1).hash(Hash.of(new byte[] {2})).u8(3).toArray());
+  }
+
+  @Test
+  void nothingIsLeftOfAWriterThatFailedOrWroteMuch() {
+    byte[] first = Encoder.bytesOf(out -> out.u8(1));
+    assertThatThrownBy(() -> Encoder.bytesOf(out -> out.u8(2).nat(-1)))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(Encoder.bytesOf(out -> out.u8(3))).containsExactly(3);
+    assertThat(Encoder.bytesOf(out -> out.raw(new byte[2 << 20]))).hasSize(2 << 20);
+    assertThat(Encoder.bytesOf(out -> out.u8(4))).containsExactly(4);
+    assertThat(first).containsExactly(1);
+  }
+
+  @Test
   void theEncodingIsPinned() {
     Encoder out =
         new Encoder().nat(300).signed(-2).text("é").list(List.of(true), (b, to) -> to.bool(b));

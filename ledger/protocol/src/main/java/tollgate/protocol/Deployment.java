@@ -75,7 +75,7 @@ public final class Deployment {
   }
 
   public byte[] toBytes() {
-    return encode(new Encoder(512 + programBytes.length())).toArray();
+    return Encoder.bytesOf(this::encode);
   }
 
   public Intent intent() {

@@ -77,7 +77,7 @@ public record Intent(
   }
 
   public Bytes toBytes() {
-    return Bytes.wrap(encode(new Encoder(384 + arguments.length())).toArray());
+    return Bytes.wrap(Encoder.bytesOf(this::encode));
   }
 
   /** Throws {@link tollgate.codec.MalformedException} if they are not a list of ground data. */

@@ -150,7 +150,7 @@ public record Receipt(
   }
 
   public byte[] toBytes() {
-    return encode(new Encoder(384)).toArray();
+    return Encoder.bytesOf(this::encode);
   }
 
   private int version() {

@@ -86,7 +86,7 @@ final class Archive {
   void append(FinalCut cut) {
     long cutPosition = log.append(cut.cut().encode(new Encoder().u8(CUT)).toArray());
     long blocksPosition =
-        log.append(new Encoder(4096).u8(BLOCKS).list(cut.blocks(), Block::encode).toArray());
+        log.append(Encoder.bytesOf(out -> out.u8(BLOCKS).list(cut.blocks(), Block::encode)));
     index(new Place(cut.cut().height(), cut.cut().link(), cutPosition, blocksPosition));
   }
 

@@ -119,44 +119,41 @@ public sealed interface Message {
   }
 
   default byte[] toFrame() {
-    Encoder out = new Encoder(256);
-    Encoder whole =
-        switch (this) {
-          case Blocks m -> out.u8(1).tag(m.hop).list(m.blocks, Block::encode);
-          case Proposal m ->
-              m.cut
-                  .encode(out.u8(2))
-                  .bytes(m.signature.array())
-                  .list(m.certificates, Votes::encode)
-                  .list(m.blocks, Block::encode)
-                  .bool(m.shouldForward);
-          case Vote m -> m.votes.encode(out.u8(3));
-          case Appeal m ->
-              out.u8(4)
-                  .list(m.certificates, Votes::encode)
-                  .list(m.votes, Votes::encode)
-                  .nat(m.clockMs);
-          case Presence m -> out.u8(5).bytes(m.heard.toByteArray());
-          case Decline m -> out.u8(6).nat(m.term);
-          case Ask m -> out.u8(7).fixed64(m.nonce).bool(m.isJoining);
-          case Answer m ->
-              out.u8(8)
-                  .fixed64(m.nonce)
-                  .tag(m.standing)
-                  .list(m.certificates, Votes::encode)
-                  .nat(m.clockMs);
-          case WantCuts m -> m.newest.encode(out.u8(9)).nat(m.aboveHeight);
-          case Cuts m -> out.u8(10).list(m.cuts, Cut::encode).nat(m.lowestHeight);
-          case WantBlocks m ->
-              out.u8(11)
-                  .list(m.wanted, (w, to) -> to.nat(w.height).list(w.blocks, Block.Id::encode));
-          case Sighting m -> m.votes.encode(out.u8(12));
-          case Twin _ -> out.u8(13);
-          case Reach m -> out.u8(14).nat(m.micros);
-          case Excuse _ -> out.u8(15);
-          case Objection m -> out.u8(16).nat(m.member).nat(m.term).bytes(m.signature.array());
-        };
-    return whole.toArray();
+    return Encoder.bytesOf(this::encode);
+  }
+
+  private Encoder encode(Encoder out) {
+    return switch (this) {
+      case Blocks m -> out.u8(1).tag(m.hop).list(m.blocks, Block::encode);
+      case Proposal m ->
+          m.cut
+              .encode(out.u8(2))
+              .bytes(m.signature.array())
+              .list(m.certificates, Votes::encode)
+              .list(m.blocks, Block::encode)
+              .bool(m.shouldForward);
+      case Vote m -> m.votes.encode(out.u8(3));
+      case Appeal m ->
+          out.u8(4).list(m.certificates, Votes::encode).list(m.votes, Votes::encode).nat(m.clockMs);
+      case Presence m -> out.u8(5).bytes(m.heard.toByteArray());
+      case Decline m -> out.u8(6).nat(m.term);
+      case Ask m -> out.u8(7).fixed64(m.nonce).bool(m.isJoining);
+      case Answer m ->
+          out.u8(8)
+              .fixed64(m.nonce)
+              .tag(m.standing)
+              .list(m.certificates, Votes::encode)
+              .nat(m.clockMs);
+      case WantCuts m -> m.newest.encode(out.u8(9)).nat(m.aboveHeight);
+      case Cuts m -> out.u8(10).list(m.cuts, Cut::encode).nat(m.lowestHeight);
+      case WantBlocks m ->
+          out.u8(11).list(m.wanted, (w, to) -> to.nat(w.height).list(w.blocks, Block.Id::encode));
+      case Sighting m -> m.votes.encode(out.u8(12));
+      case Twin _ -> out.u8(13);
+      case Reach m -> out.u8(14).nat(m.micros);
+      case Excuse _ -> out.u8(15);
+      case Objection m -> out.u8(16).nat(m.member).nat(m.term).bytes(m.signature.array());
+    };
   }
 
   static Message fromFrame(byte[] frame) {

@@ -237,16 +237,17 @@ final class VoteLog {
   }
 
   private static byte[] encode(Entry entry) {
-    Encoder out = new Encoder(256).u8(VERSION);
-    Encoder whole =
-        switch (entry) {
-          case Entry.Formatted _ -> out.u8(0);
-          case Entry.Cast cast -> cast.ballot.encode(out.u8(1));
-          case Entry.Certified certified -> certified.votes.encode(out.u8(2));
-          case Entry.Held held -> held.cut.encode(out.u8(3)).list(held.blocks, Block::encode);
-          case Entry.Forked _ -> out.u8(4);
-        };
-    return whole.toArray();
+    return Encoder.bytesOf(out -> encode(entry, out.u8(VERSION)));
+  }
+
+  private static Encoder encode(Entry entry, Encoder out) {
+    return switch (entry) {
+      case Entry.Formatted _ -> out.u8(0);
+      case Entry.Cast cast -> cast.ballot.encode(out.u8(1));
+      case Entry.Certified certified -> certified.votes.encode(out.u8(2));
+      case Entry.Held held -> held.cut.encode(out.u8(3)).list(held.blocks, Block::encode);
+      case Entry.Forked _ -> out.u8(4);
+    };
   }
 
   private static Entry decode(Decoder in) {

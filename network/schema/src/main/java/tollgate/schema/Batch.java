@@ -48,7 +48,13 @@ public final class Batch {
 
   /** A frame, with its length. */
   public static byte[] encodeFrame(List<Answer> answers) {
-    Encoder out = new Encoder(512).raw(new byte[Integer.BYTES]).u8(VERSION);
+    byte[] frame =
+        Encoder.bytesOf(
+            out -> encodeAnswers(answers, out.raw(new byte[Integer.BYTES]).u8(VERSION)));
+    return ByteBuffer.wrap(frame).putInt(frame.length - Integer.BYTES).array();
+  }
+
+  private static void encodeAnswers(List<Answer> answers, Encoder out) {
     CertifiedReceipt last = null;
     for (Answer answer : answers) {
       out.nat(answer.index());
@@ -71,8 +77,6 @@ public final class Batch {
         }
       }
     }
-    byte[] frame = out.toArray();
-    return ByteBuffer.wrap(frame).putInt(frame.length - Integer.BYTES).array();
   }
 
   /** The answers in a frame that has lost its length. */

@@ -16,10 +16,8 @@ public final class Payload {
   private Payload() {}
 
   public static byte[] of(List<byte[]> entries) {
-    return new Encoder(512 * entries.size())
-        .u8(VERSION)
-        .list(entries, (entry, out) -> out.bytes(entry))
-        .toArray();
+    return Encoder.bytesOf(
+        out -> out.u8(VERSION).list(entries, (entry, next) -> next.bytes(entry)));
   }
 
   public static List<byte[]> decode(Decoder in) {

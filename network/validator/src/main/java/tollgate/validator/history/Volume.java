@@ -115,8 +115,8 @@ final class Volume {
   /** Adds a record that {@link Span#touches} the span, and returns its own. */
   Span add(CutRecord record) {
     FramedFile file = Objects.requireNonNull(unsealed).file();
-    long offset = file.append(record.encodeHead(new Encoder(768)).toArray());
-    file.append(record.encodeReceipts(new Encoder(8 + 320 * record.receipts().size())).toArray());
+    long offset = file.append(Encoder.bytesOf(record::encodeHead));
+    file.append(Encoder.bytesOf(record::encodeReceipts));
     return note(record, offset, file.size());
   }
 
