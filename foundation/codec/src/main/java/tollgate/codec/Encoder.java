@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 
 /** Writes values for {@link Decoder} to read. */
 public final class Encoder {
@@ -125,6 +126,11 @@ public final class Encoder {
 
   public byte[] toArray() {
     return Arrays.copyOf(buffer, size);
+  }
+
+  /** Lends the buffer, with the size of what has been written, in place of a copy. */
+  public void writeTo(ObjIntConsumer<byte[]> sink) {
+    sink.accept(buffer, size);
   }
 
   /** The hash of all that has been written. */

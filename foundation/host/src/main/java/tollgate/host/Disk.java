@@ -14,7 +14,12 @@ public interface Disk {
   interface File extends AutoCloseable {
     long size();
 
-    void append(byte[] bytes);
+    default void append(byte[] bytes) {
+      append(bytes, bytes.length);
+    }
+
+    /** Appends the start of an array, which the caller may then use again. */
+    void append(byte[] bytes, int length);
 
     /**
      * A hint that the file will grow to a size. Syncing bytes that overwrite zeros is quicker than

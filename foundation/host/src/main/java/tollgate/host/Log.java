@@ -26,6 +26,7 @@ public final class Log {
 
   private static final System.Logger LOG = System.getLogger(Log.class.getName());
   private static final String VERSION = "-v1-";
+  private static final int SPARE_BYTES_MAX = 512 << 10;
 
   private final Disk disk;
   private final String name;
@@ -40,6 +41,9 @@ public final class Log {
   // Guarded by this.
   private final List<Disk.File> unsynced = new ArrayList<>();
   private boolean hasUnsyncedNames;
+
+  /** An empty buffer, which takes the appends while the other is being written. */
+  private Encoder spare = new Encoder();
 
   /** The newest segment in which a read has met damage. It takes no more, so that it can go. */
   private long damagedSegment = -1;
@@ -117,8 +121,9 @@ public final class Log {
         return;
       }
       taken = buffer;
-      buffer = new Encoder(Math.min(taken.size(), 1 << 16));
+      buffer = spare;
     }
+    spare = new Encoder(0);
     if (segments.isEmpty()
         || segments.lastKey() == damagedSegment
         || segments.lastEntry().getValue().size() >= segmentBytes) {
@@ -126,10 +131,13 @@ public final class Log {
       hasUnsyncedNames = true;
     }
     Disk.File file = segments.lastEntry().getValue();
-    file.append(taken.toArray());
+    taken.writeTo(file::append);
     written += taken.size();
     if (!unsynced.contains(file)) {
       unsynced.add(file);
+    }
+    if (taken.size() <= SPARE_BYTES_MAX) {
+      spare = taken.reset();
     }
   }
 

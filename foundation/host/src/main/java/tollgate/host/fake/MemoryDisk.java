@@ -127,15 +127,15 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void append(byte[] more) {
+    public void append(byte[] more, int length) {
       if (isFull) {
         throw new UncheckedIOException(new IOException("No space left on device"));
       }
-      if (size + more.length > bytes.length) {
-        bytes = Arrays.copyOf(bytes, Math.max(size + more.length, 2 * size));
+      if (size + length > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * size));
       }
-      System.arraycopy(more, 0, bytes, size, more.length);
-      size += more.length;
+      System.arraycopy(more, 0, bytes, size, length);
+      size += length;
     }
 
     @Override

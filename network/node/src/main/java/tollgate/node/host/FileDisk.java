@@ -122,26 +122,27 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public void append(byte[] bytes) {
+    public void append(byte[] bytes, int length) {
       long start = size;
-      write(start, bytes);
-      size = start + bytes.length;
+      write(start, bytes, length);
+      size = start + length;
     }
 
     @Override
     public void reserve(long wanted) {
       long start = Math.max(size, reserved);
       if (wanted > start) {
-        write(start, new byte[Math.toIntExact(wanted - start)]);
+        int length = Math.toIntExact(wanted - start);
+        write(start, new byte[length], length);
         sync();
         reserved = wanted;
       }
     }
 
-    private void write(long start, byte[] bytes) {
+    private void write(long start, byte[] bytes, int length) {
       try {
-        for (int done = 0; done < bytes.length; ) {
-          done += channel.write(piece(bytes, done), start + done);
+        for (int done = 0; done < length; ) {
+          done += channel.write(piece(bytes, done, length), start + done);
         }
       } catch (IOException e) {
         throw failure("write", path, e);
@@ -153,7 +154,7 @@ public final class FileDisk implements Disk {
       byte[] bytes = new byte[length];
       try {
         for (int done = 0; done < length; ) {
-          int count = channel.read(piece(bytes, done), offset + done);
+          int count = channel.read(piece(bytes, done, length), offset + done);
           if (count < 0) {
             throw new EOFException("the file ends at byte " + (offset + done));
           }
@@ -202,8 +203,8 @@ public final class FileDisk implements Disk {
       attempt("close", path, channel::close);
     }
 
-    private static ByteBuffer piece(byte[] bytes, int from) {
-      return ByteBuffer.wrap(bytes, from, Math.min(bytes.length - from, TRANSFER_BYTES_MAX));
+    private static ByteBuffer piece(byte[] bytes, int from, int to) {
+      return ByteBuffer.wrap(bytes, from, Math.min(to - from, TRANSFER_BYTES_MAX));
     }
   }
 }

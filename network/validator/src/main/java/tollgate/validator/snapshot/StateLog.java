@@ -1,6 +1,5 @@
 package tollgate.validator.snapshot;
 
-import java.io.ByteArrayOutputStream;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
 import tollgate.host.Disk;
 import tollgate.state.store.DamagedStateException;
 import tollgate.state.store.NodeLog;
@@ -39,7 +39,7 @@ final class StateLog implements NodeLog {
   /** Closing a file waits for those who read it. */
   private final ReadWriteLock closing = new ReentrantReadWriteLock();
 
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream(2 * BUFFER_BYTES);
+  private final Encoder buffer = new Encoder(2 * BUFFER_BYTES);
   private final BlockingQueue<Segment> opened = new LinkedBlockingQueue<>();
   private volatile @Nullable Segment open;
   private volatile long end;
@@ -72,7 +72,7 @@ final class StateLog implements NodeLog {
 
   @Override
   public synchronized void append(byte[] bytes) {
-    buffer.writeBytes(bytes);
+    buffer.raw(bytes);
     end = writtenEnd + buffer.size();
     if (buffer.size() >= Math.min(BUFFER_BYTES, segmentBytes)) {
       writeOut();
@@ -204,7 +204,7 @@ final class StateLog implements NodeLog {
         open = last;
         segments.put(writtenEnd, last);
       }
-      last.file().append(buffer.toByteArray());
+      buffer.writeTo(last.file()::append);
       last.size = last.file().size();
       buffer.reset();
       writtenEnd = end;
