@@ -255,8 +255,11 @@ final class Page extends Node {
     if (first != key.w0()) {
       return Long.compareUnsigned(first, key.w0());
     }
-    Hash found = keyAt(at);
-    return found.equals(key) ? 0 : found.compareTo(key);
+    boolean isSame =
+        Words.get(body, at + Long.BYTES) == key.w1()
+            && Words.get(body, at + 2 * Long.BYTES) == key.w2()
+            && Words.get(body, at + 3 * Long.BYTES) == key.w3();
+    return isSame ? 0 : keyAt(at).compareTo(key);
   }
 
   private void put(int at, int replacedBytes, Entry entry) {
