@@ -90,12 +90,16 @@ sealed interface Inspection {
         batch.stream()
             .map(each -> each instanceof Fresh fresh ? screen(fresh, hasRunLately) : each)
             .toList();
-    List<byte[]> encoded =
+    List<Submission> unanswered =
         screened.stream()
             .filter(each -> each instanceof Fresh)
-            .map(each -> each.submission().bytes().array())
+            .map(Inspection::submission)
             .toList();
-    Iterator<Verdict<Entry>> checked = verdicts.checkAll(encoded).iterator();
+    List<byte[]> encoded = unanswered.stream().map(each -> each.bytes().array()).toList();
+    Iterator<Verdict<Entry>> checked =
+        verdicts
+            .checkAll(encoded, i -> new Verdict.Valid<>(unanswered.get(i).deployment()))
+            .iterator();
     return screened.stream()
         .map(
             each -> each instanceof Fresh fresh ? judge(fresh, checked.next(), hasRunLately) : each)

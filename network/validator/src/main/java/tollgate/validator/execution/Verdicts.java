@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.IntFunction;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
@@ -65,22 +66,28 @@ public final class Verdicts {
 
   /** A verdict for each, in order. Together their signatures cost less. */
   public List<Verdict<Entry>> checkAll(List<byte[]> encoded) {
+    return checkAll(encoded, i -> Deployment.read(encoded.get(i)));
+  }
+
+  /** The same for a caller that has what {@link Deployment#read} gave for each, by its index. */
+  public List<Verdict<Entry>> checkAll(
+      List<byte[]> encoded, IntFunction<Verdict<Deployment>> read) {
     List<Hash> keys = encoded.stream().map(Hash::of).toList();
     Map<Hash, Verdict<Entry>> verdicts = HashMap.newHashMap(keys.size());
-    SequencedMap<Hash, byte[]> unknown = LinkedHashMap.newLinkedHashMap(keys.size());
+    SequencedMap<Hash, Integer> unknown = LinkedHashMap.newLinkedHashMap(keys.size());
     for (int i = 0; i < keys.size(); i++) {
       Remembered<Entry> known = entries.get(keys.get(i));
       if (known == null) {
-        unknown.put(keys.get(i), encoded.get(i));
+        unknown.put(keys.get(i), i);
       } else {
         verdicts.put(keys.get(i), known.verdict());
       }
     }
     Iterator<Verdict<Authorized>> checked =
-        Authorized.checkAll(unknown.values().stream().map(Deployment::read).toList(), domain)
-            .iterator();
+        Authorized.checkAll(unknown.values().stream().map(read::apply).toList(), domain).iterator();
     unknown.forEach(
-        (key, bytes) -> {
+        (key, index) -> {
+          byte[] bytes = encoded.get(index);
           Verdict<Entry> verdict = checked.next().then(good -> withProgram(good, bytes.length));
           entries.put(key, new Remembered<>(verdict, bytes.length));
           verdicts.put(key, verdict);
