@@ -32,6 +32,11 @@ public record Purse(Policy policy, String label) {
     return address(policy.hash(), label);
   }
 
+  /** Whether it is what {@link #of} gives for its one key. */
+  boolean isMain() {
+    return label.isEmpty() && policy.keys().size() == 1 && policy.program() == null;
+  }
+
   void encode(Encoder out, List<PublicKey> signers) {
     policy.encode(out, signers).text(label);
   }
