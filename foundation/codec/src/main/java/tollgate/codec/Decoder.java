@@ -120,7 +120,9 @@ public final class Decoder {
   public String text(int bytesMax) {
     int length = count(bytesMax);
     if (isAscii(length)) {
-      return new String(buffer, take(length), length, StandardCharsets.ISO_8859_1);
+      return length == 0
+          ? ""
+          : new String(buffer, take(length), length, StandardCharsets.ISO_8859_1);
     }
     try {
       return StandardCharsets.UTF_8
@@ -132,11 +134,15 @@ public final class Decoder {
     }
   }
 
+  /** Most lists have no item or one, and those take the form that {@link List#copyOf} keeps. */
   public <T> List<T> list(int countMax, Function<Decoder, T> readItem) {
     int count = count(countMax);
     itemsLeft -= count;
     if (itemsLeft < 0) {
       throw new MalformedException("the lists hold too many items in all");
+    }
+    if (count <= 1) {
+      return count == 0 ? List.of() : List.of(readItem.apply(this));
     }
     List<T> items = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {

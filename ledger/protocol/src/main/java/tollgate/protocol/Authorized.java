@@ -107,9 +107,10 @@ public final class Authorized {
     if (checkUnsigned(deployment, network) instanceof Verdict.Rejected<Deployment>(Invalid why)) {
       return why.verdict();
     }
-    List<PublicKey> awaited = deployment.awaitedSigners();
-    if (!awaited.isEmpty()) {
-      return new Invalid.MissingSignature(awaited.getFirst()).verdict();
+    for (int i = 0; i < intent.signers().size(); i++) {
+      if (deployment.signature(i).length() == 0) {
+        return new Invalid.MissingSignature(intent.signers().get(i)).verdict();
+      }
     }
     Unverified unverified = new Unverified(deployment, toVerify.size());
     Bytes statement = Bytes.wrap(deployment.statement().toBytes());

@@ -22,11 +22,22 @@ final class Require {
   }
 
   static void label(String label, int bytesMax) {
+    if (label.length() <= bytesMax && isAscii(label)) {
+      return;
+    }
     byte[] bytes = label.getBytes(StandardCharsets.UTF_8);
     if (bytes.length > bytesMax) {
       throw new MalformedException(
           "a label has at most " + bytesMax + " bytes, not " + bytes.length);
     }
     that(label.equals(new String(bytes, StandardCharsets.UTF_8)), "a label must be whole text");
+  }
+
+  private static boolean isAscii(String text) {
+    int all = 0;
+    for (int i = 0; i < text.length(); i++) {
+      all |= text.charAt(i);
+    }
+    return all < 0x80;
   }
 }
