@@ -61,10 +61,10 @@ class SmallHeapTest {
     }
 
     @Override
-    public void append(byte[] bytes) {
+    public void append(byte[] bytes, int length) {
       try {
         file.seek(file.length());
-        file.write(bytes);
+        file.write(bytes, 0, length);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -99,7 +99,7 @@ abstract sealed class Node permits Branch, Page, Payload {
 
   /** Appends it to the log. Its children must be saved. */
   final void save(NodeLog log) {
-    ByteBuffer out = Frames.begin(4 + length + trailerBytes() + links.length * Long.BYTES);
+    ByteBuffer out = Frames.beginSpare(4 + length + trailerBytes() + links.length * Long.BYTES);
     out.put((byte) type()).put((byte) childCount()).putChar((char) length).put(body, 0, length);
     writeTrailer(out);
     for (int i = 0; i < childCount(); i++) {

@@ -11,7 +11,7 @@ public interface NodeLog {
         }
 
         @Override
-        public void append(byte[] bytes) {
+        public void append(byte[] bytes, int length) {
           throw new IllegalStateException("this store has no disk");
         }
 
@@ -24,7 +24,8 @@ public interface NodeLog {
   /** The offset that the next bytes get. */
   long end();
 
-  void append(byte[] bytes);
+  /** Appends the start of an array, which the caller may then use again. */
+  void append(byte[] bytes, int length);
 
   /** Throws {@link DamagedStateException} if the bytes are not there. */
   byte[] read(long offset, int length);

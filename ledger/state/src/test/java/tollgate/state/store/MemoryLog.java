@@ -1,5 +1,6 @@
 package tollgate.state.store;
 
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -15,9 +16,9 @@ public final class MemoryLog implements NodeLog {
   }
 
   @Override
-  public void append(byte[] bytes) {
-    frames.put(end, bytes.clone());
-    end += bytes.length;
+  public void append(byte[] bytes, int length) {
+    frames.put(end, Arrays.copyOf(bytes, length));
+    end += length;
   }
 
   @Override

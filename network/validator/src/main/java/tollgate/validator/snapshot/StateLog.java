@@ -71,8 +71,8 @@ final class StateLog implements NodeLog {
   }
 
   @Override
-  public synchronized void append(byte[] bytes) {
-    buffer.raw(bytes);
+  public synchronized void append(byte[] bytes, int length) {
+    buffer.raw(bytes, 0, length);
     end = writtenEnd + buffer.size();
     if (buffer.size() >= Math.min(BUFFER_BYTES, segmentBytes)) {
       writeOut();

@@ -14,7 +14,7 @@ class StateLogTest {
     StateLog log = new StateLog(disk, 1);
     log.open();
     for (int i = 0; i < SEGMENTS; i++) {
-      log.append(new byte[] {(byte) i});
+      log.append(new byte[] {(byte) i}, 1);
     }
     log.sync();
     assertThat(disk.names()).hasSize(SEGMENTS);

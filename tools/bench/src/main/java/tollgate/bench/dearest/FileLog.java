@@ -31,8 +31,8 @@ final class FileLog implements NodeLog, AutoCloseable {
   }
 
   @Override
-  public void append(byte[] bytes) {
-    buffer.writeBytes(bytes);
+  public void append(byte[] bytes, int length) {
+    buffer.write(bytes, 0, length);
     if (buffer.size() >= BUFFER_BYTES) {
       writeOut();
     }
