@@ -29,7 +29,6 @@ from witness.wire import BadProofError
 
 _AFTERMATH_S = 5
 _LOAD_S_MAX = 3_600
-_LOAD_START_S = 10
 _TRANSFER, _ECHO = ROOT / "examples" / "transfer.rho", Path(__file__).parents[1] / "echo.rho"
 # The usual rates of `tollgate load --beside mix`.
 _MIX = {
@@ -57,7 +56,7 @@ def run_faults(options: argparse.Namespace) -> bool:
             closer = Closer(api, await_ready(api))
             nemesis = Nemesis(devnet, api, probes, options.seed)
             with probes.running(), _load(devnet, options):
-                time.sleep(_LOAD_START_S + options.warm_up)
+                time.sleep(options.lead + options.warm_up)
                 for name in options.rounds or ROUNDS:
                     nemesis.do(name)
                 time.sleep(_AFTERMATH_S)
@@ -155,7 +154,7 @@ def _load(devnet: Devnet, options: argparse.Namespace) -> Iterator[None]:
     if options.mix:
         shapes = (f"{shape}:{max(1, rate * options.mix // 100)}" for shape, rate in _MIX.items())
         plan += "--beside", ",".join(shapes)
-    plan += "--dir", devnet.folder, "--start-at", int(time.time()) + _LOAD_START_S
+    plan += "--dir", devnet.folder, "--start-at", int(time.time()) + options.lead
     # Each half has a form of receipt. An older release takes only its own default.
     processes = {}
     for part, form in enumerate(("full", "short"), 1):
@@ -186,6 +185,7 @@ def _parser() -> argparse.ArgumentParser:
     faults.add_argument("--contracts", default="plain", choices=("plain", "services"))
     faults.add_argument("--mix", type=int, default=0, help="percent of the mixed load, beside it")
     faults.add_argument("--release", type=Path, default=ROOT, help="an older one, to start from")
+    faults.add_argument("--lead", type=int, default=10, help="seconds for the load to prepare")
     faults.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")
     rounds = ROUNDS + NAMED_ROUNDS
     faults.add_argument("--rounds", nargs="+", choices=rounds, help="these alone, in this order")
