@@ -86,7 +86,8 @@ public record Need(
   public static boolean fits(
       Instance instance, boolean mayStay, Deposit deposit, long usedBytes, Tariff tariff) {
     Header header = instance.program().program().header();
-    boolean isCall = !header.imports().isEmpty() && header.publications().isEmpty();
+    boolean isDirect = instance.program().program().direct() != null;
+    boolean isCall = (isDirect || !header.imports().isEmpty()) && header.publications().isEmpty();
     if (deposit.units() == 0 || (isCall && !mayStay && header.draws().isEmpty())) {
       return true;
     }

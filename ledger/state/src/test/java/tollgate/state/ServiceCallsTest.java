@@ -221,6 +221,22 @@ class ServiceCallsTest {
   }
 
   @Test
+  void aBlockThatOnlyPaysMayUseTheRoomThatIsKeptForCalls() {
+    Published filler = filler();
+    story.call(2, "filler.fill()", filler);
+    story.call(2, "filler.fill()", filler);
+    while (exchange.ledger.keptBytes() < 15 << 16) {
+      assertThat(story.call(2, "filler.add(); filler.add(); filler.add()", filler).status())
+          .isEqualTo(Receipt.Status.EXECUTED);
+    }
+
+    assertThat(story.run(story.draft("more", VAULT).entry()).refusal())
+        .isInstanceOf(Refusal.NoRoom.class);
+    story.call(1, "deposit(draw(wallet, 5), %s)".formatted(literal(wallet(3).address())));
+    assertThat(exchange.money(3)).isEqualTo(MONEY + 5);
+  }
+
+  @Test
   void heavyCallsFillACutOnlyAfterTheLightOnesHaveRun() {
     Published filler = filler();
     List<CheckedCut.Entry> entries = new ArrayList<>();
@@ -311,6 +327,7 @@ class ServiceCallsTest {
         ends never {
           cell last: Nat
           table big: Nat -> String<3900>
+          method add() { last += 1; big.put(last, "") }
           method fill() {
             let ten = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]
             each _ in ten { each _ in ten { last += 1; big.put(last, "") } }
