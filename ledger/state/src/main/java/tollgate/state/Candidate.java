@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Prices;
 import tollgate.machine.Accepted;
 import tollgate.machine.Deposit;
 import tollgate.machine.Machine;
@@ -63,10 +64,13 @@ record Candidate(
     return new DirectCall(id, call.instance(), call.parties().caller(), pins, keptIntent(call));
   }
 
-  /** The ticks that a direct call declares, or else 0. */
+  /** The ticks that a direct call declares, and those of showing its result. Or else 0. */
   long work() {
     Direct direct = call.program().program().direct();
-    return direct == null ? 0 : direct.cost(call.instance().arguments()).work();
+    return direct == null
+        ? 0
+        : direct.cost(call.instance().arguments()).work()
+            + Prices.outputTicks(direct.entry().signature().result());
   }
 
   Surcharge surcharge() {

@@ -67,8 +67,8 @@ final class Intake {
   /** One cut in so many also takes an entry whose programs alone outweigh their sure part. */
   private static final int CUTS_PER_OUTSIZED = 4;
 
-  /** A direct call that declares more work is heavy. */
-  private static final long LIGHT_TICKS_MAX = 128_000;
+  /** A direct call that declares more work is heavy: a {@link #FEW} such fill a cut. */
+  private static final long LIGHT_TICKS_MAX = 32_000;
 
   private static final int CUTS_PER_HEAVY_FIRST = 16;
 
@@ -157,8 +157,8 @@ final class Intake {
 
   /**
    * A direct call is never sliced, so a few heavy ones could fill every cut. If they declare more
-   * than one call may, they go after the others that are not delayed, and in one cut of 16 before
-   * them.
+   * than one call may, they go after the others that are not delayed, the lightest first. In one
+   * cut of 16 they go before them, as they came.
    */
   static List<Candidate> heavyCallsLast(List<Candidate> order, int delayed, long height) {
     List<Candidate> light = new ArrayList<>(order.size());
@@ -172,7 +172,12 @@ final class Intake {
     if (heavyTicks <= ServiceLimits.WORK_MAX) {
       return order;
     }
-    light.addAll(height % CUTS_PER_HEAVY_FIRST == 1 ? 0 : light.size(), heavy);
+    if (height % CUTS_PER_HEAVY_FIRST == 1) {
+      light.addAll(0, heavy);
+    } else {
+      heavy.sort(Comparator.comparingLong(Candidate::work));
+      light.addAll(heavy);
+    }
     light.addAll(0, order.subList(0, delayed));
     return light;
   }

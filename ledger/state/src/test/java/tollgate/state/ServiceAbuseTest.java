@@ -1,12 +1,15 @@
 package tollgate.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.state.Exchange.MONEY;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -133,6 +136,41 @@ class ServiceAbuseTest {
     exchange.cut();
     assertThat(exchange.receipts.stream().flatMap(it -> it.effects().events().stream()))
         .hasSize(50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10, return text10, 0",
+    "7, return text7, 0",
+    "10, return keccak256(toUtf8Bytes(text10)), 0",
+    "10, return text10, 8"
+  })
+  void blocksOfFewStepsAndMuchWorkDoNotCrowdOutALighterCall(int doublings, String end, int ours) {
+    List<CheckedCut.Entry> entries = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      entries.add(story.block(2 + i % 6, doubled(doublings) + end));
+    }
+    entries.add(story.block(1, doubled(ours) + "return text" + ours));
+
+    assertThat(exchange.cutOf(List.of(entries)).dropped()).isNotEmpty();
+    assertThat(exchange.fate(entries.getLast())).isEqualTo("EXECUTED");
+  }
+
+  @Test
+  void anAbortsTextIsShort() {
+    assertThat(Exchange.faults(story.call(1, doubled(4) + "abort text4")))
+        .containsExactly("aborted");
+    assertThatThrownBy(() -> story.block(1, doubled(5) + "abort text5"))
+        .hasMessageContaining("an abort's text");
+  }
+
+  /** Binds {@code text0} to 60 bytes, and each next one to twice as many. */
+  private static String doubled(int times) {
+    StringBuilder lines = new StringBuilder("let text0 = \"" + "x".repeat(60) + "\"\n");
+    for (int i = 0; i < times; i++) {
+      lines.append("let text%d = text%d ++ text%d\n".formatted(i + 1, i, i));
+    }
+    return lines.toString();
   }
 
   /** The last of 16 services, each of which calls the one before it from so deep in a sum. */

@@ -77,6 +77,11 @@ public final class Prices {
     };
   }
 
+  /** The ticks of showing a block's result in its receipt, which are an event's for each byte. */
+  public static long outputTicks(Type result) {
+    return ticksPerWord(Primitive.EMIT) * (result.bytesMax() / Limits.NODE_BYTES);
+  }
+
   /** The ticks of testing or keeping a value of this size. */
   public static long valueTicks(long bytes) {
     return bytes / Limits.NODE_BYTES;

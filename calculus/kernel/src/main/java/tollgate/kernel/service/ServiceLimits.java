@@ -38,6 +38,9 @@ public final class ServiceLimits {
   /** A value whose type is inferred. A declared type, or an event, has the limit of any value. */
   public static final int COMPUTED_BYTES_MAX = 1 << 20;
 
+  /** The text of an abort, which a receipt shows though no call declares work for that. */
+  public static final int ABORT_BYTES_MAX = 1024;
+
   /** The bits of any number, its sign included. */
   public static final int NUMBER_BITS = 256;
 

@@ -250,7 +250,7 @@ final class TermRules {
 
   private Type abort(Term.Abort abort) {
     Type text = expect(Kind.TEXT, abort.text());
-    Refuse.atMost(text.bytesMax(), Limits.VALUE_BYTES_MAX, "bytes of an abort's text");
+    Refuse.atMost(text.bytesMax(), ServiceLimits.ABORT_BYTES_MAX, "bytes of an abort's text");
     tally.addValue(text);
     return Types.NEVER;
   }
