@@ -170,6 +170,19 @@ public final class Machine {
     }
   }
 
+  /** The same for a cut that has only services' work: the refunds for purses left empty. */
+  public List<Progress> dryRun(long height, long timeMs, Purses purses) {
+    state.begin();
+    try {
+      CutContext cut = new CutContext(state, height, timeMs, 0, tariff, purses);
+      cut.placeholders().adoptPurses();
+      cut.placeholders().closePurses(this::held);
+      return cut.books().progress();
+    } finally {
+      state.undo();
+    }
+  }
+
   public Tariff tariff() {
     return tariff;
   }

@@ -95,9 +95,10 @@ final class DirectCalls implements Elsewhere {
   }
 
   /** Runs one call alone, and undoes it. */
-  Progress dryRun(DirectCall call) {
+  Progress dryRun(DirectCall call, long height, long timeMs) {
     try {
-      return noted(cut.run(call)).progress();
+      calls.add(noted(cut.run(call)));
+      return progressWith(books.machine().dryRun(height, timeMs, purses())).getFirst();
     } finally {
       cut.abandon();
     }

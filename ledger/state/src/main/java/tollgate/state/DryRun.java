@@ -4,6 +4,7 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.machine.Accepted;
+import tollgate.machine.Progress;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
@@ -46,7 +47,9 @@ final class DryRun {
       }
     }
     if (call.isDirect()) {
-      return writer.started(impatient, direct.dryRun(impatient.directCall(unusedId(call))));
+      Progress progress =
+          direct.dryRun(impatient.directCall(unusedId(call)), writer.height(), timeMs);
+      return writer.started(impatient, progress);
     }
     standing.onAccepted(impatient);
     Accepted accepted = impatient.accepted(unusedId(call), pricing.imports());

@@ -276,7 +276,7 @@ class ServiceEndTest {
         hasGone
             ? "bank.withdraw() as " + estate(saver, estate(trust, "wallet"))
             : "trust.reclaim(" + birthOf(saver) + ")";
-    exchange.cut(story.block(0, call, hasGone ? bank : trust));
+    story.call(0, call, hasGone ? bank : trust);
     assertThat(exchange.money(0)).isEqualTo(MONEY + 70);
   }
 
