@@ -1,7 +1,7 @@
 # Trying to rob services
 
 The tester is a model that wrote none of the services' code. It read the checker, the runtime, their wiring in the ledger and about half of the compiler, and then tried what it suspected.
-It also made the fixes, so no one else has checked them.
+It also made the fixes, but for the long results. A second model read them, and mended that.
 
 | Found | Kind |
 |---|---|
@@ -10,6 +10,7 @@ It also made the fixes, so no one else has checked them.
 | [A buyer voided a timer that collects](bugs/buyer-voids-a-collecting-timer.md) | Loss |
 | [A stranger kept the heir waiting](bugs/stranger-keeps-the-heir-waiting.md) | Lock |
 | [Dear timers starved cheap ones](bugs/dear-timers-starve-cheap-ones.md) | Delay |
+| [Long results crowded out calls](bugs/long-results-crowd-out-calls.md) | Delay |
 | The load board took objections until its timer fired, however late. This was read, and not run | Loss, in an example |
 
 ## What held
@@ -21,9 +22,4 @@ It also made the fixes, so no one else has checked them.
 | `caller()` on a devnet, with a sponsor and through another service | As the manual says |
 | 11 calls of one to two million ticks, in memory and once warm | The best of nine runs took 0.3 to 12 ns a tick. The dearest put rows with keys of 500 bytes |
 
-Joint purses, program purses, a full ledger and labels shared with plain names were only read. Cold disks were not tried.
-
-## Still open
-
-A call's declared work leaves out the ticks of its receipt. Sixteen blocks of 11 steps, each with an abort's text or a result of 62 KB, declare 24,000 ticks each and fill a cut of 8 million.
-A cut of up to 256 entries keeps the lanes' order, so a bid behind them is crowded out and must come again. The cut's own meter is right. How long a steady flood delays others was not measured.
+The second model ran calls and estates on a devnet with joint purses, a program's purse, sponsors and a full ledger, and lost nothing. Labels shared with plain names were only read. Cold disks were not tried.

@@ -151,6 +151,7 @@ class ServiceAbuseTest {
       entries.add(story.block(2 + i % 6, doubled(doublings) + end));
     }
     entries.add(story.block(1, doubled(ours) + "return text" + ours));
+    exchange.cut(); // The first cut of every 16 is the heavy calls' turn.
 
     assertThat(exchange.cutOf(List.of(entries)).dropped()).isNotEmpty();
     assertThat(exchange.fate(entries.getLast())).isEqualTo("EXECUTED");
