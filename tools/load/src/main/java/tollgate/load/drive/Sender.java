@@ -1,8 +1,10 @@
 package tollgate.load.drive;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -133,13 +135,22 @@ final class Sender {
     return count;
   }
 
-  /** On a schedule too, so that a long stall counts for as many probes as it held up. */
+  /**
+   * In an open loop too: a probe that waited for the last would add that one's delay to its own.
+   */
   private long probeClient() throws ExecutionException, InterruptedException {
+    Queue<Future<Long>> probes = new ArrayDeque<>();
     long endMs = 1000L * header.plan().schedule().seconds();
     for (long atMs = 1000L * header.warmUpSeconds(); atMs < endMs; atMs += PROBE_EVERY_MS) {
-      timeline.sleepUntil(atMs);
-      clients.caughtUp().get();
-      clientLagMs.add(timeline.nowMs() - atMs);
+      long dueMs = atMs;
+      timeline.sleepUntil(dueMs);
+      probes.add(clients.caughtUp().thenApply(_ -> timeline.nowMs() - dueMs));
+      while (!probes.isEmpty() && probes.element().isDone()) {
+        clientLagMs.add(probes.remove().get());
+      }
+    }
+    for (Future<Long> probe : probes) {
+      clientLagMs.add(probe.get());
     }
     return count;
   }
