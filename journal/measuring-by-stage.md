@@ -72,3 +72,11 @@ So it keeps the schedule, but still adds 50 to 70 ms to the p99 at these rates. 
 
 Lateness in handing over missed the queues inside the client, so a probe now passes through them every 20 ms. In `7e50c11c` each probe waited for the last, and it reported 215 ms
 where the p99 wait was only 65 ms above the longest that the network takes. Probes now go out in an open loop. That was not run again at these rates.
+
+## The audit
+
+It kept every line of the record as objects, and several sets of ids. Now the lines lie in a mapped temporary file and are parsed at each use, and the checks keep a slot in an array for each.
+An open auction forgets the bids that can no longer win.
+
+On a busy machine, 2,071,300 plain deployments were audited in a heap of 512 MiB in 114 s, with 160 MiB in use at the end. Before, that heap ran out after 24 s.
+Memory still grows with the run, by some tens of bytes a deployment, and the replay is on one thread.
