@@ -61,8 +61,10 @@ class ServiceAbuseTest {
 
   @Test
   void timersThatCollectMoreThanAReceiptCanListGoOnInTheNextCut() {
-    String source =
-        """
+    Published heir =
+        story.deploy(
+            "heir",
+            """
         ends never {
           private view id(): Bytes<32> { return sha256(toUtf8Bytes("gone")) }
           private method claim(birth: Nat) { let _ = estate(id(), birth, owner) else return }
@@ -73,8 +75,8 @@ class ServiceAbuseTest {
             } }
           }
         }
-        """;
-    Published heir = story.deploy("heir", source.formatted(TEN));
+        """
+                .formatted(TEN));
     while (exchange.ledger.checkpoint().height() < 40) {
       exchange.cut();
     }
@@ -108,9 +110,13 @@ class ServiceAbuseTest {
     story.call(1, "pot.add(draw(wallet, 900))", pot);
     Hash address =
         exchange.ledger.published(pot.name()).orElseThrow().service().orElseThrow().address();
-    String call = "drip.set(\"%s\".toAddress(), draw(wallet, 1))";
     for (int i = 0; i < 8; i++) {
-      exchange.cut(story.block(2, call.formatted(TextForm.ADDRESS.format(address)), drip));
+      exchange.cut(
+          story.block(
+              2,
+              "drip.set(\"%s\".toAddress(), draw(wallet, 1))"
+                  .formatted(TextForm.ADDRESS.format(address)),
+              drip));
     }
     assertThat(exchange.money(0)).isGreaterThanOrEqualTo(MONEY + 900);
     assertThat(exchange.ledger.isPublished(pot.name())).isFalse();
@@ -118,18 +124,23 @@ class ServiceAbuseTest {
 
   @Test
   void cheapTimersShareOneTurnBetweenOthersDearOnes() {
-    String source =
-        """
+    String dear =
+        "let b = toByteArray(0); each _ in %s { each _ in [1, 2, 3, 4, 5, 6, 7, 8] {".formatted(TEN)
+            + " let _ = secp256k1Verify(b, b, b) } }";
+    for (String label : List.of("first", "second", "cheap")) {
+      String body = label.equals("cheap") ? "emit(1)" : dear;
+      story.call(
+          1,
+          label + ".set()",
+          story.deploy(
+              label,
+              """
         ends never {
           private method ring() { %s }
           method set() { each _ in %s { each _ in [1, 2, 3, 4, 5] { ring() at 1500000 } } }
         }
-        """;
-    String verify = "let b = toByteArray(0); each _ in %s { each _ in [1, 2, 3, 4, 5, 6, 7, 8] {";
-    String dear = verify.formatted(TEN) + " let _ = secp256k1Verify(b, b, b) } }";
-    for (String label : List.of("first", "second", "cheap")) {
-      String body = label.equals("cheap") ? "emit(1)" : dear;
-      story.call(1, label + ".set()", story.deploy(label, source.formatted(body, TEN)));
+        """
+                  .formatted(body, TEN)));
     }
     exchange.nowMs = 1_500_000;
     exchange.cut();

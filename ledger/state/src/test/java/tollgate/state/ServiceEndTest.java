@@ -307,8 +307,11 @@ class ServiceEndTest {
 
   /** A service that ends with 70 tokens in the bank. */
   private Published saver(String heir, Published bank) {
-    String rest = "ends by 1500000 to %s { method save(pay: Stack) { bank.open(pay) } }";
-    Published saver = story.deploy("saver", rest.formatted(heir), bank);
+    Published saver =
+        story.deploy(
+            "saver",
+            "ends by 1500000 to %s { method save(pay: Stack) { bank.open(pay) } }".formatted(heir),
+            bank);
     story.call(1, "saver.save(draw(wallet, 70))", saver);
     return saver;
   }
