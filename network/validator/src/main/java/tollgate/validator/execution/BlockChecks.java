@@ -17,6 +17,7 @@ import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
 import tollgate.consensus.Block;
 import tollgate.crypto.Committee;
+import tollgate.crypto.Signatures;
 import tollgate.host.Loop;
 import tollgate.protocol.CommitteeChange;
 import tollgate.validator.metrics.Metrics;
@@ -27,6 +28,12 @@ import tollgate.validator.rules.SwitchCertificate;
 public final class BlockChecks {
   private static final int BATCH_BYTES = 32 << 10;
   private static final int OWN_ENTRIES_MAX = 2048;
+
+  // A block that is not final waits this long for others, unless there are enough to fill the
+  // vectors' lanes twice. See journal/key-tables.md.
+  private static final long GATHER_MICROS = 10_000;
+  private static final int GATHER_BLOCKS = 2 * Signatures.GROUP;
+  private static final int GATHER_BYTES = 5 << 10;
 
   /** A block's check, begun or not. */
   static final class Check {
@@ -55,6 +62,7 @@ public final class BlockChecks {
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
   private boolean isChecking;
+  private boolean isGathering;
 
   public BlockChecks(
       Loop loop,
@@ -114,16 +122,39 @@ public final class BlockChecks {
 
   /** Waits for the rest of the bundle, since signatures cost less together. */
   private void checkSoon() {
-    if (!isChecking && !(urgent.isEmpty() && early.isEmpty())) {
+    if (isChecking) {
+      return;
+    }
+    if (isDue()) {
       isChecking = true;
       loop.after(0, this::checkNext);
+    } else if (!isGathering && !early.isEmpty()) {
+      isGathering = true;
+      loop.after(gatherMicrosLeft(), this::endGathering);
     }
+  }
+
+  private void endGathering() {
+    isGathering = false;
+    checkSoon();
+  }
+
+  private boolean isDue() {
+    return !urgent.isEmpty()
+        || early.size() >= GATHER_BLOCKS
+        || early.stream().mapToInt(check -> check.block.payload().length).sum() >= GATHER_BYTES
+        || (!early.isEmpty() && gatherMicrosLeft() == 0);
+  }
+
+  private long gatherMicrosLeft() {
+    return Math.max(0, early.getFirst().arrivedMicros + GATHER_MICROS - loop.nowMicros());
   }
 
   private void checkNext() {
     SequencedSet<Check> queue = urgent.isEmpty() ? early : urgent;
-    isChecking = !queue.isEmpty();
+    isChecking = isDue();
     if (!isChecking) {
+      checkSoon();
       return;
     }
     List<Check> batch = new ArrayList<>();

@@ -2,6 +2,7 @@ package tollgate.validator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
@@ -24,6 +25,7 @@ class BlockChecksTest {
   private static final long MOMENT_MICROS = 100_000;
 
   private final World world = new World(1);
+  private final List<CheckedBlock> checked = new ArrayList<>();
   private final BlockChecks checks =
       new BlockChecks(
           new FakeLoop(world),
@@ -31,7 +33,7 @@ class BlockChecksTest {
           new Verdicts(DOMAIN),
           new Metrics(),
           () -> 0,
-          _ -> {});
+          checked::add);
   private long nonce;
 
   @Test
@@ -69,6 +71,36 @@ class BlockChecksTest {
 
     assertThat(abandoned.getFirst().result()).isNull();
     assertThat(next.getFirst().result().entries()).hasSize(1);
+  }
+
+  @Test
+  void smallBlocksWaitForEachOtherForTenMillisecondsFromTheFirst() {
+    for (int round = 0; round < 2; round++) {
+      checks.onBlock(block(deployment().toBytes()));
+      world.runFor(8_000);
+      checks.onBlock(block(deployment().toBytes()));
+      assertThat(checked).isEmpty();
+      world.runFor(5_000);
+      assertThat(checked).hasSize(2);
+      checked.clear();
+    }
+  }
+
+  @Test
+  void finalAndLargeBlocksDoNotWait() {
+    Block small = block(deployment().toBytes());
+    checks.onBlock(small);
+    checks.onFinal(List.of(small));
+    world.runFor(3_000);
+    assertThat(checked).hasSize(1);
+    checks.onBlock(block(new byte[6_000]));
+    world.runFor(3_000);
+    assertThat(checked).hasSize(2);
+
+    // The timer that the first block set goes off too soon for this one.
+    checks.onBlock(block(deployment().toBytes()));
+    world.runFor(13_000);
+    assertThat(checked).hasSize(3);
   }
 
   private static Deployment forge(Deployment real) {
