@@ -7,6 +7,7 @@ import static tollgate.sim.stories.EpochRig.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -177,12 +178,16 @@ final class HandoverCrashTest {
   @Test
   void oneThatFindsDamageAfterRunningTheLastCutStillMovesOn() {
     EpochRig rig = new EpochRig(4, 4);
-    Machine damaged = rig.at(0);
     CommitteeChange change = rig.change(FOUNDERS.reversed());
     rig.propose(1, change);
-    rig.await("the last cut", () -> holds(damaged, "cuts", change));
-    rig.cutOff.set(0);
-    rig.await("the others have left", () -> rig.at(1).epoch() == 1);
+    // The first to have the last cut, since a later one may have the others' votes on it too.
+    Predicate<Integer> hasLastCut = key -> holds(rig.at(key), "cuts", change);
+    rig.await("the last cut", () -> FOUNDERS.stream().anyMatch(hasLastCut));
+    int first = FOUNDERS.stream().filter(hasLastCut).findFirst().orElseThrow();
+    Machine damaged = rig.at(first);
+    rig.cutOff.set(first);
+    rig.await("the others have left", () -> rig.at((first + 1) % 4).epoch() == 1);
+    assertThat(damaged.epoch()).isZero();
     assertThat(damaged.hasSeenTheEnd()).isFalse();
     damaged
         .validator()
