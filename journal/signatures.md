@@ -21,7 +21,7 @@ come one at a time, so lanes are often empty. The gain at 300 validators, where 
 
 **Why doubles.** The Vector API has no 52-bit multiplier and no high half of a product. A fused multiply-add gives both halves: one rounds the
 product away, and a second recovers what was lost. Six limbs then do, against ten of 25.5 bits, and the whole product is one short loop. An untuned
-prototype had reached 0.79× and 2.1×. The product is three quarters of the time. A routine for squares would save about a tenth, and was not built.
+prototype had reached 0.79× and 2.1×. The product is three quarters of the time. Squares and [tables for repeat signers](key-tables.md) came later, with newer figures.
 
 **One verdict.** IEEE 754 fixes every step, and `FieldVectorTest` compares products at the largest allowed limbs with `BigInteger`. `SignaturesTest` compares
 with AWS-LC on our edge cases in every lane, and on spoilt signatures. The 914 public edge cases of C2SP's CCTV were run once, with four lanes and eight:
