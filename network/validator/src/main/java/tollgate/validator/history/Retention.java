@@ -4,17 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How much history to keep: all that fits the budget, and the newest past it, up to a ceiling.
+ * How much history to keep: all that fits the budget, and the newest whether it fits or not.
  *
  * @param keepMsMin measured in cut time, back from the newest cut
  * @param budgetBytes for checkpoints and receipts, without their indexes
- * @param ceilingBytes past both this and the budget, even the newest is pruned
- * @param isPruned if not, the others say only how much to fetch, and nothing is deleted
+ * @param isPruned if not, the other two say only how much to fetch, and nothing is deleted
  */
-public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boolean isPruned) {
-  /** An hour at about 3,400 deployments a second, and 20 minutes at 10,000. */
-  private static final long CEILING_BYTES = 4L << 30;
-
+public record Retention(long keepMsMin, long budgetBytes, boolean isPruned) {
   public static final Retention STANDARD = new Retention(60 * 60_000, 2L << 30);
   public static final Retention ARCHIVE = new Retention(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -22,17 +18,17 @@ public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boo
   private static final int VOLUMES_MIN = 8;
 
   public Retention {
-    if (keepMsMin <= 0 || budgetBytes <= 0 || ceilingBytes <= 0) {
+    if (keepMsMin <= 0 || budgetBytes <= 0) {
       throw new IllegalArgumentException("the time and bytes of history to keep must be positive");
     }
   }
 
   public Retention(long keepMsMin, long budgetBytes) {
-    this(keepMsMin, budgetBytes, CEILING_BYTES, true);
+    this(keepMsMin, budgetBytes, true);
   }
 
   public Retention withoutPruning() {
-    return new Retention(keepMsMin, budgetBytes, ceilingBytes, false);
+    return new Retention(keepMsMin, budgetBytes, false);
   }
 
   public boolean isArchive() {
@@ -47,7 +43,7 @@ public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boo
   boolean mayPrune(Span oldestVolume, Coverage kept) {
     return isPruned
         && kept.bytes() > budgetBytes
-        && (ageMs(oldestVolume.untilMs(), kept) > keepMsMin || kept.bytes() > ceilingBytes);
+        && ageMs(oldestVolume.untilMs(), kept) > keepMsMin;
   }
 
   /** The spans under which more would be kept if it were here, newest first. */
@@ -56,11 +52,8 @@ public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boo
     long bytes = 0;
     for (Span span : kept.spans().reversed()) {
       bytes += span.bytes();
-      long roomBytes =
-          ageMs(span.fromMs(), kept) < keepMsMin
-              ? Math.max(budgetBytes, ceilingBytes)
-              : budgetBytes;
-      if (span.low() > 0 && bytes < roomBytes - 2 * volumeBytes()) {
+      boolean hasRoom = bytes < budgetBytes - 2 * volumeBytes();
+      if (span.low() > 0 && (hasRoom || ageMs(span.fromMs(), kept) < keepMsMin)) {
         unfinished.add(span);
       }
     }

@@ -157,19 +157,6 @@ class ShelfTest {
   }
 
   @Test
-  void pastTheCeilingEvenTheNewestIsPrunedAndIsNotWantedBack() {
-    Retention retention = new Retention(3_600_000, 20_000, 40_000, true);
-    Coverage kept = filled(disk, retention).coverage();
-    assertThat(kept.bytes()).isBetween(35_000L, 40_000L);
-    assertThat(retention.unfinished(kept)).isEmpty();
-    assertThat(new Retention(3_600_000, 20_000, 60_000, true).unfinished(kept)).hasSize(1);
-
-    Retention largerBudget = new Retention(3_600_000, 40_000, 10_000, true);
-    assertThat(filled(new MemoryDisk(), largerBudget).coverage().bytes()).isGreaterThan(30_000L);
-    assertThat(filled(new MemoryDisk(), retention.withoutPruning()).coverage().isWhole()).isTrue();
-  }
-
-  @Test
   void aScrubFindsAFlippedBitAnywhereAndLeavesAWholeShelfAlone() {
     Shelf whole = filled(disk, ROOMY);
     scrub(whole);
