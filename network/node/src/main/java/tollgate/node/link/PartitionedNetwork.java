@@ -54,12 +54,12 @@ public final class PartitionedNetwork implements Network {
     }
   }
 
-  /** As on a real wire, a link seems up for a while after it is cut. */
   @Override
   public boolean understands(int peer, int kind) {
     return wire.understands(peer, kind);
   }
 
+  /** As on a real wire, a link seems up for a while after it is cut. */
   @Override
   public boolean isSilent(int peer) {
     return wire.isSilent(peer);
