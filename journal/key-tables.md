@@ -8,7 +8,7 @@ Counters put around `Signatures.verify` in real validators showed three causes:
 - **The garbage was our own,** and not vectors boxed before compilation, as we had guessed. It stayed at 8.7 KB in compiled code:
   temporary field elements and `BigInteger`s. The rest of the 12.6 KiB was not inside this call.
 
-All figures are a thread's CPU time on a shared AMD EPYC (Zen 5), with a load average of 20 to 160 on 32 cores. No quiet machine was free.
+Except where stated, figures are a thread's CPU time on a shared AMD EPYC (Zen 5), with a load average of 20 to 160 on 32 cores.
 Unchanged code varied by up to a half, so trust only the large differences.
 
 ## The design
@@ -48,9 +48,20 @@ after 192,000 signatures, when rare keys are still earning their tables.
 The old code does the same work whatever the keys, so 17 is the fairer figure for its full lanes. With `-XX:UseAVX=2`, in one run, uneven keys took
 28.6, 17.8 and 15.9 µs, and fresh ones 26.5, 28.7 and 23.2. Tables alone make fresh keys a little dearer, and the routine for squares pays for that.
 
+Tables alone were also timed against their parent on a quiet machine, in turn, three times. It was an AMD EPYC **with AVX2 only**.
+
+| µs a signature: median (range) | Before | Tables |
+|---|---|---|
+| Uneven, 64 at a time | 36.5 (33.7 to 38.1) | 20.2 (18.9 to 25.9) |
+| Uneven, 2 at a time | 46.0 (44.2 to 46.5) | 36.0 (35.2 to 36.5) |
+| Uneven, singly | 44.1 (42.9 to 45.9) | 48.3 (47.1 to 48.6) |
+| Fresh keys, 64 at a time | 36.2 (34.7 to 40.1) | 37.2 (36.3 to 38.1) |
+| Thrice-used keys, 64 at a time | 35.3 (34.9 to 42.0) | 37.5 (36.7 to 37.7) |
+| Thrice-used keys, singly | 45.3 (42.3 to 53.0) | 49.7 (49.4 to 51.0) |
+
 ## Fuller lanes
 
-A small block that is not yet final now waits up to 10 ms for others (`BlockChecks`). A final one never waits. These are ranges over 10-second spans at one of four validators,
+A small block that is not yet final now waits up to 10 ms for others (`BlockChecks`, `5e99713e`). A final one never waits. These are ranges over 10-second spans at one of four validators,
 with regional delays, 200,000 purses and `load --rate 833 --seconds 80 --then 3000:45`, less the first two spans. So many keys were still new.
 
 | | Before | Tables and squares | And gathering, two runs |
@@ -66,7 +77,8 @@ with regional delays, 200,000 purses and `load --rate 833 --seconds 80 --then 30
 The first column's machine was half as busy as the others'. The other runs' audits were clean. **The budget of 12 µs is met in the benchmark, and not yet in a real validator.**
 
 **The p99 needs a quiet machine.** It was higher in both runs with gathering. Their waits over a second fell in the cold first five seconds, and once in the last five.
-A pair run side by side overloaded its cores and settled nothing (4.1 s with gathering and 2.6 without). By design, gathering leaves at most 5 KiB to check when a cut becomes final.
+A pair run side by side overloaded its cores and settled nothing (4.1 s with gathering and 2.6 without). A last pair, run in turn with a new seed, gave 673 ms with gathering and 762 without.
+By design, gathering leaves at most 5 KiB to check when a cut becomes final.
 It also lets the door learn of other lanes' spending up to 10 ms later.
 
 Gathering shifted the simulator's timing, and a story in `HandoverCrashTest` failed: its validator had left the epoch before the fault was injected. Without gathering that happened
