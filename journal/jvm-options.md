@@ -1,5 +1,7 @@
 # A validator's JVM options
 
+The heap's size and growth have since changed: see [sizing.md](sizing.md).
+
 **The problem.** The collector and the compiler share a validator's one core, their pauses count toward the p99, and the
 goal for memory is 400 MiB with 2 million purses.
 
