@@ -75,12 +75,16 @@
 - [A validator's JVM options](jvm-options.md)
 - [Warming up on one core](warm-up.md)
 - [Starting validators](starting-validators.md)
+- [The flat path, first part: work that was done twice](flat-path.md)
+- [Tables for repeat signers](key-tables.md)
+- [Sizing a validator by what it is given](sizing.md)
 
 ## Clients
 
 - [One round trip, and whom to ask next](client-failover.md)
 - [Pages of history from several validators](pages-from-several.md)
 - [The explorer and the TypeScript client](explorer-and-typescript.md)
+- [Calling a method by name](calls-by-name.md)
 
 ## Checks and measurements
 
@@ -99,6 +103,9 @@
 - [Services, as a newcomer writes them](services-first-users.md)
 - [Trying to rob services](services-robbery.md)
 - [Trying the fixes of 0.6.0](trying-the-fixes-of-0.6.0.md)
+- [What the first steps of the rate gained together](first-steps-of-the-rate.md)
+- [Measuring by stage, and a generator that outruns the network](measuring-by-stage.md)
+- [The freight workload as services, and its checks](services-workload.md)
 
 ## Designs that have been replaced
 

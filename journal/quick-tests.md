@@ -15,7 +15,7 @@ Maven tests a module only after those below it, a chain ten deep. Old releases w
 So the linter is a part of its own, on a copy. `tools/released` builds each old release once, into `dist/released`.
 
 `tools/test-times.txt` orders the classes and chooses the quick set: those under 5 s, any that are not listed, and the releases' tapes. Its first figures came from separate runs on a
-busy machine, with a guess of 10 s for some that were not timed. With a limit of 15 s the set had not ended after 300 s on 8 shared cores. With 5 s it had not quite ended after 190 s, at a load of 100 on 32 cores. No run has yet been timed on a quiet machine. To renew it, copy `dist/test-times.txt` over it after `./tollgate test java`.
+busy machine, with a guess of 10 s for some that were not timed. With a limit of 15 s the set had not ended after 300 s on 8 shared cores. With 5 s it had not quite ended after 190 s, at a load of 100 on 32 cores. It has not been timed on a quiet machine. The whole run took 662 s at `e432dd58`, beside other work, and `replay5` was its longest part. To renew it, copy `dist/test-times.txt` over it after `./tollgate test java`.
 
 ## A clock for the Java client
 
@@ -30,3 +30,9 @@ The TypeScript client has no such clock. Its tests with a short patience answer 
 31 of the first 505 tapes of the machine did not replay, and the 25 of those that were tried on 0.5.0 itself failed there too. The tests' `World` looks up imports before a cut, and proving against one marks its program as loaded, which
 saved the cut some ticks. Recording and replay now both use every import first. Tapes of over 100 kB or 2.5 s are left to `./tollgate test replay5`, as is one that was recorded
 before that change and does not replay after it.
+
+## Three tests that failed on a crowded machine
+
+- The parser's deepest source overflowed a default stack. One caller in the prover lacked the deep stack that the others use, and so did the test.
+- `MeshTest`'s flood lost frames, probably since a socket that stays full for 5 s breaks. It now keeps one frame waiting, with the same bound, and still fails without the throttle.
+- The mended test of copies forbade any deployment to the neighbour, and failed 3 runs of 8: the client rightly goes there once it has passed over an idler. It now forbids only copies, passed 16 of 16, and fails without the feature.

@@ -45,6 +45,7 @@ Services are 1.5 to 1.6 times as fast. Their p99 was worse in two runs of three,
 | The same, with a longer lead | Called clean, but worthless: the machine's clock jumped by minutes, and nearly all the load expired. A promise that nothing tested does not fail a run |
 | The same again | Clean, with 16,193 calls and openings checked |
 | A build whose aborts refund the payer for one amount in 50 | `calls-are-atomic` broke 14 times, and nothing else did. Supply and states all agreed |
-| 7 validators: `kill-leaders`, `rollback`, `corrupt-state`, `kill-recovering`, `minority` | Every promise of money and history held, over 30,064 calls and openings. **Two of time broke** as the killed leaders came back: a silence of 2,609 ms and a p99 of 3,689 ms. The load average was 194. It has not been repeated on a quiet machine |
+| 7 validators: `kill-leaders`, `rollback`, `corrupt-state`, `kill-recovering`, `minority` | Every promise of money and history held, over 30,064 calls and openings. **Two of time broke** as the killed leaders came back: a silence of 2,609 ms and a p99 of 3,689 ms. The load average was 194. |
+| The same seed and rounds at `e432dd58`, on 20 cores of their own | Clean, with 68,518 calls and openings checked |
 
 None of this covers calls between services, `collect`, assets or upgrades.
