@@ -13,4 +13,5 @@
 
 That still missed the names that a factory makes for each call. So a word that neither way ties to a name is now looked for among all of the deployment's terms, a page at a time (`ContentsTest.soAreThoseThatNoPublishedContractHolds`).
 
-**Left.** A word that the source gives to two names lists only those that the index finds, if it finds any. `state` with no channel lists all.
+That still listed only some of the names that share a word, if the index found any. Now there is one rule: the index is used only if the code tells the number of the name at *every* use of the word
+(`ContentsTest.everyNameThatIsSpeltAlikeIsListed`). The limit of 64 names went with the guessing. The price is that a kept or late name of a large plain contract is read page by page, even with a key.

@@ -30,7 +30,6 @@ import tollgate.machine.value.Value;
 /** Reads one page of {@link Contents}. It delays the next cut, so its work is bounded. */
 final class Inspection {
   private static final int VISITS_MAX = 1_000;
-  private static final int NAMES_MAX = 64;
   private static final long PAGE_BYTES_MAX = 128 << 10;
 
   private final State state;
@@ -41,9 +40,7 @@ final class Inspection {
   private final @Nullable Value key;
 
   /** By each name's port of no arity. */
-  private final Map<Port.Id, Captured> captured = new LinkedHashMap<>();
-
-  private record Captured(Name name, SequencedSet<String> words) {}
+  private final Map<Port.Id, SequencedSet<String>> captured = new LinkedHashMap<>();
 
   Inspection(State state, Name published, Contents.Query query) {
     this.state = state;
@@ -77,8 +74,7 @@ final class Inspection {
         if (waiting.values().get(slot) instanceof Name name
             && name.owner().serial() == owner.serial()) {
           captured
-              .computeIfAbsent(Port.Id.of(name, 0), _ -> new Captured(name, new LinkedHashSet<>()))
-              .words()
+              .computeIfAbsent(Port.Id.of(name, 0), _ -> new LinkedHashSet<>())
               .addAll(slots.of(slot));
         }
       }
@@ -91,7 +87,7 @@ final class Inspection {
     LongFunction<@Nullable Term> firstFrom =
         query
             .channel()
-            .filter(this::isTraced)
+            .filter(spellings::tellsEveryNameOf)
             .map(this::messagesOn)
             .orElse(serial -> state.space().firstOwnedBy(owner.serial(), serial));
     List<Contents.Row> rows = new ArrayList<>();
@@ -114,12 +110,6 @@ final class Inspection {
     return new Contents(owner.id(), rows, next);
   }
 
-  /** Otherwise the word may stand for names of any run, and only a walk of all terms finds them. */
-  private boolean isTraced(String label) {
-    return IntStream.range(0, NAMES_MAX).anyMatch(index -> spellings.of(index).contains(label))
-        || captured.values().stream().anyMatch(it -> it.words().contains(label));
-  }
-
   /** Goes by the channel's own index of first fields, so a key passes over no other message. */
   private LongFunction<@Nullable Term> messagesOn(String label) {
     Channel.Key filedUnder = key == null ? Channel.NO_KEY : new Channel.Key(key);
@@ -133,23 +123,12 @@ final class Inspection {
             .orElse(null);
   }
 
-  /** Those of the names that the source calls so, and of the others that it may. */
   private List<Channel> channelsFor(String label) {
-    List<Name> names = new ArrayList<>();
-    for (int index = 0; index < NAMES_MAX; index++) {
-      names.add(
-          new Name(
-              published.origin(), published.run(), index, owner, published.typeIndex(), false));
-    }
-    captured.values().stream()
-        .filter(it -> it.words().contains(label))
-        .limit(NAMES_MAX)
-        .forEach(it -> names.add(it.name()));
     List<Channel> channels = new ArrayList<>();
-    for (Name name : names) {
-      boolean isCalledSo = wordsFor(name).contains(label);
+    for (long index : spellings.indexesOf(label)) {
+      Name name =
+          new Name(published.origin(), published.run(), index, owner, published.typeIndex(), false);
       IntStream.rangeClosed(0, Limits.ARITY_MAX)
-          .filter(arity -> isCalledSo || spellings.untracedArities(label).contains(arity))
           .mapToObj(arity -> state.space().channel(Port.ofUnforgeable(name, arity)))
           .filter(Channel::hasMessages)
           .forEach(channels::add);
@@ -214,9 +193,9 @@ final class Inspection {
     SequencedSet<String> words =
         new LinkedHashSet<>(
             spellings.of(name.run() == published.run() ? name.index() : Spellings.UNKNOWN));
-    Captured held = captured.get(Port.Id.of(name, 0));
+    SequencedSet<String> held = captured.get(Port.Id.of(name, 0));
     if (held != null) {
-      words.addAll(held.words());
+      words.addAll(held);
     }
     return words;
   }

@@ -1,6 +1,7 @@
 package tollgate.machine;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +9,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class Spellings {
 
   private final List<String> source;
   private final Map<Long, SequencedSet<String>> byIndex = new TreeMap<>();
-  private final Map<String, Set<Integer>> untracedArities = new HashMap<>();
+  private final Set<String> untraced = new HashSet<>();
   private long nextIndex;
 
   /** How a piece of code comes to run. */
@@ -79,9 +79,16 @@ final class Spellings {
     return byIndex.getOrDefault(index, new LinkedHashSet<>());
   }
 
-  /** The arities of the sends on a word that may stand for any name, as a parameter does. */
-  Set<Integer> untracedArities(String word) {
-    return untracedArities.getOrDefault(word, Set.of());
+  List<Long> indexesOf(String word) {
+    return byIndex.keySet().stream().filter(index -> of(index).contains(word)).toList();
+  }
+
+  /**
+   * Whether the word stands only for the names of {@link #indexesOf}. A parameter or a name that is
+   * made late may be any name of any run, so one such use of the word is enough to make it false.
+   */
+  boolean tellsEveryNameOf(String word) {
+    return !untraced.contains(word);
   }
 
   Optional<String> wordAt(int at) {
@@ -174,12 +181,7 @@ final class Spellings {
     if (word.equals("upgradable")) {
       noteKept(send, names);
     }
-    Long index = indexOf(send.channel(), names);
-    if (index == null) {
-      untracedArities.computeIfAbsent(word, _ -> new TreeSet<>()).add(send.arguments().size());
-    } else {
-      call(index, word);
-    }
+    call(indexOf(send.channel(), names), word);
   }
 
   /** Only a later version may send on the kept names. This send hands them to it, in order. */
@@ -188,15 +190,16 @@ final class Spellings {
     List<String> words =
         handed.stream().allMatch(Expr.Var.class::isInstance) ? keptAt(send.at()) : List.of();
     for (int i = 0; words.size() == handed.size() && i < words.size(); i++) {
-      Long index = indexOf(handed.get(i), names);
-      if (index != null) {
-        call(index, words.get(i));
-      }
+      call(indexOf(handed.get(i), names), words.get(i));
     }
   }
 
-  private void call(long index, String word) {
-    byIndex.computeIfAbsent(index, _ -> new LinkedHashSet<>()).add(word);
+  private void call(@Nullable Long index, String word) {
+    if (index == null) {
+      untraced.add(word);
+    } else {
+      byIndex.computeIfAbsent(index, _ -> new LinkedHashSet<>()).add(word);
+    }
   }
 
   private static @Nullable Long indexOf(Expr name, Map<Integer, Long> names) {

@@ -159,6 +159,24 @@ class ContentsTest {
     assertThat(channelsIn(2, "open", Optional.of("till"))).containsExactly("till", "till");
   }
 
+  @Test
+  void everyNameThatIsSpeltAlikeIsListed() {
+    CheckedCut.Entry factory =
+        exchange.deploy(
+            2,
+            """
+            new open, till in {
+              publish open | till!(0) |
+              contract open() = { for (@n <- till) { till!(n) } | new till, shut in {
+                till!(1) | shut!() at now() + 1000000 | for (<- shut) { for (_ <- till) { Nil } }
+              } }
+            }""");
+    exchange.cut(factory);
+    exchange.cut(exchange.callOf(3, "import open\nopen!()", factory, "open"));
+
+    assertThat(channelsIn(2, "open", Optional.of("till"))).containsExactly("till", "till");
+  }
+
   private void checkKeptNames(String aroundContract) {
     String head = "contract mark(@id) // it keeps due, x =\n keeps due, /* late, */ paid = ";
     CheckedCut.Entry first =
