@@ -152,6 +152,23 @@ class RecoveryTest(unittest.TestCase):
         self.assertEqual(Outage(ready_ms=END_MS + 60_001).broken(), {"serves-again"})
 
 
+class GapsTest(unittest.TestCase):
+    def gaps(self, load: list[Wait]) -> list[str]:
+        outage = Outage(Fault("pause", 1_000, END_MS, [3]), lines=[Story().history(PROBED_MS)])
+        return Report(replace(outage.evidence(), load=Load(waits=load, is_expected=True))).gaps()
+
+    def test_most_of_the_load_must_have_been_served(self) -> None:
+        served = waits(9_000, [400] * 10)
+        self.assertEqual(self.gaps(served + waits(-60_000, [math.inf] * 9)), [])
+        expired = self.gaps(served + waits(-60_000, [math.inf] * 10))
+        self.assertEqual(expired, ["only 10 of the load's 20 were served"])
+        self.assertIn("only 0 of the load's 0 were served", self.gaps([]))
+
+    def test_a_fault_that_the_load_missed_was_not_tried_under_load(self) -> None:
+        missed = self.gaps(waits(END_MS + 1, [400]))
+        self.assertEqual(missed, ["none of the load was served during pause"])
+
+
 class RotaTest(unittest.TestCase):
     def test_regions_take_turns_but_for_remote_ones(self) -> None:
         rota = Rota.of(list("eefweweeew"), remote=["f"])

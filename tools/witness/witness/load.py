@@ -40,10 +40,12 @@ class Load:
     answers: list[Answer] = field(default_factory=list)
     waits: list[Wait] = field(default_factory=list)
     services: dict[bytes, Opening] = field(default_factory=dict)
+    is_expected: bool = False
+    """Whether a load was meant to run, even if its records are empty."""
 
     @staticmethod
     def read(paths: list[Path]) -> "Load":
-        load = Load()
+        load = Load(is_expected=bool(paths))
         for path in paths:
             load._add(path)
         return load

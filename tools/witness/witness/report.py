@@ -1,5 +1,6 @@
 """Holds evidence to every promise. docs/promises.md states each under the same name."""
 
+import math
 from collections.abc import Callable, Iterator
 
 from witness import promises_faults as faults
@@ -64,10 +65,28 @@ class Report:
     def broken(self) -> set[str]:
         return {name for name, findings in self.findings.items() if any(findings)}
 
+    def gaps(self) -> list[str]:
+        """Why the record cannot vouch for what the run was meant to try."""
+        evidence, load = self._evidence, self._evidence.load
+        gaps = [] if evidence.history else ["the record has no history"]
+        faults = evidence.faults
+        gaps += [
+            f"the probes missed part of {it.name}" for it in faults if not evidence.watched(it)
+        ]
+        if load.is_expected:
+            served_ms = [wait.scheduled_ms for wait in load.waits if wait.wait_ms < math.inf]
+            if 2 * len(served_ms) <= len(load.waits):
+                gaps += [f"only {len(served_ms)} of the load's {len(load.waits)} were served"]
+            gaps += [
+                f"none of the load was served during {it.name}"
+                for it in filter(evidence.is_within_limit, faults)
+                if evidence.is_before_closing(it.from_ms)
+                and not any(it.from_ms <= ms <= it.until_ms for ms in served_ms)
+            ]
+        return gaps
+
     def is_clean(self) -> bool:
-        evidence = self._evidence
-        is_whole = bool(evidence.history) and all(map(evidence.watched, evidence.faults))
-        return is_whole and not self.broken()
+        return not self.gaps() and not self.broken()
 
     def text(self) -> str:
         evidence = self._evidence
@@ -82,6 +101,11 @@ class Report:
         lines += ["", "{} heights, {} deployments, {} answers".format(*sizes)]
         lines += [f"{sum(each.is_short() for each in evidence.shown)} receipts were short"]
         lines += [f"{len(evidence.load.answers)} of the load's answers were held to that history"]
+        if unserved := sum(wait.wait_ms == math.inf for wait in evidence.load.waits):
+            lines += [f"{unserved} of the load's {len(evidence.load.waits)} went unserved"]
+        if untested := [name for name, findings in self.findings.items() if not findings]:
+            lines += ["nothing tested " + ", ".join(untested)]
+        lines += [f"could not check: {gap}" for gap in self.gaps()]
         return "\n".join([*lines, "clean" if self.is_clean() else "NOT CLEAN"])
 
     def _fault_row(self, fault: Fault) -> str:

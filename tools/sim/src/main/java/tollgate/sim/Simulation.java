@@ -204,10 +204,10 @@ public final class Simulation {
     } catch (IOException e) {
       throw new BrokenPromise("the audit could not run: " + e.getMessage());
     }
-    if (!result.isClean() || !result.unreachable().isEmpty()) {
+    if (!result.violations().isEmpty() || !result.unreachable().isEmpty()) {
       throw new BrokenPromise("the audit found " + result.violations() + result.unreachable());
     }
-    tell("the audit is clean: " + result.checked() + ", less " + result.unchecked());
+    tell("the audit found no violation: " + result.checked() + ", less " + result.unchecked());
   }
 
   private Map<Count, Long> counts() {

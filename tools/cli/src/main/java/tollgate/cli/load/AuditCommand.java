@@ -55,6 +55,7 @@ final class AuditCommand implements Action {
     Report report = Report.of(run);
     console.result(
         Json.object(
+            "clean", result.isClean(),
             "violations", result.violations(),
             "violationCount", result.violationCount(),
             "unreachable", result.unreachable(),
@@ -62,7 +63,7 @@ final class AuditCommand implements Action {
             "checked", result.checked(),
             "load", ReportView.json(report)),
         ReportView.text(report) + "\n" + text(result));
-    return result.isClean() ? OK : BAD_RESULT;
+    return result.violations().isEmpty() ? OK : BAD_RESULT;
   }
 
   private static String text(AuditResult result) {
@@ -76,6 +77,9 @@ final class AuditCommand implements Action {
       text.append(
           "VIOLATION " + Json.word(violation.promise()) + ": " + violation.message() + "\n");
     }
-    return text + (result.isClean() ? "no" : "" + result.violationCount()) + " violations";
+    return text
+        + (result.violations().isEmpty() ? "no" : "" + result.violationCount())
+        + " violations"
+        + (result.unchecked().isEmpty() ? "" : ", but the audit is INCOMPLETE");
   }
 }

@@ -29,6 +29,7 @@ public final class Audit {
   private final Consumer<String> progress;
   private final Findings findings = new Findings();
   private final Balances balances = new Balances(findings);
+  private final Hindsight hindsight = new Hindsight(findings);
   private Subject subject;
 
   private interface Question<T> {
@@ -101,27 +102,43 @@ public final class Audit {
     List<Witness.Reading> opening = subject.openingBalances();
     opening.forEach(reading -> balances.expect("the record", reading));
     List<Hash> purses = opening.stream().flatMap(it -> it.purses().stream()).distinct().toList();
-    List<List<Hash>> batches =
-        new ArrayList<>(purses.stream().gather(Gatherers.windowFixed(Witness.PURSES_MAX)).toList());
+    List<List<Hash>> batches = new ArrayList<>(batches(purses));
     while (!purses.isEmpty() && batches.size() < validators.size()) {
       batches.add(purses.subList(0, Math.min(purses.size(), BALANCES_SAMPLED_EACH)));
     }
-    IntStream.range(0, batches.size())
+    read(batches, validators, 0)
+        .forEach(heard -> balances.expect("validator " + heard.validator(), heard.answer()));
+  }
+
+  private static List<List<Hash>> batches(List<Hash> purses) {
+    return purses.stream().gather(Gatherers.windowFixed(Witness.PURSES_MAX)).toList();
+  }
+
+  private List<Heard<Witness.Reading>> read(
+      List<List<Hash>> batches, List<Integer> validators, long heightMin) {
+    return IntStream.range(0, batches.size())
         .boxed()
         .gather(
             Gatherers.mapConcurrent(
                 Math.min(VALIDATORS_AT_ONCE, validators.size()),
-                i -> readBatch(batches.get(i), validators, i)))
+                i -> readBatch(batches.get(i), validators, i, heightMin)))
         .flatMap(Optional::stream)
-        .forEach(heard -> balances.expect("validator " + heard.validator(), heard.answer()));
+        .toList();
   }
 
   private Optional<Heard<Witness.Reading>> readBatch(
-      List<Hash> purses, List<Integer> validators, int turn) {
+      List<Hash> purses, List<Integer> validators, int turn, long heightMin) {
+    Question<Witness.Reading> question =
+        validator -> {
+          if (heightMin > 0) {
+            awaitHeight(validator, heightMin);
+          }
+          return witnesses.get(validator).balances(purses);
+        };
     Optional<Heard<Witness.Reading>> heard =
         IntStream.range(turn, turn + Math.min(3, validators.size()))
             .mapToObj(i -> validators.get(i % validators.size()))
-            .flatMap(validator -> ask(validator, v -> witnesses.get(v).balances(purses)).stream())
+            .flatMap(validator -> ask(validator, question).stream())
             .findFirst();
     if (heard.isEmpty()) {
       findings.couldNotCheck("some closing balances, which no validator gave");
@@ -136,7 +153,7 @@ public final class Audit {
     Check services = subject.usesServices() ? new ServiceCheck(subject, findings) : _ -> {};
     List<Check> checks =
         List.of(
-            new RefusalCheck(subject, balances, escrows, findings),
+            new RefusalCheck(subject, balances, hindsight, escrows, findings),
             new VerdictCheck(subject, balances, findings),
             new SupplyCheck(base, findings),
             payments,
@@ -145,8 +162,15 @@ public final class Audit {
             services);
     balances.takeReadings(base.height());
     History history = new History(sources.stream().map(witnesses::get).toList(), findings);
-    history.replay(base, top, cut -> checks.forEach(check -> check.onCut(cut)));
+    history.replay(
+        base,
+        top,
+        cut -> {
+          checks.forEach(check -> check.onCut(cut));
+          hindsight.onCut(cut);
+        });
     checks.forEach(Check::finish);
+    lookBack(history, top, sources);
     if (late.areAwaited()) {
       progress.accept("waiting for the deposits of programs that have just ended");
       long dueMs = top.timeMs() + EscrowCheck.OVERDUE_MS;
@@ -156,6 +180,17 @@ public final class Audit {
       }
       late.judgeTheRest();
     }
+  }
+
+  /** Judges the refusals on purses whose opening balances the record lacks. */
+  private void lookBack(History history, Checkpoint top, List<Integer> sources) throws IOException {
+    read(batches(hindsight.purses()), sources, top.height())
+        .forEach(heard -> hindsight.expect(heard.answer()));
+    hindsight.takeReadings(top.height());
+    if (hindsight.lastHeightRead() > top.height()) {
+      history.replay(top, checkpoint(sources, hindsight.lastHeightRead()), hindsight::onCut);
+    }
+    hindsight.finish();
   }
 
   private static void readUpTo(long timeMs, Witness.Cut cut, List<Check> checks) {
@@ -200,7 +235,7 @@ public final class Audit {
     }
     AuditResult soFar = findings.result();
     String first =
-        soFar.isClean()
+        soFar.violations().isEmpty()
             ? soFar.unreachable().getFirst().reason()
             : soFar.violations().getFirst().message();
     throw new IOException("no validator can supply the run's checkpoints: " + first);

@@ -22,7 +22,8 @@ public record AuditResult(
 
   public record Unreachable(int validator, String reason) {}
 
+  /** Whether it found nothing wrong, and had to leave nothing out. */
   public boolean isClean() {
-    return violations.isEmpty();
+    return violations.isEmpty() && unchecked.isEmpty();
   }
 }

@@ -47,6 +47,7 @@ final class Balances implements Check {
     for (Receipt receipt : cut.receipts()) {
       for (Amount debit : receipt.movements().debits()) {
         Long left = balances.computeIfPresent(debit.purse(), (_, had) -> had - debit.tokens());
+        findings.checked(left == null ? "debitsOfPursesNotFollowed" : "debits", 1);
         if (left != null && left < 0) {
           findings.broke(
               Promise.NO_OVERDRAFT,

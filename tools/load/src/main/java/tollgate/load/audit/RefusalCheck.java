@@ -2,6 +2,7 @@ package tollgate.load.audit;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Action;
 import tollgate.load.record.Line;
@@ -13,17 +14,24 @@ import tollgate.protocol.Surcharge;
 
 /**
  * Each refusal of a recorded deployment is justified by the history, whatever figures it quotes. It
- * must see a cut before {@link Balances} and {@link EscrowCheck} do.
+ * must see a cut before {@link Balances}, {@link Hindsight} and {@link EscrowCheck} do.
  */
 final class RefusalCheck implements Check {
   private final Subject subject;
   private final Balances balances;
+  private final Hindsight hindsight;
   private final EscrowCheck escrows;
   private final Findings findings;
 
-  RefusalCheck(Subject subject, Balances balances, EscrowCheck escrows, Findings findings) {
+  RefusalCheck(
+      Subject subject,
+      Balances balances,
+      Hindsight hindsight,
+      EscrowCheck escrows,
+      Findings findings) {
     this.subject = subject;
     this.balances = balances;
+    this.hindsight = hindsight;
     this.escrows = escrows;
     this.findings = findings;
   }
@@ -36,21 +44,23 @@ final class RefusalCheck implements Check {
       if (refusal != null && sent != null) {
         findings.checked("refusals", 1);
         if (!receipt.movements().equals(Movements.NONE)) {
-          complain(sent, cut, "and was charged", refusal);
+          complain(sent, cut.height(), "and was charged", refusal);
         } else if (!isTrue(refusal, sent, receipt, cut)) {
-          complain(sent, cut, "without cause", refusal);
+          complain(sent, cut.height(), "without cause", refusal);
         }
       }
     }
   }
 
   private boolean isTrue(Refusal refusal, Line.Sent sent, Receipt receipt, Witness.Cut cut) {
+    long height = cut.height();
+    Runnable ifFalse = () -> complain(sent, height, "without cause", refusal);
     Net demand = PaymentCheck.demand(subject, sent, receipt);
     long sentAtMs = subject.run().header().startMs() + sent.planned().atMs();
     return switch (refusal) {
       // One that fits the balance by itself may be delayed, but not refused.
-      case Refusal.ShortOfFunds it -> exceeds(demand, it.purse(), 0);
-      case Refusal.QueueFull(Hash purse) -> exceeds(demand, purse, debited(purse, cut));
+      case Refusal.ShortOfFunds it -> exceeds(demand, it.purse(), 0, ifFalse);
+      case Refusal.QueueFull(Hash purse) -> exceeds(demand, purse, debited(purse, cut), ifFalse);
       case Refusal.Expired _ -> cut.checkpoint().timeMs() > Workload.window(sentAtMs).untilMs();
       case Refusal.ImportRetired it ->
           escrows.isOver(it.wanted().pin(), cut) || isPastEnd(sent, receipt);
@@ -75,13 +85,21 @@ final class RefusalCheck implements Check {
         && receipt.timeMs() >= subject.latestEndMs(call);
   }
 
-  private boolean exceeds(Net demand, Hash purse, long taken) {
+  /** For a purse that is not followed the answer comes later, and is true until then. */
+  private boolean exceeds(Net demand, Hash purse, long taken, Runnable ifFalseLater) {
+    long wanted = demand.of(purse);
+    LongPredicate exceeds = balance -> wanted > balance - taken;
     OptionalLong balance = balances.of(purse);
-    if (demand.of(purse) > 0 && balance.isEmpty()) {
-      findings.couldNotCheck("a refusal on purse " + purse + ", whose balance the record lacks");
-      return true;
+    if (wanted > 0 && balance.isEmpty()) {
+      hindsight.ask(
+          purse,
+          held -> {
+            if (!exceeds.test(held)) {
+              ifFalseLater.run();
+            }
+          });
     }
-    return demand.of(purse) > 0 && demand.of(purse) > balance.orElseThrow() - taken;
+    return wanted > 0 && balance.stream().allMatch(exceeds);
   }
 
   private static long debited(Hash purse, Witness.Cut cut) {
@@ -90,10 +108,10 @@ final class RefusalCheck implements Check {
     return debited.of(purse);
   }
 
-  private void complain(Line.Sent sent, Witness.Cut cut, String how, Refusal refusal) {
+  private void complain(Line.Sent sent, long height, String how, Refusal refusal) {
     findings.broke(
         Promise.REFUSAL_JUSTIFIED,
         "%s was refused at height %d %s: %s"
-            .formatted(subject.describe(sent.id()), cut.height(), how, refusal.message()));
+            .formatted(subject.describe(sent.id()), height, how, refusal.message()));
   }
 }

@@ -165,6 +165,27 @@ class AuditTest {
   }
 
   @Test
+  void aRefusalOnAPurseThatIsNotFollowedIsJudgedFromALaterBalance() throws IOException {
+    Run blind = with(RECORD, "openings", List.of());
+    assertThat(audit(blind, TRUE).isClean()).isTrue();
+    Receipt refused = first(it -> it.refusal() instanceof Refusal.ShortOfFunds);
+    Refusal.ShortOfFunds why = (Refusal.ShortOfFunds) refused.refusal();
+    Map<Hash, Long> closing = new HashMap<>(TRUE.closing());
+    closing.merge(why.purse(), why.demand(), Long::sum);
+    assertThat(broken(blind, with(TRUE, "closing", closing)))
+        .containsOnly(Promise.REFUSAL_JUSTIFIED);
+  }
+
+  @Test
+  void anAuditThatHadToLeaveARefusalOutIsNotClean() throws IOException {
+    Witness mute = answering("balances", () -> raise(new IOException("busy")));
+    AuditResult result = audit(with(RECORD, "openings", List.of()), mute);
+    assertThat(result.violations()).isEmpty();
+    assertThat(result.unchecked()).anyMatch(it -> it.contains("refusals"));
+    assertThat(result.isClean()).isFalse();
+  }
+
+  @Test
   void anOpeningIsRefusedForRoomOnlyAtAPrice() throws IOException {
     Receipt opening = executed(Action.OpenAuction.class);
     Receipt refused =
