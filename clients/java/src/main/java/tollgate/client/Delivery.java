@@ -45,6 +45,7 @@ final class Delivery implements Dispatch.Job {
   private final Hash id;
   private final Itinerary itinerary;
   private final CompletableFuture<Result> result;
+  private final long startNanos;
   private final long deadlineNanos;
   private final Set<Peer> sayExpired = new HashSet<>();
   private final Set<Peer> sayPruned = new HashSet<>();
@@ -59,6 +60,8 @@ final class Delivery implements Dispatch.Job {
   private Problem lastProblem = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private @Nullable Problem pruned;
   private int lastValidator;
+  private int door;
+  private long admissionMs;
   private long hedgeMs;
   private int attempts;
   private int setbacks;
@@ -79,8 +82,9 @@ final class Delivery implements Dispatch.Job {
     this.itinerary = dispatch.itinerary(preference);
     this.result = result;
     this.hedgeMs = dispatch.options().hedgeMs();
+    this.startNanos = dispatch.clock().nanos();
     this.deadlineNanos =
-        dispatch.clock().nanos() + TimeUnit.MILLISECONDS.toNanos(dispatch.options().patienceMs());
+        startNanos + TimeUnit.MILLISECONDS.toNanos(dispatch.options().patienceMs());
   }
 
   ReceiptForm form() {
@@ -111,6 +115,9 @@ final class Delivery implements Dispatch.Job {
   void onAdmitted(Attempt attempt) {
     Peer peer = attempt.peer();
     learn(dispatch.waitsAt(peer).admission(), attempt);
+    if (admissionMs == 0) {
+      admissionMs = Math.ceilDiv(dispatch.clock().nanos() - startNanos, 1_000_000);
+    }
     lastProblem = Problem.PENDING;
     lastValidator = peer.index();
     if (peer.equals(current)) {
@@ -424,7 +431,7 @@ final class Delivery implements Dispatch.Job {
 
   private void send(Peer peer, Deployment copy) {
     current = peer;
-    attempts++;
+    door = attempts++ == 0 ? peer.index() : door;
     Bytes bytes = Bytes.wrap(copy.toBytes());
     Attempt attempt =
         new Attempt(this, peer, bytes, copy.programBytes().isPresent(), dispatch.clock().nanos());
@@ -464,6 +471,6 @@ final class Delivery implements Dispatch.Job {
   private void finish(Fate fate) {
     cancelTimer();
     dispatch.onClosed(this);
-    result.complete(new Result(fate, lastValidator, attempts));
+    result.complete(new Result(fate, lastValidator, attempts, door, admissionMs));
   }
 }

@@ -82,6 +82,12 @@ public final class ValidatorApi {
     return line.read(Call.get("/v1/status").forJson(), 0).thenCompose(this::statusIn);
   }
 
+  /** In Prometheus's text format. */
+  public CompletableFuture<String> metrics() {
+    return body(Call.get("/metrics"), 0)
+        .thenApply(text -> new String(text, StandardCharsets.UTF_8));
+  }
+
   private CompletableFuture<Status> statusIn(Response response) {
     return desk.read(response.body().array(), JsonValue::parse)
         .thenApply(Status::fromJson)

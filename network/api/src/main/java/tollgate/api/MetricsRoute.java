@@ -97,6 +97,7 @@ final class MetricsRoute {
 
   private static void addConsensus(Text text, Status consensus) {
     text.gauge("view", "the current view of consensus", consensus.view());
+    text.gauge("leader", "the validator that leads that view", consensus.leader());
     text.gauge("final_height", "the last final cut", consensus.finalHeight());
     Warnings warnings = consensus.warnings();
     text.gauge("twins", "validators whose keys run in two places", warnings.twins().size());

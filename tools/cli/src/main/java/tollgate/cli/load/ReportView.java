@@ -2,17 +2,21 @@ package tollgate.cli.load;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.load.flood.FloodReport;
 import tollgate.load.report.Report;
+import tollgate.load.report.Slowest;
 import tollgate.load.report.Waits;
 import tollgate.schema.Json;
 
 /** A run's figures, for a script and for a reader. */
 final class ReportView {
   private static final String ROW = "%-14s %9s %9s %8s %9s %8s %8s %8s %8s%n";
+  private static final String SLOW_ROW = "%-14s %7s %9s %8s %9s %6s %7s %8s %7s%n";
+  private static final int SLOW_ROWS_MAX = 4;
 
   private ReportView() {}
 
@@ -31,6 +35,9 @@ final class ReportView {
         "failedOver", report.failedOver(),
         "shortReceipts", report.shortReceipts(),
         "longestSilence", report.longestSilence(),
+        "worstSecond", report.worstSecond(),
+        "worstSecondByRegion", report.worstSecondByRegion(),
+        "slowest", report.slowest(),
         "generatorLateness", report.generatorLateness(),
         "warmUp", report.warmUp(),
         "byRegion", report.byRegion(),
@@ -53,6 +60,12 @@ final class ReportView {
     if (report.shortReceipts() > 0) {
       text.append(report.shortReceipts() + " receipts came in the short form.\n");
     }
+    report.slowest().ifPresent(slowest -> text.append(text(slowest)));
+    text.append("The worst second's p99: " + text(report.worstSecond()));
+    report
+        .worstSecondByRegion()
+        .forEach((region, worst) -> text.append("; from " + region + " " + text(worst)));
+    text.append(".\n");
     Report.Silence silence = report.longestSilence();
     return text
         + String.format(
@@ -64,6 +77,45 @@ final class ReportView {
             silence.fromMs() / 1000.0,
             ms(report.generatorLateness().p99Ms()),
             ms(report.generatorLateness().maxMs()));
+  }
+
+  private static String text(Report.Worst worst) {
+    return ms(worst.p99Ms()) + " ms at " + worst.second() + " s";
+  }
+
+  private static String text(Slowest slowest) {
+    return "%nThe slowest 2%% of the answers took over %s ms. Beyond the usual, in ms:%n"
+            .formatted(ms(slowest.overMs()))
+        + SLOW_ROW.formatted(
+            "", "slow", "among", "height", "generator", "door", "to cut", "certify", "answer")
+        + row("(usual)", "", "", "", slowest.usual())
+        + rows("", List.of(slowest.all()))
+        + rows("from ", slowest.byRegion())
+        + rows("door ", slowest.byDoor())
+        + rows("leader ", slowest.byLeader())
+        + rows("second ", slowest.bySecond())
+        + "\n";
+  }
+
+  private static String rows(String kind, List<Slowest.Group> groups) {
+    return groups.stream()
+        .limit(SLOW_ROWS_MAX)
+        .map(it -> row(kind + it.name(), it.slow(), it.among(), it.fromHeight(), it.excess()))
+        .collect(joining());
+  }
+
+  private static String row(
+      String name, Object slow, Object among, Object height, Slowest.Stages ms) {
+    return SLOW_ROW.formatted(
+        name,
+        slow,
+        among,
+        height,
+        ms.generator(),
+        ms.door(),
+        ms.toCut(),
+        ms.certifying(),
+        ms.answering());
   }
 
   static String lateWarning(Report.Lateness clientLag) {

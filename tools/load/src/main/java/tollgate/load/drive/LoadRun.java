@@ -74,7 +74,14 @@ public final class LoadRun {
           "sending %d deployments, starting in %d ms"
               .formatted(count, startMs - System.currentTimeMillis()));
       Report.Lateness clientLag =
-          new Sender(clients, signer, client.network(), header, count).run(record, progress);
+          new Sender(
+                  clients,
+                  new LeaderWatch(client, nearbyValidators()),
+                  signer,
+                  client.network(),
+                  header,
+                  count)
+              .run(record, progress);
       record.write(new Line.End(count));
       return clientLag;
     }

@@ -22,6 +22,7 @@ import tollgate.load.plan.Planned;
 import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 import tollgate.load.record.RecordWriter;
+import tollgate.load.record.Trip;
 import tollgate.load.report.Durations;
 import tollgate.load.report.Report;
 import tollgate.load.workload.Order;
@@ -44,6 +45,7 @@ final class Sender {
   private final NativeSigner signer;
   private final Workload workload;
   private final Routes routes;
+  private final LeaderWatch leaders;
   private final Timeline timeline;
   private final BlockingQueue<Future<List<Signed>>> signed;
   private final Durations clientLagMs = new Durations();
@@ -55,8 +57,14 @@ final class Sender {
 
   /** The share must hold exactly {@code count} deployments. */
   Sender(
-      Clients clients, NativeSigner signer, NetworkFile network, Line.Header header, long count) {
+      Clients clients,
+      LeaderWatch leaders,
+      NativeSigner signer,
+      NetworkFile network,
+      Line.Header header,
+      long count) {
     this.clients = clients;
+    this.leaders = leaders;
     this.signer = signer;
     this.header = header;
     this.count = count;
@@ -144,6 +152,7 @@ final class Sender {
     for (long atMs = 1000L * header.warmUpSeconds(); atMs < endMs; atMs += PROBE_EVERY_MS) {
       long dueMs = atMs;
       timeline.sleepUntil(dueMs);
+      leaders.onTime(dueMs);
       probes.add(clients.caughtUp().thenApply(_ -> timeline.nowMs() - dueMs));
       while (!probes.isEmpty() && probes.element().isDone()) {
         clientLagMs.add(probes.remove().get());
@@ -178,7 +187,16 @@ final class Sender {
     return count;
   }
 
-  private static Line.Sent lineOf(Ended ended) {
+  private Trip tripOf(Ended ended, Fate.Final fate) {
+    long atMs = ended.planned().atMs();
+    return new Trip(
+        ended.result().door(),
+        ended.sentAtMs() + ended.result().admissionMs() - atMs,
+        fate.receipt().timeMs() - header.startMs() - atMs,
+        leaders.leader());
+  }
+
+  private Line.Sent lineOf(Ended ended) {
     Planned planned = ended.planned();
     Result result = ended.result();
     long lateMs = ended.sentAtMs() - planned.atMs();
@@ -194,7 +212,7 @@ final class Sender {
     Answer answer =
         unserved == null && result.fate() instanceof Fate.Final it
             ? Answer.of(it.receipt(), waitMs, result.validator(), result.attempts())
-                .in(it.proof().form())
+                .with(it.proof().form(), tripOf(ended, it))
             : null;
     return new Line.Sent(ended.id(), planned, lateMs, answer, unserved);
   }

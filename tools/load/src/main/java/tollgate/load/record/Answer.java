@@ -14,6 +14,7 @@ import tollgate.protocol.ReceiptForm;
  * @param refused whether the merge refused the deployment; otherwise it ran
  * @param digest the first bits of the receipt's hash
  * @param form of its proof, which a record leaves out if it is the full one
+ * @param trip absent from the records of release 0.5.0
  */
 public record Answer(
     long waitMs,
@@ -22,16 +23,17 @@ public record Answer(
     boolean refused,
     long height,
     int digest,
-    @Nullable ReceiptForm form) {
+    @Nullable ReceiptForm form,
+    @Nullable Trip trip) {
   public static Answer of(Receipt receipt, long waitMs, int validator, int attempts) {
     int digest = (int) (Hash.of(receipt.toBytes()).w0() >>> Integer.SIZE);
     boolean refused = receipt.refusal() != null;
-    return new Answer(waitMs, validator, attempts, refused, receipt.height(), digest, null);
+    return new Answer(waitMs, validator, attempts, refused, receipt.height(), digest, null, null);
   }
 
-  public Answer in(ReceiptForm given) {
+  public Answer with(ReceiptForm given, @Nullable Trip taken) {
     ReceiptForm noted = given == ReceiptForm.FULL ? null : given;
-    return new Answer(waitMs, validator, attempts, refused, height, digest, noted);
+    return new Answer(waitMs, validator, attempts, refused, height, digest, noted, taken);
   }
 
   public boolean isShort() {
@@ -39,6 +41,6 @@ public record Answer(
   }
 
   public boolean isOf(Receipt receipt) {
-    return in(ReceiptForm.FULL).equals(of(receipt, waitMs, validator, attempts));
+    return with(ReceiptForm.FULL, null).equals(of(receipt, waitMs, validator, attempts));
   }
 }

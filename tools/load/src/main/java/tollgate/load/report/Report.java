@@ -12,6 +12,7 @@ import tollgate.load.record.Run;
  * @param failedOver how many took more than one request
  * @param shortReceipts how many were answered in the short form
  * @param longestSilence the longest time for which something was waiting and no receipt came
+ * @param worstSecond by the p99 of what was scheduled in it
  */
 public record Report(
     Waits measured,
@@ -23,7 +24,10 @@ public record Report(
     long shortReceipts,
     Lateness generatorLateness,
     Silence longestSilence,
-    List<Second> perSecond) {
+    List<Second> perSecond,
+    Worst worstSecond,
+    Map<String, Worst> worstSecondByRegion,
+    Optional<Slowest> slowest) {
 
   /** How far the generator itself fell behind its schedule. The waits include this. */
   public record Lateness(double p50Ms, double p99Ms, double maxMs) {
@@ -40,6 +44,8 @@ public record Report(
     }
   }
 
+  public record Worst(long second, double p99Ms) {}
+
   public record Silence(long fromMs, long lengthMs) {}
 
   /**
@@ -51,6 +57,6 @@ public record Report(
   public static Report of(Run run) {
     Tally tally = new Tally(run.header());
     run.sent().forEach(tally::add);
-    return tally.report();
+    return tally.report(run.sent());
   }
 }

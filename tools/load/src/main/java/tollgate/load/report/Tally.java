@@ -1,5 +1,6 @@
 package tollgate.load.report;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.stream.LongStream;
 import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 
-/** Makes a run's report in one pass, and keeps none of its lines. */
+/** Makes a run's report and keeps none of its lines. */
 final class Tally {
   private final Line.Header header;
   private final Group measured = new Group();
@@ -17,6 +18,8 @@ final class Tally {
   private final Map<String, Group> byRegion = new HashMap<>();
   private final Map<String, Group> byKind = new HashMap<>();
   private final Map<Long, Group> bySecond = new HashMap<>();
+  private final Map<String, Map<Long, Group>> byRegionAndSecond = new TreeMap<>();
+  private final SlowestTally slowest;
   private final Map<Long, Long> receiptsBySecond = new HashMap<>();
   private final Map<String, Long> unservedBecause = new TreeMap<>();
   private final Durations lateMs = new Durations();
@@ -59,6 +62,7 @@ final class Tally {
 
   Tally(Line.Header header) {
     this.header = header;
+    slowest = new SlowestTally(header);
   }
 
   void add(Line.Sent sent) {
@@ -75,7 +79,10 @@ final class Tally {
       return;
     }
     measured.add(sent);
-    group(byRegion, header.regions().get(sent.planned().region())).add(sent);
+    slowest.add(sent);
+    String region = header.regions().get(sent.planned().region());
+    group(byRegion, region).add(sent);
+    group(byRegionAndSecond.computeIfAbsent(region, _ -> new HashMap<>()), atMs / 1000).add(sent);
     group(byKind, sent.planned().action().kind()).add(sent);
     lateMs.add(sent.lateMs());
     sends.add(atMs);
@@ -89,8 +96,10 @@ final class Tally {
     }
   }
 
-  /** Call it once, after the last line. */
-  Report report() {
+  /** Call it once, after the last line, with the lines again. */
+  Report report(List<Line.Sent> again) {
+    Map<String, Report.Worst> worstByRegion = new TreeMap<>();
+    byRegionAndSecond.forEach((region, seconds) -> worstByRegion.put(region, worstOf(seconds)));
     return new Report(
         measured.waits(),
         header.warmUpSeconds() == 0 ? Optional.empty() : Optional.of(warmUp.waits()),
@@ -101,7 +110,18 @@ final class Tally {
         shortReceipts,
         Report.Lateness.of(lateMs),
         longestSilence(),
-        perSecond());
+        perSecond(),
+        worstOf(bySecond),
+        worstByRegion,
+        slowest.report(again));
+  }
+
+  private Report.Worst worstOf(Map<Long, Group> seconds) {
+    return seconds.entrySet().stream()
+        .filter(second -> second.getKey() >= header.warmUpSeconds())
+        .map(second -> new Report.Worst(second.getKey(), second.getValue().waits().p99Ms()))
+        .max(Comparator.comparingDouble(Report.Worst::p99Ms))
+        .orElse(new Report.Worst(0, 0));
   }
 
   private static <K> Group group(Map<K, Group> groups, K key) {

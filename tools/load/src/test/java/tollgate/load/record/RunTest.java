@@ -140,6 +140,6 @@ class RunTest {
     Hash id = Hash.ofText("" + planned.sequence());
     return planned.sequence() == 1
         ? new Line.Sent(id, planned, 1, null, Line.Sent.EXPIRED)
-        : new Line.Sent(id, planned, 1, new Answer(420, 3, 1, false, 77, -5, null), null);
+        : new Line.Sent(id, planned, 1, new Answer(420, 3, 1, false, 77, -5, null, null), null);
   }
 }

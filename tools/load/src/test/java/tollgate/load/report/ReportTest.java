@@ -16,6 +16,7 @@ import tollgate.load.record.Answer;
 import tollgate.load.record.Line;
 import tollgate.load.record.Run;
 import tollgate.load.record.Share;
+import tollgate.load.record.Trip;
 
 class ReportTest {
   private final List<Line.Sent> sent = new ArrayList<>();
@@ -63,8 +64,40 @@ class ReportTest {
     assertThat(report(0).longestSilence()).isEqualTo(new Report.Silence(100, 8_000));
   }
 
+  @Test
+  void theWorstSecondIsFoundInEachRegionAndNotInTheWarmUp() {
+    answered(0, 9_000, 0);
+    answered(1_000, 700, 0);
+    answered(1_000, 400, 1);
+    answered(2_000, 500, 1);
+    Report report = report(1);
+    assertThat(report.worstSecond()).isEqualTo(new Report.Worst(1, 700));
+    assertThat(report.worstSecondByRegion())
+        .isEqualTo(Map.of("east", new Report.Worst(1, 700), "west", new Report.Worst(2, 500)));
+  }
+
+  @Test
+  void aSlowDoorIsToldFromASlowQuorum() {
+    for (int height = 0; height < 500; height++) {
+      for (int door = 0; door < 2; door++) {
+        long quorumMs = height == 420 ? 600 : 300;
+        long ownMs = door == 1 && height % 100 == 0 ? 200 : 0;
+        Trip trip = new Trip(door, 5, 100, height / 400);
+        Answer answer = new Answer(100 + quorumMs + ownMs, door, 1, false, height, 0, null, trip);
+        sent.add(new Line.Sent(Hash.ZERO, planned(10L * height, 0), 1, answer, null));
+      }
+    }
+    Slowest slowest = report(0).slowest().orElseThrow();
+    assertThat(slowest.usual()).isEqualTo(new Slowest.Stages(1, 4, 95, 301, 1));
+    assertThat(slowest.byDoor()).map(Slowest.Group::slow).containsExactly(6L, 1L);
+    assertThat(slowest.byLeader().getFirst())
+        .isEqualTo(new Slowest.Group("0", 4, 800, 0, new Slowest.Stages(0, 0, 0, -1, 199)));
+    assertThat(slowest.bySecond().getFirst())
+        .isEqualTo(new Slowest.Group("4", 3, 200, 400, new Slowest.Stages(0, 0, 0, 199, 66)));
+  }
+
   private void answered(long atMs, long waitMs, int region) {
-    Answer answer = new Answer(waitMs, 0, 1, false, 1, 0, null);
+    Answer answer = new Answer(waitMs, 0, 1, false, 1, 0, null, null);
     sent.add(new Line.Sent(Hash.ZERO, planned(atMs, region), 0, answer, null));
   }
 
