@@ -34,7 +34,7 @@ The third rule was missed at first, and the compiler's own advice led into the t
 - **A stack pays for a timer by `tick() at t from fuel`**, since in `{% tick() at t %}[fuel]` the `%` reads as a remainder. Such a timer may run a later method, so a second pass fills in its index.
   It fails once the service has ended: timers due by the end come first, so `at min(next, endsAt())` would repeat until the stack was empty.
 - **Strings have escapes.** Plain Rholang keeps a backslash as it is written.
-- **Arithmetic past 256 bits is allowed to abort a timer.** The design refuses whatever can fail there, which would refuse every sum. [All other misfits are refused](bugs/misfit-undoes-a-timer.md).
+- **A timer may add to a `Wide`.** The design refuses whatever can fail there, which would refuse every sum. [Intervals and a count of steps tell which sums are safe](bugs/misfit-undoes-a-timer.md).
 - **A file that parses as plain Rholang is plain.** So no word is newly reserved, and old sources keep their bytes.
 
 ## What failed

@@ -1,9 +1,9 @@
 # A number that did not fit undid a timer or a service's end
 
 - Ids: none
-- Status: fixed, but for numbers past 256 bits
+- Status: fixed
 - Found by: a model developer
-- Test: [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and two stories in the compiler's `sources.txt`
+- Test: [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and stories in the compiler's `sources.txt`
 
 **Seen.** `on end { deposit(pot, owner); c -= 1 }` proved. With `c` at 0 it aborted, and the pot went back to its payer. A caller could force the same on `total += x` by choosing `x`.
 
@@ -21,4 +21,13 @@ The error names three ways out: a `Wide`, `min` or `max`, and the new `toNat(n) 
 
 None of those was built. Of ten contracts that were written before the rule, it refuses two, which then needed a `Wide` in three places: see [the tally](../services-first-users.md).
 
-**Open.** Arithmetic past 256 bits still aborts there. That takes a caller's `Wide`, or a product of five 64-bit numbers.
+**Past 256 bits.** The first fix left these out, since intervals say that any `Wide` plus 1 may overflow. Now such arithmetic counts as a possible abort too, but for adding a number of at most 190 bits to a *tally*.
+That is a `Wide` in a service that only ever changes its `Wide`s so. Each addition burns a token, and 2^64 of them cannot reach 2^255. One line that keeps any other `Wide` ends this for the whole service, and the error names it.
+
+| Option | Why not |
+|---|---|
+| An `else` on `+`, `-` and `*` | `a - b else 0` would then compile, and not stop at 0 |
+| Refuse every sum of a `Wide` | No counter could be kept in a timer |
+| Test each stored `Wide` against 255 bits when it runs | It needs a new type in the kernel, and costs every call |
+
+Reading for other aborts found one more: the sixteenth estate that a timer collected aborted it, despite its `else`. It now fails into the `else`, one earlier, which leaves room for the service's own `collect()`.

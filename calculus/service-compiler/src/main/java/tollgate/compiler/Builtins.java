@@ -242,7 +242,8 @@ final class Builtins {
           "For one column of rows, write `sum(rows, 1)`, counting from 0.");
     }
     Term loop = body.frame.scoped(() -> summed(list, column));
-    return new Value(loop, item.apply(Primitive.MULTIPLY, lengthOf(list)))
+    return new Value(
+            loop, body.expressions.arithmetic(call, item, Primitive.MULTIPLY, lengthOf(list)))
         .withFormula(
             list.term() instanceof Term.Input(int parameter) && item.is(Kind.NAT)
                 ? new Header.Amount.Sum(parameter, column)

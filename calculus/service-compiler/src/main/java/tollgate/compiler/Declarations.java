@@ -147,7 +147,7 @@ final class Declarations {
   private void cell(Declaration.Cell cell) {
     Name name = cell.name();
     Globals.requireRoom(globals.cells.size(), ServiceLimits.MEMBERS_MAX, "cells", name.at());
-    SourceType type = globals.types.field(cell.type());
+    SourceType type = globals.types.field(cell.type()).widened();
     globals.cells.put(
         name.text(),
         new Variable.Single(
@@ -195,6 +195,9 @@ final class Declarations {
     globals.tables.put(
         name.text(),
         new Globals.Table(
-            globals.tables.size(), name.text(), key, row.orElseThrow(Rejected::silently)));
+            globals.tables.size(),
+            name.text(),
+            key,
+            row.orElseThrow(Rejected::silently).widened()));
   }
 }

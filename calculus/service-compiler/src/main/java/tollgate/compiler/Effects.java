@@ -1,12 +1,17 @@
 package tollgate.compiler;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Node;
 
 /** What a routine does that not every routine may, each with the first place that does it. */
 final class Effects {
+  private static final String NARROW =
+      "Take numbers as `Nat` or `Int`, or narrow a `Wide` first with `toInt(n) else ...`.";
+
   /** An effect, as a phrase such as "`require`", and how to do without it. */
   record Site(Position at, String what, String advice) {
     String within(Node.Call call) {
@@ -17,6 +22,14 @@ final class Effects {
   final List<Site> changes = new ArrayList<>();
   final List<Site> callers = new ArrayList<>();
   final List<Site> aborts = new ArrayList<>();
+
+  /** Additions to tallies, which abort only in a service that keeps other Wides too. */
+  private final List<Site> tallies = new ArrayList<>();
+
+  /** The methods that it calls or sets timers for. */
+  final Set<String> runs = new HashSet<>();
+
+  boolean collects;
 
   void change(Node node, String what) {
     changes.add(new Site(node.at(), what, ""));
@@ -37,6 +50,11 @@ final class Effects {
     aborts.add(new Site(node.at(), what, advice));
   }
 
+  void mayOverflow(Node node, boolean isTally) {
+    (isTally ? tallies : aborts)
+        .add(new Site(node.at(), "arithmetic that may pass 256 bits", NARROW));
+  }
+
   /** Whether a call gives its result and does nothing else. */
   boolean isPure() {
     return changes.isEmpty() && aborts.isEmpty();
@@ -52,6 +70,10 @@ final class Effects {
       Site first = callee.aborts.getFirst();
       mayAbort(call, first.within(call), first.advice());
     }
+    if (!callee.tallies.isEmpty()) {
+      tallies.add(new Site(call.at(), callee.tallies.getFirst().within(call), NARROW));
+    }
+    runs.add(call.name());
   }
 
   void refuseChanges(Diagnostics errors) {
@@ -76,9 +98,16 @@ final class Effects {
     }
   }
 
-  void refuseAborts(Diagnostics errors, String where, String more) {
-    for (Site site : aborts) {
-      errors.report(
+  /** The whole service must have been compiled. */
+  void refuseAborts(Globals globals, String where, String more) {
+    List<Site> sites = new ArrayList<>(aborts);
+    Position wide = globals.keepsAnyWideAt;
+    if (wide != null) {
+      String why = "Line " + wide.line() + " may keep a `Wide` of any size. ";
+      tallies.forEach(it -> sites.add(new Site(it.at(), it.what(), why + it.advice())));
+    }
+    for (Site site : sites) {
+      globals.errors.report(
           Rejected.of(
               "may-abort",
               site.at(),

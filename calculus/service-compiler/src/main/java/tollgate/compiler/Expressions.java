@@ -106,6 +106,7 @@ final class Expressions {
   /** For a use that aborts unless the value fits. */
   Value expect(Node node, SourceType type) {
     Value value = matching(node, type);
+    body.globals.keep(type, value.type(), node.at());
     if (!type.hasRoomFor(value.type())) {
       body.effects.mayAbort(
           node, "a value that may be too long for " + type, "Raise the type's limit.");
@@ -116,6 +117,15 @@ final class Expressions {
           "Declare it a `Wide`, as for a counter or a sum. Or bound it, as in `max(n - 1, 0)`, or write `toNat(n) else ...` or `toInt(n) else ...`.");
     }
     return value;
+  }
+
+  /** The type of arithmetic that has no {@code else}. */
+  SourceType arithmetic(Node node, SourceType left, Primitive op, SourceType right) {
+    SourceType result = left.apply(op, right);
+    if (left.range().mayOverflow(op, right.range())) {
+      body.effects.mayOverflow(node, result.range().isTally());
+    }
+    return result;
   }
 
   /** Reports any error, and then gives a stand-in, so that the operands beside it are checked. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Node.Name;
 
@@ -30,7 +31,10 @@ final class Globals {
 
   boolean isService;
   boolean hasEnd;
-  boolean collects;
+  @Nullable Position collectsAt;
+
+  /** The first place that keeps a number which is no tally: see {@link Range}. */
+  @Nullable Position keepsAnyWideAt;
 
   /** Where the service pays itself, makes itself a home, or trades stacks with another. */
   final List<Position> ownPayments = new ArrayList<>();
@@ -52,6 +56,13 @@ final class Globals {
       errors.report(twice(name));
     } else if (!errors.passes(declaration)) {
       errors.excuse(name.text());
+    }
+  }
+
+  /** Notes that a value goes to a place of some type. */
+  void keep(SourceType place, SourceType value, Position at) {
+    if (keepsAnyWideAt == null && !place.staysTameWith(value)) {
+      keepsAnyWideAt = at;
     }
   }
 

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.service.Binder;
+import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
@@ -18,8 +20,12 @@ import tollgate.syntax.service.Node;
 
 /** The routines that no one calls: what runs at deployment, and at a service's end. */
 final class Lifecycle {
+  private static final String PAY_PUBLISHER = "payPublisher";
+
   private final Globals globals;
   private final Diagnostics errors;
+
+  private Effects ofEnd = new Effects();
 
   Lifecycle(Globals globals) {
     this.globals = globals;
@@ -119,7 +125,7 @@ final class Lifecycle {
             0,
             handler(service, Declaration.Kind.END, body));
     body.effects.refuseCallers(errors, "`on end`", "Keep the address in a cell.");
-    body.effects.refuseAborts(errors, "`on end`", "");
+    ofEnd = body.effects;
     Declaration.End end = service.end();
     if (end == null) {
       return Optional.empty();
@@ -129,14 +135,43 @@ final class Lifecycle {
     return time.flatMap(latest -> heir.map(it -> new Service.Ending(latest, it, onEnd)));
   }
 
-  /** No key spends a service's address. Only `collect` and the end take what is paid there. */
-  void requireWayOut() {
-    for (Position at :
-        globals.hasEnd || globals.collects ? List.<Position>of() : globals.ownPayments) {
+  void checkEnd() {
+    ofEnd.refuseAborts(globals, "`on end`", "");
+  }
+
+  /**
+   * Anyone can pay a service's address, and no key spends it. So one that never ends has a public
+   * method that collects: its own, or else one that pays its publisher.
+   */
+  void provideWayOut(Position at) {
+    if (globals.hasEnd) {
+      return;
+    }
+    if (globals.collectsAt == null) {
+      refuseOwnPayments();
+      globals.methods.supply(PAY_PUBLISHER, at, payPublisher(Terms.at(at)));
+    } else if (errors.rejections() == 0 && !globals.methods.collectsOnRequest()) {
+      throw Rejected.stack(
+          globals.collectsAt,
+          "no public method leads to a `collect()`, so later payments to this service would be locked",
+          "Add one, such as `method sweep() { deposit(collect(), owner) }`.");
+    }
+  }
+
+  private static Term payPublisher(int at) {
+    Term collected = new Term.Apply(at, Primitive.COLLECT, List.of(Value.TOKEN.term()), null);
+    Term publisher = new Term.Apply(at, Primitive.PUBLISHER, List.of(), null);
+    return Terms.sequence(
+        List.of(new Term.Let(new Binder.Bind(0), collected)),
+        new Term.Apply(at, Primitive.DEPOSIT, List.of(new Term.Local(0), publisher), null));
+  }
+
+  private void refuseOwnPayments() {
+    for (Position at : globals.ownPayments) {
       errors.report(
           Rejected.stack(
               at,
-              "tokens may come to `self()` from here, and would be locked, since this service neither ends nor collects",
+              "tokens may come to `self()` from here, and only its publisher could take them, since this service neither ends nor collects",
               "Name a person as their home, or add `method sweep() { deposit(collect(), owner) }`."));
     }
   }

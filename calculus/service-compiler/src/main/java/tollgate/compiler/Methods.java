@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Declaration;
@@ -91,9 +93,41 @@ final class Methods {
         method
             .effects()
             .refuseAborts(
-                globals.errors, where, " To let it abort, write `try " + name + "(...) at ...`.");
+                globals, where, " To let it abort, write `try " + name + "(...) at ...`.");
       }
     }
+  }
+
+  /** Whether anyone can have this service collect, through any calls and timers. */
+  boolean collectsOnRequest() {
+    List<Compiled> reached = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
+    compiled.values().stream().filter(it -> it.type().signature().isPublic()).forEach(reached::add);
+    for (int i = 0; i < reached.size(); i++) {
+      reached.get(i).effects().runs.stream()
+          .filter(seen::add)
+          .map(compiled::get)
+          .filter(Objects::nonNull)
+          .forEach(reached::add);
+    }
+    return reached.stream().anyMatch(it -> it.effects().collects);
+  }
+
+  /** Adds a public method that the source does not have. It takes and gives nothing. */
+  void supply(String name, Position at, Term body) {
+    Declaration.Method own = declared.get(name);
+    if (own != null) {
+      throw Rejected.invalid(
+          own.name().at(),
+          "a service that neither ends nor collects is given a `" + name + "` of its own",
+          "Choose another name, or `collect()` in a public method.");
+    }
+    Globals.requireRoom(
+        declared.size(), ServiceLimits.MEMBERS_MAX, "methods and views, with `" + name + "`", at);
+    Signature signature = new Signature(name, true, false, List.of(), Type.UNIT, Cost.ZERO);
+    Routine routine = new Routine(Terms.at(at), signature, 0, body);
+    compiled.put(
+        name, new Compiled(compiled.size(), MethodType.of(signature), routine, new Effects()));
   }
 
   MethodType typeOf(Declaration.Method method) {
@@ -166,6 +200,9 @@ final class Methods {
       if (!errors.passes(() -> parameters.put(each.name(), globals.types.field(each.type())))) {
         errors.excuse(each.name().text());
       }
+    }
+    if (!isPublic) {
+      parameters.replaceAll((_, type) -> type.widened());
     }
     TypeName written = method.result();
     SourceType result =

@@ -49,7 +49,8 @@ final class Operators {
         ? Value.of(known.negate(), node.at())
         : new Value(
             Terms.apply(node, Primitive.NEGATE, operand.term()),
-            Value.of(0).type().apply(Primitive.SUBTRACT, operand.type()));
+            body.expressions.arithmetic(
+                node, Value.of(0).type(), Primitive.SUBTRACT, operand.type()));
   }
 
   Value binary(Node.Binary node, Fallback fallback) {
@@ -129,11 +130,13 @@ final class Operators {
     Fallback.Operation operation =
         otherwise ->
             new Term.Apply(Terms.at(node), op, List.of(left.term(), right.term()), otherwise);
-    SourceType type = left.type().apply(op, right.type());
     Value value =
         divides && b == null
-            ? fallback.optional(node, "a division with no `else`", type, operation)
-            : new Value(operation.with(null), type);
+            ? fallback.optional(
+                node, "a division with no `else`", left.type().apply(op, right.type()), operation)
+            : new Value(
+                operation.with(null),
+                body.expressions.arithmetic(node, left.type(), op, right.type()));
     return fallback.isPresent()
         ? value
         : value.withFormula(formula(Formula.Operator.valueOf(op.name()), left, right));

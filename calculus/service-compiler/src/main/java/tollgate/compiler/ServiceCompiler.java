@@ -110,7 +110,8 @@ public final class ServiceCompiler {
     globals.methods.compileAll();
     Service.Ending ending = lifecycle.ending(service).orElse(null);
     Routine start = lifecycle.start(service);
-    lifecycle.requireWayOut();
+    errors.passes(() -> lifecycle.provideWayOut(service.at()));
+    lifecycle.checkEnd();
     globals.methods.checkTimers();
     return direct(
         new Service(

@@ -54,9 +54,13 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
     return new SourceType(erased, names, parts, known);
   }
 
-  /** With every number's whole range, as for a place that can be assigned. */
+  /** With every number's whole range, as for a place that only this service fills. */
   SourceType widened() {
-    return new SourceType(erased, names, parts.stream().map(SourceType::widened).toList());
+    return new SourceType(
+        erased,
+        names,
+        parts.stream().map(SourceType::widened).toList(),
+        is(Kind.WIDE) ? Range.of(Kind.WIDE).asTally() : Range.of(erased.kind()));
   }
 
   /** What an operation on this number and another gives. */
@@ -143,6 +147,13 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
     return range.contains(other.range)
         && IntStream.range(0, parts.size())
             .allMatch(i -> parts.get(i).hasRangeFor(other.parts.get(i)));
+  }
+
+  /** Whether this place would still hold only tallies after it took a value that matches. */
+  boolean staysTameWith(SourceType other) {
+    return (!range.isTally() || other.range.isTame())
+        && IntStream.range(0, parts.size())
+            .allMatch(i -> parts.get(i).staysTameWith(other.parts.get(i)));
   }
 
   /** The least type that holds the values of two that match. */

@@ -176,7 +176,8 @@ final class Stacks {
       throw Rejected.invalid(
           call.at(), "only a service has `collect`", "In a block, `draw` on a purse.");
     }
-    body.globals.collects = true;
+    body.globals.collectsAt = call.at();
+    body.effects.collects = true;
     Value asset = call.asset() == null ? Value.TOKEN : body.globals.types.asset(call.asset());
     return new Value(
         Terms.apply(call, Primitive.COLLECT, asset.term()), body.globals.types.stack(call.asset()));

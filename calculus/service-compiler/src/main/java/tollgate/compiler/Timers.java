@@ -31,6 +31,7 @@ final class Timers {
             ? methods.get(declared, call.at()).index()
             : methods.indexToBe(call.name());
     methods.timers.add(timer);
+    body.effects.runs.add(call.name());
     body.effects.change(timer, "setting a timer");
 
     List<Term> arguments = body.calls.arguments(call, methods.typeOf(declared));

@@ -155,6 +155,9 @@ final class Variables {
         !let.isVariable()
             ? Variable.Access.CONSTANT
             : stated == null && !isRow ? Variable.Access.INFERRED : Variable.Access.DECLARED;
+    if (let.isVariable()) {
+      body.globals.keep(type.widened(), value.type(), let.value().at());
+    }
     int older = body.frame.stacks().size();
     Binder binder = bind(let.pattern(), type, access);
     if (Rows.isTaking(value.term())) {
@@ -210,7 +213,7 @@ final class Variables {
       SourceType held = access == Variable.Access.CONSTANT ? type : type.widened();
       return body.frame.newLocal(
           name,
-          access == Variable.Access.INFERRED && type.isNumber() ? SourceType.WIDE : held,
+          access == Variable.Access.INFERRED && type.isNumber() ? SourceType.WIDE.widened() : held,
           at,
           access);
     }

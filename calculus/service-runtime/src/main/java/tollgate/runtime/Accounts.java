@@ -71,6 +71,11 @@ final class Accounts {
     return track(new Stack(Stack.TOKEN, tokens, address));
   }
 
+  /** The last place is kept for a {@code collect()}, which has no {@code else}. */
+  boolean hasRoomForEstate() {
+    return collected.size() < COLLECTIONS_MAX - 1;
+  }
+
   /** Has a new stack go home unless it is emptied. */
   Stack track(Stack stack) {
     if (stack.count() > 0) {

@@ -25,6 +25,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
         yield Value.of(caller);
       }
       case SELF -> Value.of(scope.state().deployed.address());
+      case PUBLISHER -> Value.of(scope.bindings.signer());
       case ENDS_AT -> new Value.Int(scope.state().endMs());
       case END_AT -> {
         scope.state().endAt(x[0]);
@@ -63,7 +64,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
       case ESTATE ->
           new Fault(
               Fault.Reason.NO_RIGHT,
-              "that is not the id, the height and the heir of a service that has gone");
+              "that is not the id, the height and the heir of a service that has gone, or this call has collected too many");
       default -> Functions.failure(op, x);
     };
   }
@@ -99,7 +100,8 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
         || heir == null
         || height < 0
         || height == cut.height
-        || cut.services.catalog.has(id)) {
+        || cut.services.catalog.has(id)
+        || !transaction.accounts.hasRoomForEstate()) {
       return null;
     }
     Hash address = Charter.addressOf(id, height, heir);

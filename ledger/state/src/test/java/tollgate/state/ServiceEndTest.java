@@ -86,7 +86,7 @@ class ServiceEndTest {
           cell fuel: Stack
           method start(pay: Stack) { fuel = pay; arm(1) }
           private method arm(n: Wide) {
-            tick(n) at min(1200000 + n * 200000, endsAt()) from fuel else emit("stop")
+            tick(n) at min(1200000 + (toInt(n) else 0) * 200000, endsAt()) from fuel else emit("stop")
           }
           private method tick(n: Wide) { say(n); arm(n + 1) }
           private method say(n: Wide) { emit(n) }
@@ -104,6 +104,19 @@ class ServiceEndTest {
             .sum();
     assertThat(exchange.money(1)).isEqualTo(MONEY - later);
     assertNothingIsLeft();
+  }
+
+  @Test
+  void whatIsPaidToAServiceThatNeitherEndsNorCollectsGoesToItsPublisher() {
+    Published bank = story.deploy("bank", BANK);
+    story.call(1, "bank.open(draw(wallet, 7)); deposit(draw(wallet, 40), address(bank))", bank);
+    Hash publisher = bank.name().publisher();
+    long before = exchange.ledger.balance(publisher);
+    story.call(2, "bank.payPublisher(); bank.payPublisher()", bank);
+    story.call(1, "bank.withdraw()", bank);
+
+    assertThat(exchange.ledger.balance(publisher)).isEqualTo(before + 40);
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 40);
   }
 
   @Test

@@ -98,7 +98,9 @@ public enum Primitive {
    * height of its birth, and its heir. It fails unless that height is past and no service has that
    * id.
    */
-  ESTATE(3);
+  ESTATE(3),
+  /** The address under which the service is published. */
+  PUBLISHER(0);
 
   public static final int ANY_ARITY = -1;
 

@@ -59,7 +59,8 @@ final class PrimitiveRules {
   private void permit(Primitive op) {
     switch (op) {
       case CALLER -> scope.readCaller();
-      case SELF -> Refuse.unless(declared.isService(), Cause.SCOPE, "only a service has self()");
+      case SELF, PUBLISHER ->
+          Refuse.unless(declared.isService(), Cause.SCOPE, "only a service has self()");
       case ENDS_AT -> needEnding();
       case END_AT -> {
         needEnding();
@@ -106,7 +107,7 @@ final class PrimitiveRules {
       case SHA_256, KECCAK_256, BLAKE2B_256 -> gives(DIGEST, of, 0, Kind.BYTES);
       case VERIFY_ED25519, VERIFY_SECP256K1 -> gives(Type.BOOL, of, 0, Kind.BYTES);
       case NOW, HEIGHT, ENDS_AT, COUNT -> Type.INT;
-      case CALLER, SELF, HOME, ASSET -> Type.ADDRESS;
+      case CALLER, SELF, PUBLISHER, HOME, ASSET -> Type.ADDRESS;
       case END_AT -> gives(Type.UNIT, of, 0, Kind.WIDE);
       case EMIT -> {
         Types.expect(Kind.BYTES, of[0]);
