@@ -344,9 +344,9 @@ final class Books {
   }
 
   private void meterReceipt(Report report, Consumer<Report> addition) {
-    long before = report.bytes();
+    long before = Cost.ofOutput(report.bytes(), state.edition());
     addition.accept(report);
-    meter.count((report.bytes() - before) * Cost.RECEIPT_BYTE_TICKS);
+    meter.count(Cost.ofOutput(report.bytes(), state.edition()) - before);
   }
 
   /**

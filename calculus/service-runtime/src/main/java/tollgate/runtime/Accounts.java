@@ -159,6 +159,11 @@ final class Accounts {
     return (long) MOVEMENT_TICKS * (movements.size() + 2 * opened.size());
   }
 
+  /** How much more the ledger keeps, or less if it is negative. */
+  long growthUnits() {
+    return units + (long) Prices.HOME_ROOM * opened.size();
+  }
+
   /** Each purse once. */
   List<Progress.Credit> credits() {
     Map<Hash, Progress.Credit> credits = LinkedHashMap.newLinkedHashMap(2);

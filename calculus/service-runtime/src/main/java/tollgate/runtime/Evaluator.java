@@ -225,7 +225,7 @@ final class Evaluator {
     for (int i = 0; i < op.places(); i++) {
       operands[i] = stackAt((Term.Place) term.operands().get(i));
     }
-    step(term.at(), Prices.steps(op));
+    step(term.at(), Prices.steps(op, bytes));
     transaction.work(Prices.ticks(op, bytes));
     Value result = primitives.apply(op, operands);
     return result != null
@@ -363,7 +363,7 @@ final class Evaluator {
     return new Tables(transaction, scope);
   }
 
-  private void step(int at, int steps) {
+  private void step(int at, long steps) {
     transaction.moveTo(scope.program.hash(), at);
     transaction.step(steps);
   }

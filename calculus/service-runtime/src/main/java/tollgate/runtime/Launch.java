@@ -40,7 +40,7 @@ final class Launch {
     }
     Launch launch = new Launch(call, transaction);
     Value[] draws = launch.draws();
-    transaction.attempt(() -> launch.enter(draws));
+    transaction.attempt(() -> launch.enter(draws), cut.unitsLeft());
     return transaction.finish(Progress.Phase.DONE);
   }
 
@@ -64,7 +64,9 @@ final class Launch {
             ? new Scope(bindings, instance.program(), null)
             : publish(service, bindings);
 
-    return Evaluator.call(transaction, scope, direct.entry(), draws, null);
+    Value result = Evaluator.call(transaction, scope, direct.entry(), draws, null);
+    transaction.step(Prices.outputSteps(result.size()));
+    return result;
   }
 
   private Scope publish(Service service, Bindings bindings) {

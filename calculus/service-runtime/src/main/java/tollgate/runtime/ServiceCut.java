@@ -11,10 +11,12 @@ import java.util.Objects;
 import java.util.Set;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.state.Cost;
 import tollgate.machine.value.Fault;
+import tollgate.machine.value.Weight;
 import tollgate.runtime.storage.Family;
 
 /** The services' part of one cut. */
@@ -111,6 +113,12 @@ public final class ServiceCut {
       throw new Fault(Fault.Reason.NO_CONTRACT, "the service has ended");
     }
     return service;
+  }
+
+  /** What calls may still add before the ledger is at its capacity. */
+  long unitsLeft() {
+    long purseBytes = (long) opened.size() * (Tariff.UNIT_BYTES + Weight.PURSE_BYTES);
+    return Math.max(0, (world.freeBytes() - purseBytes) / Tariff.UNIT_BYTES - change.keptUnits());
   }
 
   boolean hasPurse(Hash address) {

@@ -11,6 +11,7 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
@@ -130,17 +131,25 @@ final class Transaction {
     return visited.getLast();
   }
 
-  /** Runs some code, which gives the output, and commits what it did unless it faults. */
-  void attempt(Supplier<Value> code) {
+  /**
+   * Runs some code, which gives the output, and commits what it did unless it faults.
+   *
+   * @param growthUnitsMax how much more the ledger may keep afterwards
+   */
+  void attempt(Supplier<Value> code, long growthUnitsMax) {
     cut.services.records.savepoint();
     accounts.savepoint();
     try {
       Value result = code.get();
-      if (!(result instanceof Value.Items all && !all.isList() && all.items().length == 0)) {
-        output = List.of(result.toReceiptText());
-      }
       for (Scope scope : visited) {
         scope.state().commit();
+      }
+      if (accounts.growthUnits() > growthUnitsMax) {
+        throw new Fault(
+            Fault.Reason.NO_ROOM, "the ledger is too full for what this call would keep");
+      }
+      if (!(result instanceof Value.Items all && !all.isList() && all.items().length == 0)) {
+        output = List.of(result.toReceiptText());
       }
     } catch (Fault fault) {
       cut.services.records.rollBack();
@@ -166,7 +175,8 @@ final class Transaction {
     long fuelLeft = limit.steps() - steps - stepsSetAside;
     accounts.credit(payer, fuelLeft + cut.services.tariff.tokensFor(limit.room() - room));
     accounts.settle(steps);
-    cut.count(START_TICKS + work + tollgate.machine.state.Cost.RECEIPT_BYTE_TICKS * receiptBytes());
+    cut.count(
+        START_TICKS + work + tollgate.machine.state.Cost.ofOutput(receiptBytes(), Edition.NEWEST));
     Progress.Charge charge =
         phase == Progress.Phase.LATER ? Progress.Charge.NONE : accounts.charge(steps);
     return new Result(

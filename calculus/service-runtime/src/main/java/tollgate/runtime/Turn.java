@@ -78,7 +78,8 @@ final class Turn {
         () -> {
           Evaluator.call(transaction, transaction.visit(service), routine, given, null);
           return Value.Items.UNIT;
-        });
+        },
+        Long.MAX_VALUE);
     return transaction.finish(Progress.Phase.LATER);
   }
 

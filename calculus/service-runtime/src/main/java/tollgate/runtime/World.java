@@ -1,6 +1,7 @@
 package tollgate.runtime;
 
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
 
 /** The rest of the ledger, as it was before a cut. */
 @FunctionalInterface
@@ -15,5 +16,10 @@ public interface World {
   /** Whether a plain contract is published under a label. */
   default boolean hasLabel(Hash publisher, String label) {
     return false;
+  }
+
+  /** What is left of the capacity. It is negative past that. */
+  default long freeBytes() {
+    return Tariff.CAPACITY_BYTES_MAX;
   }
 }

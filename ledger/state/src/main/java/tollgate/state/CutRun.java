@@ -59,7 +59,7 @@ final class CutRun {
     this.previous = previous;
     this.workers = workers;
     this.pricing = new Pricing(books, new Balances(books.store(), workers, entries), cut.timeMs());
-    this.direct = new DirectCalls(books, pricing.balances(), cut.height(), cut.timeMs());
+    this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
     this.writer = new Receipts(cut.height(), cut.timeMs(), direct::collectedBy);
     this.started = HashMap.newHashMap(entries);
   }

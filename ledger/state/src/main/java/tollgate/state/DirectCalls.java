@@ -46,15 +46,18 @@ final class DirectCalls implements Elsewhere {
   private final List<Result> calls = new ArrayList<>();
   private final Map<Hash, List<Amount>> collected = new HashMap<>();
 
-  DirectCalls(Books books, Balances balances, long height, long timeMs) {
+  DirectCalls(Books books, Pricing pricing, long height, long timeMs) {
     boolean pauses = height % CUTS_PER_PAUSE == 0 && books.carried().size() > 0;
     this.books = books;
-    this.balances = balances;
-    this.cut = books.services().begin(height, timeMs, new Before(books.machine(), balances));
+    this.balances = pricing.balances();
+    this.cut =
+        books
+            .services()
+            .begin(height, timeMs, new Before(books.machine(), balances, pricing.freeBytes()));
     this.fullTicks = Budget.fullTicksWith(books.keptBytes()) / (pauses ? 2 : 1);
   }
 
-  private record Before(Machine machine, Balances balances) implements World {
+  private record Before(Machine machine, Balances balances, long freeBytes) implements World {
     @Override
     public long balance(Hash address) {
       return balances.balance(address);

@@ -25,7 +25,7 @@ final class DryRun {
     this.books = books;
     this.timeMs = last.timeMs();
     this.pricing = new Pricing(books, new Balances(books.store(), Workers.NONE, 1), timeMs);
-    this.direct = new DirectCalls(books, pricing.balances(), last.height() + 1, timeMs);
+    this.direct = new DirectCalls(books, pricing, last.height() + 1, timeMs);
     this.writer = new Receipts(last.height() + 1, timeMs, direct::collectedBy);
   }
 

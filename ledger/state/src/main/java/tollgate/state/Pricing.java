@@ -37,6 +37,10 @@ final class Pricing {
     this.usedBytes = books.keptBytes() - Math.max(0, unpaidBytes - tariff.unpaidBytesMax());
   }
 
+  long freeBytes() {
+    return tariff.capacityBytes() - usedBytes;
+  }
+
   Balances balances() {
     return balances;
   }

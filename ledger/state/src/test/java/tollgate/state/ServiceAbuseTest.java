@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.kernel.Data;
 import tollgate.machine.Budget;
 import tollgate.protocol.Receipt;
 import tollgate.state.ServiceStory.Published;
@@ -194,5 +195,38 @@ class ServiceAbuseTest {
       last = story.deploy("s" + i, source.formatted(last.label() + ".f(x)"), last);
     }
     return last;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"return text10", "emit(text10)"})
+  void longOutputIsPaidForAndACutHoldsLittleOfIt(String end) {
+    List<CheckedCut.Entry> entries = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      entries.add(story.block(i % 8, doubled(10) + end));
+    }
+
+    List<Receipt> receipts = exchange.cutOf(List.of(entries)).receipts();
+
+    assertThat(bytesOf(receipts)).isBetween(60_000, 330_000);
+    assertThat(receipts).allMatch(it -> it.charge().spent() > it.toBytes().length / 70);
+  }
+
+  @Test
+  void aCutHoldsAsLittleOfWhatPlainProgramsEmit() {
+    String source = "param to: Address, line: String\nemit(to, line)";
+    List<CheckedCut.Entry> entries = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      entries.add(
+          exchange.deploy(
+              i % 8, source, Exchange.address(Exchange.main(0)), new Data.Text("x".repeat(1200))));
+    }
+
+    List<Receipt> receipts = exchange.cutOf(List.of(entries)).receipts();
+
+    assertThat(bytesOf(receipts)).isBetween(60_000, 450_000);
+  }
+
+  private static int bytesOf(List<Receipt> receipts) {
+    return receipts.stream().mapToInt(it -> it.toBytes().length).sum();
   }
 }

@@ -205,11 +205,28 @@ class ServiceCallsTest {
   }
 
   @Test
+  void callsThatDrawNothingCannotPassTheCapacity() {
+    Published filler = filler();
+    List<CheckedCut.Entry> entries = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      entries.add(story.block(2, "filler.fill()", filler));
+    }
+    exchange.cutOf(List.of(entries));
+    Receipt later = story.call(2, "filler.fill()", filler);
+
+    assertThat(exchange.ledger.keptBytes()).isBetween(3L << 18, 1L << 20);
+    assertThat(Exchange.faults(later)).containsExactly("no-room");
+    assertThat(later.charge().held()).isZero();
+  }
+
+  @Test
   void aFullLedgerStillLetsMoneyLeave() {
     story.call(1, "vault.put(1, \"a\", draw(wallet, 30))", vault);
     Published filler = filler();
-    for (int i = 0; i < 3; i++) {
-      story.call(2, "filler.fill()", filler);
+    for (String body : List.of("filler.fill()", "filler.add()", "filler.addSmall()")) {
+      for (int i = 0; story.call(2, body, filler).status() == Receipt.Status.EXECUTED; i++) {
+        assertThat(i).isLessThan(100);
+      }
     }
 
     assertThat(story.call(1, "vault.put(2, \"a\", draw(wallet, 1))", vault).refusal())
@@ -241,7 +258,7 @@ class ServiceCallsTest {
     Published filler = filler();
     List<CheckedCut.Entry> entries = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
-      entries.add(story.block(2, "filler.fill()", filler));
+      entries.add(story.block(2, "filler.rewrite()", filler));
     }
     entries.add(story.block(1, "vault.put(1, \"a\", draw(wallet, 1))", vault));
     entries.add(exchange.transfer(3, 4, 1));
@@ -327,7 +344,13 @@ class ServiceCallsTest {
         ends never {
           cell last: Nat
           table big: Nat -> String<3900>
+          table small: Nat -> Bool
           method add() { last += 1; big.put(last, "") }
+          method addSmall() { last += 1; small.put(last, true) }
+          method rewrite() {
+            let ten = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]
+            each _ in ten { each _ in ten { last += 1; small.put(0, true) } }
+          }
           method fill() {
             let ten = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]
             each _ in ten { each _ in ten { last += 1; big.put(last, "") } }

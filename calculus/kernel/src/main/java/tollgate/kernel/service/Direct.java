@@ -60,6 +60,9 @@ public record Direct(
   }
 
   private Cost fixedCost() {
-    return service == null ? entry.cost() : entry.cost().plus(Prices.birth(parameters, service));
+    Cost shown = new Cost(Prices.outputSteps(entry.signature().result().bytesMax()), 0, 0);
+    return entry
+        .cost()
+        .plus(service == null ? shown : shown.plus(Prices.birth(parameters, service)));
   }
 }

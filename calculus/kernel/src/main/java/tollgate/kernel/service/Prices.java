@@ -7,8 +7,8 @@ import tollgate.kernel.Tariff;
 /**
  * What each term costs in steps, room and ticks. The checker and the machine both read this table.
  * Where a price depends on a {@link Type size}, the machine gives that of the value, and the
- * checker the greatest that it can have. Steps and room never depend on a value, and nothing
- * depends on how state is stored.
+ * checker the greatest that it can have. Room never depends on a value, steps only for output, and
+ * nothing depends on how state is stored.
  */
 public final class Prices {
   /** The steps of starting a routine. They are part of its own cost. */
@@ -43,6 +43,11 @@ public final class Prices {
   /** What a row, a timer or a service weighs besides its values. */
   private static final int RECORD_BYTES = 96;
 
+  private static final int FREE_OUTPUT_BYTES = 256;
+
+  /** About what a small call adds to the history for each of its steps. */
+  private static final int OUTPUT_BYTES_PER_STEP = 64;
+
   private Prices() {}
 
   public static int steps(Primitive op) {
@@ -51,6 +56,17 @@ public final class Prices {
       case VERIFY_ED25519, VERIFY_SECP256K1 -> SIGNATURE_STEPS;
       default -> 1;
     };
+  }
+
+  /** The steps of a primitive whose operands, but for its places, have this size together. */
+  public static long steps(Primitive op, long operandBytes) {
+    boolean isShown = op == Primitive.EMIT || op == Primitive.ANNOUNCE;
+    return steps(op) + (isShown ? outputSteps(operandBytes) : 0);
+  }
+
+  /** The steps of showing a value of this size in a receipt, which every validator keeps. */
+  public static long outputSteps(long bytes) {
+    return Math.max(0, bytes - FREE_OUTPUT_BYTES) / OUTPUT_BYTES_PER_STEP;
   }
 
   public static int room(Primitive op) {

@@ -1,5 +1,7 @@
 package tollgate.machine.state;
 
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
@@ -26,6 +28,12 @@ public final class Cost {
   /** A byte of a receipt. It is dearer than its time, since every validator keeps it for hours. */
   public static final int RECEIPT_BYTE_TICKS = 8;
 
+  /** Output could take a megabyte in every cut, three times what its blocks may. */
+  private static final Gate RATIONS_OUTPUT = Gate.since(6);
+
+  private static final int SHORT_OUTPUT_BYTES = 256;
+  private static final int LONG_OUTPUT_BYTE_TICKS = 32;
+
   /** Decoding a program, checking its proof and analysing it. */
   private static final int PROGRAM_BYTE_TICKS = 8;
 
@@ -41,6 +49,12 @@ public final class Cost {
   private static final int RUN_BYTES = 72;
 
   private Cost() {}
+
+  /** So many bytes of output, events and faults in one receipt. */
+  public static long ofOutput(long bytes, Edition edition) {
+    long longBytes = edition.has(RATIONS_OUTPUT) ? Math.max(0, bytes - SHORT_OUTPUT_BYTES) : 0;
+    return RECEIPT_BYTE_TICKS * (bytes - longBytes) + LONG_OUTPUT_BYTE_TICKS * longBytes;
+  }
 
   /** Encoding and hashing a new term that holds these values. */
   public static long ofValues(Rope values) {

@@ -51,7 +51,7 @@ final class PrimitiveRules {
         bytes += type.bytesMax();
       }
     }
-    tally.add(Prices.steps(op), Prices.room(op), Prices.ticks(op, bytes));
+    tally.add(Prices.steps(op, bytes), Prices.room(op), Prices.ticks(op, bytes));
     permit(op);
     return terms.orElse(result(op, operands), apply.otherwise());
   }
