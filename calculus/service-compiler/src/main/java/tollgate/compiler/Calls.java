@@ -67,6 +67,7 @@ final class Calls {
     Methods.Compiled method = body.globals.methods.get(declared, call.at());
     List<Term> arguments = arguments(call, method.type());
     body.effects.include(call, method.effects());
+    method.effects().cells.forEach(cell -> body.variables.requireFilled(cell, call.at()));
     if (!method.type().signature().isView()) {
       body.effects.change(call, "the method `" + call.name() + "`");
       body.frame.moves.fillCells();

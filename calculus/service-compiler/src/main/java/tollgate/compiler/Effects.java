@@ -2,6 +2,7 @@ package tollgate.compiler;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import tollgate.syntax.Position;
@@ -28,6 +29,9 @@ final class Effects {
 
   /** The methods that it calls or sets timers for. */
   final Set<String> runs = new HashSet<>();
+
+  /** The cells that it reads or assigns, itself or in a call. */
+  final Set<Variable> cells = new LinkedHashSet<>();
 
   boolean collects;
 

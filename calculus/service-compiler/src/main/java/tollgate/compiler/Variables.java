@@ -72,6 +72,9 @@ final class Variables {
           "`" + variable.name() + "` does not have its first value yet",
           "Declare it before the cell that uses it.");
     }
+    if (variable instanceof Variable.Single it && it.isCell()) {
+      body.effects.cells.add(it);
+    }
   }
 
   private Value read(Variable variable, Node at) {
@@ -322,6 +325,7 @@ final class Variables {
     if (variable.isCell()) {
       body.effects.change(at, "assigning a cell");
       body.frame.blankCells.remove(variable.name());
+      body.effects.cells.add(variable);
       return value.term();
     }
     if (variable.access() == Variable.Access.CONSTANT && !type.is(Kind.STACK)) {
