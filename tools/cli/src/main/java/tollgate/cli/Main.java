@@ -124,6 +124,7 @@ public final class Main {
     List<Entry> entries = new ArrayList<>();
     entries.addAll(tollgate.cli.user.Commands.ALL);
     entries.addAll(tollgate.cli.language.Commands.ALL);
+    entries.addAll(tollgate.cli.scenario.Commands.ALL);
     entries.addAll(tollgate.cli.network.Commands.ALL);
     entries.addAll(tollgate.cli.load.Commands.ALL);
     entries.addAll(tollgate.cli.sim.Commands.ALL);

@@ -129,16 +129,9 @@ final class RunCommand implements Action {
 
   /** Returns nothing if the files before it must prepay its contracts on open names. */
   private Optional<Proof> prove(SourceFile source, Sandbox sandbox) {
-    Imports imports =
-        Imports.NONE
-            .orLookup(
-                spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::type))
-            .withPublishers(
-                spec -> find(sandbox, label -> fits(spec, label)).map(Sandbox.Published::program))
-            .withRegistry(sandbox::registered)
-            .withEveryProgram(sandbox.programs());
+    Imports imports = sandbox.imports(sandbox::find);
     Imports settled =
-        imports.withOpenNames(name -> foresight.openName(name, sandbox.openShapes(name)));
+        imports.withOpenNames(name -> foresight.openName(name, sandbox.ledger().openShapes(name)));
     try {
       return Optional.of(source.prove(options.with(settled)));
     } catch (Failure failure) {
@@ -196,7 +189,8 @@ final class RunCommand implements Action {
     for (ImportSpec spec : proof.imports()) {
       String label = spec.label(values);
       intent.importing(
-          find(sandbox, label::equals)
+          sandbox
+              .find(label::equals)
               .orElseThrow(
                   () ->
                       Failure.of(
@@ -233,20 +227,10 @@ final class RunCommand implements Action {
     users.forEach(
         (address, user) ->
             changes.put(
-                user, sandbox.balance(address) - (funded.contains(address) ? Sandbox.BALANCE : 0)));
+                user,
+                sandbox.ledger().balance(address)
+                    - (funded.contains(address) ? Sandbox.BALANCE : 0)));
     return changes;
-  }
-
-  private static boolean fits(ImportSpec spec, String label) {
-    return spec.suffixParameter() == Header.Publication.NO_SUFFIX
-        ? label.equals(spec.label())
-        : label.startsWith(spec.label());
-  }
-
-  private static Optional<Sandbox.Published> find(Sandbox sandbox, Predicate<String> label) {
-    return sandbox.published().stream()
-        .filter(it -> label.test(it.pinned().name().label()))
-        .findFirst();
   }
 
   /** The values of an option that bear on one file. A compound purse has each of its parts. */

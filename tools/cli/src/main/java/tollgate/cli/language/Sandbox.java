@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import tollgate.cli.Failure;
 import tollgate.codec.Bytes;
 import tollgate.codec.Encoder;
@@ -11,8 +13,7 @@ import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.ChannelType;
-import tollgate.kernel.Data;
-import tollgate.kernel.Shape;
+import tollgate.kernel.Header;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
@@ -27,14 +28,16 @@ import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.WholeRun;
 import tollgate.protocol.Window;
+import tollgate.prover.ImportSpec;
+import tollgate.prover.Imports;
 import tollgate.state.Applied;
 import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.Rulebook;
 
 /** A ledger in memory with a clock of its own, so that the same files always give the same hash. */
-final class Sandbox {
-  static final long BALANCE = 1_000_000_000_000L;
+public final class Sandbox {
+  public static final long BALANCE = 1_000_000_000_000L;
 
   private static final long CUT_MS = 50;
   private static final long LIFETIME_MS = 60_000;
@@ -45,29 +48,36 @@ final class Sandbox {
   private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
 
   /** A name that a deployment here has published, with its type and its program. */
-  record Published(Import pinned, ChannelType type, VerifiedProgram program) {}
+  public record Published(Import pinned, ChannelType type, VerifiedProgram program) {}
 
   private final Ledger ledger;
   private final List<Published> published = new ArrayList<>();
   private final List<VerifiedProgram> programs = new ArrayList<>();
   private final List<Receipt> followUps = new ArrayList<>();
   private final List<Receipt> run = new ArrayList<>();
+  private final long cutMs;
   private long timeMs;
   private boolean hasCarriedWork;
 
   Sandbox(List<Hash> purses, long startMs, Tariff tariff) {
-    Genesis genesis = Genesis.of(purses.stream().map(it -> new Amount(it, BALANCE)).toList());
+    this(purses.stream().map(it -> new Amount(it, BALANCE)).toList(), startMs, CUT_MS, tariff);
+  }
+
+  /** Each cut moves the clock on by {@code cutMs}. */
+  public Sandbox(List<Amount> purses, long startMs, long cutMs, Tariff tariff) {
+    this.cutMs = cutMs;
+    Genesis genesis = Genesis.of(purses);
     ledger = Ledger.create(genesis, Rulebook.from(Rulebook.CURRENT.newestVersion(), tariff));
     timeMs = startMs;
   }
 
-  Intent.Builder intent(VerifiedProgram program) {
+  public Intent.Builder intent(VerifiedProgram program) {
     Window window = Window.starting(timeMs, LIFETIME_MS);
     return Intent.builder(DOMAIN, program.hash(), window, ledger.checkpoint().height());
   }
 
   /** Runs a deployment to its final receipt. */
-  WholeRun deploy(Intent intent, List<SigningKey> signers, VerifiedProgram program) {
+  public WholeRun deploy(Intent intent, List<SigningKey> signers, VerifiedProgram program) {
     Deployment deployment = Deployment.unsigned(intent).withProgram(Bytes.wrap(program.bytes()));
     for (SigningKey signer : signers) {
       deployment = deployment.fundedBy(signer);
@@ -87,6 +97,7 @@ final class Sandbox {
     for (Name name : receipt.get().effects().names()) {
       ledger
           .published(name)
+          .filter(it -> it.deployment().equals(intent.id()))
           .ifPresent(
               it ->
                   published.add(
@@ -126,19 +137,29 @@ final class Sandbox {
     return true;
   }
 
-  long timeMs() {
+  /** Runs all that is due up to that time, and a cut at it. False if it cannot be. */
+  public boolean runUntil(long untilMs) {
+    if (!waitUntil(untilMs)) {
+      return false;
+    }
+    cut(List.of());
+    return fireTimers(untilMs);
+  }
+
+  public long timeMs() {
     return timeMs;
   }
 
-  long balance(Hash address) {
-    return ledger.balance(address);
+  /** For questions alone. */
+  public Ledger ledger() {
+    return ledger;
   }
 
   /** Applies a cut, and returns the final receipt in it, if any. */
   private Optional<Receipt> cut(List<CheckedCut.Lane> lanes) {
     long height = ledger.checkpoint().height() + 1;
     CheckedCut cut = new CheckedCut(height, new Encoder().nat(height).digest(), timeMs, lanes);
-    timeMs += CUT_MS;
+    timeMs += cutMs;
     Applied applied = ledger.apply(cut);
     hasCarriedWork = applied.hasCarriedWork();
     List<Receipt> receipts = applied.receipts();
@@ -148,23 +169,31 @@ final class Sandbox {
   }
 
   /** Newest first. Those that have been retired stay, so that a late caller gets its refusal. */
-  List<Published> published() {
+  public List<Published> published() {
     return published.reversed();
   }
 
-  List<VerifiedProgram> programs() {
-    return List.copyOf(programs);
+  /** The newest whose label an import can have, whatever its arguments. */
+  public Optional<Published> find(ImportSpec spec) {
+    return spec.suffixParameter() == Header.Publication.NO_SUFFIX
+        ? find(spec.label()::equals)
+        : find(label -> label.startsWith(spec.label()));
   }
 
-  List<Shape> openShapes(Data name) {
-    return ledger.openShapes(name);
+  public Optional<Published> find(Predicate<String> label) {
+    return published().stream().filter(it -> label.test(it.pinned().name().label())).findFirst();
   }
 
-  Optional<ChannelType> registered(Data.Uri uri) {
-    return ledger.registeredType(uri);
+  /** What the prover may know of this ledger, but for its open names. */
+  public Imports imports(Function<ImportSpec, Optional<Published>> find) {
+    return Imports.NONE
+        .orLookup(spec -> find.apply(spec).map(Published::type))
+        .withPublishers(spec -> find.apply(spec).map(Published::program))
+        .withRegistry(ledger::registeredType)
+        .withEveryProgram(List.copyOf(programs));
   }
 
-  List<Receipt> followUps() {
+  public List<Receipt> followUps() {
     return followUps;
   }
 

@@ -15,7 +15,7 @@ import tollgate.kernel.Notation;
 import tollgate.kernel.service.Type;
 
 /** What a stranger wrote, as a signer is shown it: no two values look alike. */
-final class Shown {
+public final class Shown {
   /** Quotes, and what is invisible, reorders a line, or passes for a space or a quote. */
   private static final Pattern MISLEADING =
       Pattern.compile("[\"`\\\\\\p{C}\\p{Z}\\p{Pi}\\p{Pf}\\uFF02\\u2033\\u02BA\\uFFFD&&[^ ]]");
@@ -23,14 +23,14 @@ final class Shown {
   private Shown() {}
 
   /** 32 bytes are shown as an address, which is the form that a signer has to compare with. */
-  static String of(Data data) {
+  public static String of(Data data) {
     return of(data, true);
   }
 
   /**
    * A service's value, whose type tells an address from a long number, and a stack from a count.
    */
-  static String of(Data data, Type type) {
+  public static String of(Data data, Type type) {
     List<Data> items = data.children();
     return switch (type.kind()) {
       case STACK -> of(data) + (type.equals(Type.TOKENS) ? " tokens" : " of its asset");

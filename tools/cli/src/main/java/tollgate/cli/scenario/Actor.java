@@ -1,0 +1,197 @@
+package tollgate.cli.scenario;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import tollgate.cli.language.Sandbox;
+import tollgate.cli.language.SourceFile;
+import tollgate.client.Draft;
+import tollgate.client.PurseNames;
+import tollgate.client.ServiceMethod;
+import tollgate.crypto.SigningKey;
+import tollgate.kernel.ChannelType;
+import tollgate.kernel.Data;
+import tollgate.kernel.Header;
+import tollgate.kernel.LedgerParameter;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Type;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Purse;
+import tollgate.protocol.Receipt;
+import tollgate.prover.ImportSpec;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Proof;
+
+/** Carries out one action. A call is the very deployment that {@code tollgate call} sends. */
+final class Actor {
+  private final Stage stage;
+  private final Sandbox sandbox;
+  private final Path scenario;
+  private final List<Receipt> receipts = new ArrayList<>();
+  private Type result = Type.UNIT;
+
+  Actor(Stage stage, Path scenario) {
+    this.stage = stage;
+    this.sandbox = stage.sandbox;
+    this.scenario = scenario;
+  }
+
+  Outcome perform(Step.Action action) {
+    long untilMs = sandbox.timeMs();
+    switch (action) {
+      case Step.Call call -> call(call);
+      case Step.Deploy deploy -> deploy(deploy);
+      case Step.Wait wait -> untilMs = endOf(wait);
+    }
+    if (!sandbox.runUntil(untilMs)) {
+      throw new Unmet("timers go on setting timers. Wait for a shorter time");
+    }
+    receipts.addAll(sandbox.followUps());
+    sandbox.followUps().clear();
+    return new Outcome(receipts);
+  }
+
+  /** The type of what the action returned, if its program says. */
+  Type result() {
+    return result;
+  }
+
+  private long endOf(Step.Wait wait) {
+    long ms = Expression.valueOf(stage, wait.ms(), Type.NAT).data().size();
+    long untilMs = wait.isUntil() ? ms : sandbox.timeMs() + ms;
+    if (untilMs < sandbox.timeMs() || untilMs > Long.MAX_VALUE / 2) {
+      throw Unmet.of("a time to come", ms + ", with the clock at " + sandbox.timeMs());
+    }
+    return untilMs;
+  }
+
+  private void call(Step.Call call) {
+    List<Signature> methods = stage.declared(call.service()).published();
+    Signature method =
+        methods.stream()
+            .filter(it -> it.name().equals(call.method()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new Unmet(
+                        "%s has no method %s. It has %s"
+                            .formatted(
+                                call.service(),
+                                call.method(),
+                                methods.stream().map(Signature::name).toList())));
+    if (method.parameters().size() != call.arguments().size()) {
+      throw new Unmet(
+          call.method()
+              + " takes "
+              + method.parameters().stream().map(it -> it.name() + ": " + it.type()).toList());
+    }
+    List<Data> arguments = new ArrayList<>();
+    for (Phrase argument : call.arguments()) {
+      Type type = method.parameters().get(arguments.size()).type().counted();
+      arguments.add(Expression.valueOf(stage, argument, type).data());
+    }
+    Import pinned = stage.service(call.service()).pinned();
+    VerifiedProgram program =
+        stage.once(
+            List.of(stage.service(call.service()).program().hash(), call.method()),
+            VerifiedProgram.class,
+            () -> new ServiceMethod(pinned, method).program());
+    send(call.party(), program, arguments, List.of(pinned), new LinkedHashMap<>());
+  }
+
+  private void deploy(Step.Deploy deploy) {
+    Map<String, Phrase> unused = new LinkedHashMap<>(deploy.given());
+    Function<ImportSpec, Optional<Sandbox.Published>> named =
+        spec ->
+            Optional.ofNullable(deploy.given().get(spec.name()))
+                .map(it -> stage.service(it.text()));
+    Proof proof =
+        stage.once(
+            List.of(deploy, sandbox.published().stream().map(it -> it.program().hash()).toList()),
+            Proof.class,
+            () -> prove(deploy.file(), spec -> named.apply(spec).or(() -> sandbox.find(spec))));
+    Direct direct = proof.program().program().direct();
+    List<Data> arguments = new ArrayList<>();
+    for (Header.Parameter parameter : proof.program().program().header().parameters()) {
+      Phrase given = unused.remove(parameter.name());
+      if (given == null && !(direct == null && LedgerParameter.is(parameter))) {
+        throw new Unmet(deploy.file() + " needs `with " + parameter.name() + " = ...`");
+      }
+      Type type = direct == null ? null : direct.parameters().get(arguments.size());
+      arguments.add(
+          given == null ? LedgerParameter.LEFT_OUT : Expression.valueOf(stage, given, type).data());
+    }
+    List<Import> imports = new ArrayList<>();
+    for (ImportSpec spec : proof.imports()) {
+      unused.remove(spec.name());
+      String label = spec.label(arguments);
+      imports.add(
+          named
+              .apply(spec)
+              .or(() -> sandbox.find(label::equals))
+              .orElseThrow(() -> new Unmet("nothing has published \"" + label + "\" yet"))
+              .pinned());
+    }
+    send(deploy.party(), proof.program(), arguments, imports, unused);
+  }
+
+  private Proof prove(String file, Function<ImportSpec, Optional<Sandbox.Published>> find) {
+    Imports imports =
+        sandbox
+            .imports(find)
+            .withOpenNames(name -> Optional.of(new ChannelType(sandbox.ledger().openShapes(name))));
+    try {
+      return SourceFile.prove(
+          scenario.resolveSibling(file), Options.DEFAULT.acceptingTolls().withImports(imports));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void send(
+      String party,
+      VerifiedProgram program,
+      List<Data> arguments,
+      List<Import> imports,
+      Map<String, Phrase> owners) {
+    Header header = program.program().header();
+    Intent.Builder intent = sandbox.intent(program).arguments(arguments);
+    imports.forEach(intent::importing);
+    Set<SigningKey> signers = new LinkedHashSet<>(List.of(stage.key(party)));
+    Set<String> unused = new LinkedHashSet<>(owners.keySet());
+    boolean isSponsored =
+        header.draws().stream()
+            .noneMatch(it -> header.purses().get(it.purse()).equals(Draft.PAYER));
+    Function<String, Purse> purses =
+        name -> {
+          unused.remove(name);
+          Phrase owner = owners.get(name);
+          SigningKey key =
+              owner != null
+                  ? stage.key(owner.text())
+                  : isSponsored && name.equals(Draft.PAYER) ? Stage.SPONSOR : stage.key(party);
+          signers.add(key);
+          return Purse.of(key.publicKey());
+        };
+    header.purses().forEach(name -> intent.purse(PurseNames.resolve(name, program.hash(), purses)));
+    if (!unused.isEmpty()) {
+      throw new Unmet("the program has no parameter, purse or import " + String.join(", ", unused));
+    }
+    signers.forEach(key -> intent.signer(key.publicKey()));
+    receipts.addAll(sandbox.deploy(intent.build(), List.copyOf(signers), program).parts());
+    Direct direct = program.program().direct();
+    result = direct == null ? Type.UNIT : direct.entry().signature().result();
+  }
+}

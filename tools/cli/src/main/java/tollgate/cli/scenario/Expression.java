@@ -1,0 +1,160 @@
+package tollgate.cli.scenario;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Data;
+import tollgate.kernel.service.Type;
+import tollgate.protocol.Call;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Purse;
+import tollgate.prover.Options;
+import tollgate.prover.Proof;
+import tollgate.prover.Prover;
+import tollgate.prover.Unproved;
+
+/** An expression as an {@code atomic} block, whose parameters are the names and readings in it. */
+final class Expression {
+  private static final Pattern WORD =
+      Pattern.compile("(?<![\\p{L}\\p{N}_.])" + Step.NAME + "(?:\\." + Step.NAME + ")?(\\s*\\()?");
+  private static final Pattern SMALL_NUMBER = Pattern.compile("0|-?[1-9]\\d{0,17}");
+
+  /** A service that it reads has ended. */
+  static final class Ended extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Ended(String service) {
+      super(service + " has ended", null, false, false);
+    }
+  }
+
+  private final Stage stage;
+  private final Map<String, Value> parameters = new LinkedHashMap<>();
+  private final Map<String, Value> asWritten = new LinkedHashMap<>();
+  private final Set<String> imports = new LinkedHashSet<>();
+  private final StringBuilder code = new StringBuilder();
+
+  Expression(Stage stage, Phrase phrase) {
+    this.stage = stage;
+    String text = phrase.text();
+    String plain = Phrase.unquoted(text);
+    Matcher word = WORD.matcher(plain);
+    int copied = 0;
+    for (int from = 0; word.find(from); from = Math.max(copied, word.end(1))) {
+      String name = word.group(1);
+      boolean hasMember = word.start(2) >= 0;
+      boolean isCall = word.start(3) >= 0;
+      Value reading = null;
+      int end = word.end();
+      if (stage.services.containsKey(name)) {
+        requireAlive(name);
+        if (hasMember && !isCall) {
+          reading = Readings.ofService(stage, name, word.group(2));
+        } else {
+          imports.add(name);
+        }
+      } else if (isCall && !hasMember && Readings.OF_PURSES.contains(name)) {
+        end = endOfBrackets(plain, end);
+        Phrase purse = new Phrase(text.substring(word.end(), end - 1));
+        reading = Readings.ofPurse(stage, name, valueOf(stage, purse, Type.ADDRESS).address());
+      } else {
+        Optional.ofNullable(stage.values.get(name)).ifPresent(it -> parameters.put(name, it));
+      }
+      if (reading != null) {
+        String parameter = "reading_" + parameters.size();
+        parameters.put(parameter, reading);
+        asWritten.put(text.substring(word.start(), end), reading);
+        code.append(text, copied, word.start()).append(parameter);
+        copied = end;
+      }
+    }
+    code.append(text, copied, text.length());
+  }
+
+  /** With the type that is wanted, if one is. */
+  static Value valueOf(Stage stage, Phrase phrase, @Nullable Type type) {
+    Value known =
+        SMALL_NUMBER.matcher(phrase.text()).matches()
+            ? Value.of(Long.parseLong(phrase.text()))
+            : stage.values.get(phrase.text());
+    return known != null && (type == null || type.admits(known.data()))
+        ? new Value(known.data(), type == null ? known.type() : type)
+        : new Expression(stage, phrase).evaluate(type);
+  }
+
+  /** The balances, cells and tables that it has read, a line each. */
+  String readings() {
+    return asWritten.entrySet().stream()
+        .map(it -> "\n    with " + it.getKey() + " = " + stage.show(it.getValue()))
+        .collect(Collectors.joining());
+  }
+
+  Value evaluate(@Nullable Type type) {
+    StringBuilder source = new StringBuilder();
+    parameters.forEach((name, it) -> source.append("param %s: %s\n".formatted(name, it.type())));
+    imports.forEach(name -> source.append("import service %s\n".formatted(name)));
+    source.append(
+        "atomic {\nlet value_0%s = %s\nreturn value_0\n}"
+            .formatted(type == null ? "" : ": " + type, code));
+    List<Object> key = new ArrayList<>(List.of(source.toString()));
+    imports.forEach(name -> key.add(stage.service(name).program().hash()));
+    Proof proof = stage.once(key, Proof.class, () -> prove(source.toString()));
+
+    List<Data> arguments = parameters.values().stream().map(Value::data).toList();
+    Intent.Builder intent = stage.sandbox.intent(proof.program()).arguments(arguments);
+    intent.signer(Stage.SPONSOR.publicKey()).purse(Purse.of(Stage.SPONSOR.publicKey()));
+    proof.imports().forEach(it -> intent.importing(stage.service(it.name()).pinned()));
+    Call call = Call.of(intent.build(), proof.program()).orThrow();
+    Outcome outcome = new Outcome(List.of(stage.sandbox.ledger().dryRun(call)));
+    if (outcome.ending() != Step.Ending.RETURNS) {
+      throw Unmet.of("a value", outcome.describe(stage));
+    }
+    Type result =
+        Objects.requireNonNull(proof.program().program().direct()).entry().signature().result();
+    return new Value(outcome.result(), result);
+  }
+
+  private Proof prove(String source) {
+    Options options =
+        Options.DEFAULT
+            .withoutSource()
+            .withImports(stage.sandbox.imports(it -> Optional.of(stage.service(it.name()))));
+    return switch (Prover.prove(source, options)) {
+      case Proof proof -> proof;
+      case Unproved why ->
+          throw new Unmet(why.message() + (why.advice().isEmpty() ? "" : ". " + why.advice()));
+    };
+  }
+
+  private void requireAlive(String service) {
+    boolean isThere =
+        stage
+            .sandbox
+            .ledger()
+            .published(stage.service(service).pinned().name())
+            .filter(it -> it.deployment().equals(stage.service(service).pinned().pin()))
+            .isPresent();
+    if (!isThere) {
+      throw new Ended(service);
+    }
+  }
+
+  private static int endOfBrackets(String text, int inside) {
+    int end = inside;
+    for (int depth = 1; depth > 0; depth += Phrase.nesting(text.charAt(end++))) {
+      if (end == text.length()) {
+        throw new Unmet("a bracket is never closed");
+      }
+    }
+    return end;
+  }
+}

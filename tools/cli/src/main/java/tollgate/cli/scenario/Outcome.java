@@ -1,0 +1,75 @@
+package tollgate.cli.scenario;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tollgate.kernel.Data;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Refusal;
+
+/** The receipts of a step, with those of the timers and ends that came due in it. */
+record Outcome(List<Receipt> receipts) {
+  record Event(Data topic, Data value) {}
+
+  Step.Ending ending() {
+    return refusal().isPresent()
+        ? Step.Ending.REFUSED
+        : fault().isPresent() ? Step.Ending.ABORTS : Step.Ending.RETURNS;
+  }
+
+  /** A refusal's code, or an abort's text. */
+  String reason() {
+    return refusal().map(Refusal::code).or(() -> fault().map(Effects.Fault::message)).orElse("");
+  }
+
+  /** The last value that the deployment returned or printed, or else {@code ()}. */
+  Data result() {
+    return receipts.stream()
+        .filter(it -> it.status() != Receipt.Status.FOLLOW_UP)
+        .map(Receipt::effects)
+        .flatMap(it -> it.stdout().stream().map(line -> dataOf(it, line)))
+        .reduce(new Data.Tuple(List.of()), (_, last) -> last);
+  }
+
+  List<Event> events() {
+    return effects()
+        .flatMap(
+            all ->
+                all.events().stream()
+                    .map(it -> new Event(Value.of(it.topic()).data(), dataOf(all, it.value()))))
+        .toList();
+  }
+
+  String describe(Stage stage) {
+    return refusal()
+        .map(it -> "refused " + it.code() + ": " + it.message())
+        .or(
+            () ->
+                fault()
+                    .map(
+                        it ->
+                            "aborts "
+                                + stage.show(new Data.Text(it.message()))
+                                + (it.line() == 0 ? "" : ", at the contract's line " + it.line())))
+        .orElseGet(() -> "returns " + stage.show(result()));
+  }
+
+  private Optional<Refusal> refusal() {
+    return receipts.stream().map(Receipt::refusal).filter(Objects::nonNull).findFirst();
+  }
+
+  private Optional<Effects.Fault> fault() {
+    return effects().flatMap(it -> it.faults().stream()).findFirst();
+  }
+
+  private Stream<Effects> effects() {
+    return receipts.stream().map(Receipt::effects);
+  }
+
+  /** A name or a process has only its text. */
+  private static Data dataOf(Effects effects, String text) {
+    return effects.dataOf(text).orElse(new Data.Text(text));
+  }
+}

@@ -1,0 +1,21 @@
+package tollgate.cli.scenario;
+
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.service.Type;
+
+/** What an expression gives. Its type has no stack. */
+record Value(Data data, Type type) {
+  static Value of(long number) {
+    return new Value(new Data.Int(number), Type.INT);
+  }
+
+  static Value of(Hash address) {
+    return new Value(new Data.Blob(Bytes.wrap(address.toBytes())), Type.ADDRESS);
+  }
+
+  Hash address() {
+    return Hash.read(((Data.Blob) data).value().array(), 0);
+  }
+}

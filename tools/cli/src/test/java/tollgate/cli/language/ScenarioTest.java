@@ -1,0 +1,185 @@
+package tollgate.cli.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.cli.Call;
+import tollgate.schema.JsonValue;
+
+class ScenarioTest {
+  private static final Path ROOT = Path.of(System.getProperty("tollgate.root"));
+  private static final Path EXAMPLES = ROOT.resolve("examples/services");
+  private static final String OPENING =
+      """
+      party sam, ann, bob
+      let auction = sam: deploy "auction.rho" with lot = "7", reserve = 10, closeAt = 9000
+      ann: auction.bid(50)
+      """;
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void copyTheAuction() throws IOException {
+    Files.copy(EXAMPLES.resolve("auction.rho"), folder.resolve("auction.rho"));
+  }
+
+  @Test
+  void everyServiceAmongTheExamplesHasAScenarioThatPasses() throws IOException {
+    List<Path> services;
+    try (Stream<Path> all = Files.list(EXAMPLES)) {
+      services = all.filter(it -> it.toString().endsWith(".rho")).toList();
+    }
+    int checked = 0;
+    for (Path source : services) {
+      Path scenario = Path.of(source.toString().replaceAll("rho$", "scenario"));
+      if (Files.exists(scenario) || Files.readString(source).contains("\nservice ")) {
+        Call call = Call.of("scenario", scenario);
+        assertThat(call.exitCode()).as(call.out() + call.err()).isZero();
+        assertThat(call.out()).doesNotContain("but none of");
+        checked++;
+      }
+    }
+    assertThat(checked).isGreaterThanOrEqualTo(7);
+  }
+
+  @Test
+  void theManualsScenarioPasses() throws IOException {
+    String shown =
+        Pattern.compile("(?s)```scenario\n(.*?)```")
+            .matcher(Files.readString(ROOT.resolve("docs/scenarios.md")))
+            .results()
+            .map(it -> it.group(1))
+            .collect(Collectors.joining());
+    JsonValue report = run(shown).json();
+    assertThat(report.get("passed").nat()).isEqualTo(2);
+    assertThat(report.get("failed").nat()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          expect auction.leading() == (bob, 50)        # expected (bob, 50) got (ann, 50)
+          expect gain(ann) > held(ann)                 # expected > 50 got -50 with gain(ann) = -50
+          expect auction.best == 50 and ann == bob     # expected true got false with auction.best = 50
+          expect emit(ann, 1)                          # expected emit(ann, 1) got no event
+          bob: auction.bid(20)                         # expected success got aborts "the best bid is 50"
+          bob: auction.bid(60) aborts                  # expected an abort got returns ()
+          bob: auction.bid(20) aborts "it aborts // x" # expected aborts "it aborts // x" got aborts "the best
+          bob: auction.bid(2000000) refused late       # expected refused late got refused
+          bob: auction.leading() returns (ann, 5)      # expected returns (ann, 5) got returns (ann, 50)
+          invariant balance(bob) == 1                  # expected 1 got 1000000
+          eve: auction.bid(60)                         # there is no party eve. The test has sam, ann, bob
+          bob: auction.bet(60)                         # auction has no method bet
+          bob: auction.bid(60, 1) aborts               # bid takes [offer: Stack]
+          expect auction.worst == 0                    # auction has no cell or table worst
+          bob: deploy "auction.rho"                    # auction.rho needs `with lot = ...`
+          """)
+  void aFailureShowsItsLineAndWhatWasExpectedAndGot(String line, String message)
+      throws IOException {
+    Call call = run(OPENING + line + "\nexpect true");
+    assertThat(call.exitCode()).isOne();
+    assertThat(call.json().get("passed").nat()).isZero();
+    assertThat(failureOf(call).get("line").nat()).isEqualTo(4);
+    assertThat(failureOf(call).get("message").text().replaceAll("\\s+", " ")).startsWith(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          bob bids 60                       # a line begins with
+          expect (1 == 1                    # this never ends
+          party ann                         # `ann` is not a new name
+          maybe wait 9..1                   # 9..1 is empty
+          maybe expect true                 # `maybe` takes a call
+          maybe wait 1..9                   # no `random` line follows
+          random 5 steps                    # write `random 50 steps, 20 times`
+          """)
+  void aWrongLineIsNamedBeforeAnythingRuns(String line, String message) throws IOException {
+    JsonValue error = run(OPENING + line).json().get("error");
+    assertThat(error.get("line").nat()).isEqualTo(4);
+    assertThat(error.get("message").text()).startsWith(message);
+  }
+
+  @Test
+  void anEventMustHaveItsAddressAndComeFromTheLastStep() throws IOException {
+    Call call =
+        run(
+            OPENING
+                + """
+                bob: auction.bid(60)
+                test "right"
+                expect emit(("outbid", "7"))
+                test "another's"
+                expect emit(bob, ("outbid", "7"))
+                test "earlier"
+                wait 1
+                expect emit(ann, ("outbid", "7"))
+                """);
+    assertThat(call.json().get("failures").list(it -> it.get("test").text()))
+        .containsExactly("another's", "earlier");
+  }
+
+  @Test
+  void aRandomRunThatBreaksAnInvariantIsShrunk() throws IOException {
+    Files.writeString(
+        folder.resolve("bank.rho"),
+        """
+        service "bank" ends never {
+          cell vault: Stack
+          table owed: Address -> Nat
+          method save(pay: Stack) {
+            owed.put(caller(), (owed.get(caller()) else 0) + count(pay))
+            vault = join(vault, pay, caller())
+          }
+          method take(n: Nat) {
+            let mine = owed.get(caller()) else abort "no account"
+            require n <= mine else "too much"
+            if (n < 37) { owed.put(caller(), mine - n) }
+            deposit(vault.split(n) else abort "empty", caller())
+          }
+        }
+        """);
+    Call call =
+        run(
+            """
+            party ann, bob
+            let bank = ann: deploy "bank.rho"
+            invariant bank.vault == sum(each (_, n) in bank.owed { n })
+            maybe ann: bank.{save | take}(1..1000)
+            maybe wait 0..50
+            random 60 steps, 20 times
+            """);
+    assertThat(failureOf(call).get("line").nat()).isEqualTo(3);
+    assertThat(failureOf(call).get("steps").list(JsonValue::text))
+        .containsExactly("ann: bank.save(37)", "ann: bank.take(37)");
+  }
+
+  @Test
+  void aFileAsWindowsSavesItWorks() throws IOException {
+    Call call = run("\uFEFF" + (OPENING + "\texpect gain(ann) == -50  \n").replace("\n", "\r\n"));
+    assertThat(call.json().get("passed").nat()).isOne();
+  }
+
+  private static JsonValue failureOf(Call call) {
+    return call.json().get("failures").list(it -> it).getFirst();
+  }
+
+  private Call run(String text) throws IOException {
+    return Call.of("scenario", Files.writeString(folder.resolve("it.scenario"), text), "--json");
+  }
+}
