@@ -1,12 +1,13 @@
 package tollgate.kernel;
 
 /**
- * What a network asks as a deposit for the state that it keeps, and how much it keeps at most. The
- * genesis fixes both.
+ * What a network asks as a deposit for the state that it keeps, and how much it keeps and does at
+ * most. The genesis fixes them.
  *
  * @param tokensPerUnit the deposit for each {@value #UNIT_BYTES} bytes
+ * @param cutCores the cores that every validator has, by which cuts are sized from rules 6 on
  */
-public record Tariff(long tokensPerUnit, long capacityBytes) {
+public record Tariff(long tokensPerUnit, long capacityBytes, int cutCores) {
   /** Deposits come in whole units, so that a term has few depositors. */
   public static final int UNIT_BYTES = 256;
 
@@ -14,6 +15,7 @@ public record Tariff(long tokensPerUnit, long capacityBytes) {
   public static final long CAPACITY_BYTES_MIN = 64 << 10;
   public static final long CAPACITY_BYTES_MAX = 1L << 50;
   public static final long TOKENS_PER_UNIT_MAX = 1L << 48;
+  public static final int CUT_CORES_MAX = 8;
 
   /** A unit costs what a step does, so a few tokens go a long way. */
   public static final Tariff DEVELOPMENT = new Tariff(1, CAPACITY_BYTES_DEFAULT);
@@ -22,6 +24,9 @@ public record Tariff(long tokensPerUnit, long capacityBytes) {
   private static final long UNAFFORDABLE = 1L << 62;
 
   public Tariff {
+    if (cutCores < 1 || cutCores > CUT_CORES_MAX) {
+      throw new IllegalArgumentException("cuts are sized for 1 to " + CUT_CORES_MAX + " cores");
+    }
     if (tokensPerUnit < 1 || tokensPerUnit > TOKENS_PER_UNIT_MAX) {
       throw new IllegalArgumentException(
           "the deposit for " + UNIT_BYTES + " bytes must be from 1 to " + TOKENS_PER_UNIT_MAX);
@@ -34,6 +39,15 @@ public record Tariff(long tokensPerUnit, long capacityBytes) {
               + CAPACITY_BYTES_MAX
               + " bytes");
     }
+  }
+
+  /** With cuts for one core. */
+  public Tariff(long tokensPerUnit, long capacityBytes) {
+    this(tokensPerUnit, capacityBytes, 1);
+  }
+
+  public Tariff withCutCores(int cores) {
+    return new Tariff(tokensPerUnit, capacityBytes, cores);
   }
 
   /** The price at which a full ledger holds half of the supply, or 1 if that is more. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import tollgate.codec.Hash;
 import tollgate.machine.primitive.Meter;
-import tollgate.machine.state.Cost;
 
 /**
  * How much work a cut and a second may do, in units of about one simple step. Every validator must
@@ -30,19 +29,11 @@ public record Budget(
   public static final Budget DEFAULT =
       new Budget(1_000, 16_000, 250_000, 115_000, 1_000, 100_000, 100);
 
-  /** How many deployments a cut accepts, less those of earlier cuts that are still prompt. */
-  public static final int DEPLOYMENTS_MAX = 2048;
-
   /** Open runs are the one thing that stays in memory. At so many, deployments and timers wait. */
   static final int SLOW_RUNS_MAX = 1 << 17;
 
   /** A payer with so many runs that still wait for a whole slice gets no more for now. */
   static final int PAYER_PROMPT_RUNS_MAX = 64;
-
-  /** A full cut, on a state that fits a validator's caches and on one that does not. */
-  private static final long FULL_WARM_TICKS = 8_000_000;
-
-  private static final long FULL_COLD_TICKS = 5_000_000;
 
   /** Carried work begins no later than this before a cut is full, since it may overrun. */
   static final long HEADROOM_TICKS = 1_500_000;
@@ -84,16 +75,6 @@ public record Budget(
    */
   int shortOfRoomMax() {
     return Math.ceilDiv(Math.min(carriedMax, SLOW_RUNS_MAX), 4);
-  }
-
-  /** A cut that has done so much starts no more deployments. */
-  static long fullTicks(boolean isCold) {
-    return isCold ? FULL_COLD_TICKS : FULL_WARM_TICKS;
-  }
-
-  /** The ticks of a full cut on a ledger that keeps so much. */
-  public static long fullTicksWith(long keptBytes) {
-    return fullTicks(keptBytes > Cost.WARM_BYTES_MAX);
   }
 
   long dryRunTicks() {

@@ -304,7 +304,7 @@ public final class Machine {
   /** How many deployments the next cut may accept. */
   public int vacancies() {
     Agenda agenda = state.agenda();
-    int free = Budget.DEPLOYMENTS_MAX - agenda.promptRuns();
+    int free = CutSize.of(state.edition(), tariff).deploymentsMax() - agenda.promptRuns();
     return Math.max(0, Math.min(free, Budget.SLOW_RUNS_MAX - agenda.slowRuns()));
   }
 

@@ -56,7 +56,9 @@ final class Scheduler {
     this.promptWork = bucket(budget.promptWork(), pacing.promptFullAt());
     this.timerWork = bucket(budget.carryWork(), pacing.timersFullAt());
     this.slowWork = bucket(budget.carryWork(), pacing.slowFullAt());
-    this.busyTicks = Budget.fullTicks(cut.state().isCold()) - Budget.HEADROOM_TICKS;
+    this.busyTicks =
+        CutSize.of(cut.state().edition(), cut.tariff()).fullTicks(cut.state().isCold())
+            - Budget.HEADROOM_TICKS;
   }
 
   /**

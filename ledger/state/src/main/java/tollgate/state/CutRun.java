@@ -53,7 +53,7 @@ final class CutRun {
   private final List<KeptId> idsToKeep = new ArrayList<>();
 
   CutRun(Books books, Checkpoint previous, CheckedCut cut, Workers workers) {
-    int entries = Math.min(cut.entryCount(), Intake.WEIGHT_MAX);
+    int entries = Math.min(cut.entryCount(), books.rules().cutSize().deploymentsMax());
     this.books = books;
     this.cut = cut;
     this.previous = previous;
@@ -109,7 +109,8 @@ final class CutRun {
   private Outcome run(List<Candidate> order, List<Ruling> rulings) {
     int accepted = 0;
     int end = 0;
-    for (int refused = 0; end < order.size() && refused < Intake.WEIGHT_MAX; end++) {
+    int refusedMax = books.rules().cutSize().deploymentsMax();
+    for (int refused = 0; end < order.size() && refused < refusedMax; end++) {
       refused += rulings.get(end) instanceof Ruling.Refuse ? 1 : 0;
       accepted += rulings.get(end) == Ruling.Plain.ACCEPT ? 1 : 0;
     }

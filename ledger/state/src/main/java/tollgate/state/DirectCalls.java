@@ -15,6 +15,7 @@ import tollgate.machine.Elsewhere;
 import tollgate.machine.Machine;
 import tollgate.machine.Progress;
 import tollgate.machine.Purses;
+import tollgate.machine.state.Cost;
 import tollgate.machine.state.Directory;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
@@ -54,7 +55,9 @@ final class DirectCalls implements Elsewhere {
         books
             .services()
             .begin(height, timeMs, new Before(books.machine(), balances, pricing.freeBytes()));
-    this.fullTicks = Budget.fullTicksWith(books.keptBytes()) / (pauses ? 2 : 1);
+    this.fullTicks =
+        books.rules().cutSize().fullTicks(books.keptBytes() > Cost.WARM_BYTES_MAX)
+            / (pauses ? 2 : 1);
   }
 
   private record Before(Machine machine, Balances balances, long freeBytes) implements World {

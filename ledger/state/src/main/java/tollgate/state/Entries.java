@@ -12,6 +12,7 @@ import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.CutSize;
 import tollgate.machine.Need;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Admitted;
@@ -81,10 +82,11 @@ final class Entries {
   /** The candidates of each lane that has any. The other entries are added to a list. */
   List<List<Candidate>> candidates(Workers workers, List<Dropped> dropped) {
     dropped.addAll(tooNew);
-    new EntryLookahead().warm(entries);
+    CutSize size = books.rules().cutSize();
+    new EntryLookahead().warm(entries.subList(0, Math.min(entries.size(), size.deploymentsMax())));
     Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
     BitSet crowdedOut =
-        new Intake(this::program, pricing.imports(), lot).crowdedOut(entries, cut.height());
+        new Intake(this::program, pricing.imports(), lot, size).crowdedOut(entries, cut.height());
     workers.forEachSmall(
         entries.size(),
         at -> reasons[at] = crowdedOut.get(at) ? Dropped.Reason.CROWDED_OUT : admit(at));
@@ -163,8 +165,7 @@ final class Entries {
           books.judged().contains(id, window.untilMs()) || books.delayed().contains(id);
       return isKnown ? Dropped.Reason.DUPLICATE : Dropped.Reason.UNKNOWN_PROGRAM;
     }
-    Verdict<Admitted> verdict =
-        books.rules().admit(program).then(fit -> Admitted.check(authorized, fit));
+    Verdict<Admitted> verdict = books.rules().admit(program).then(entries.get(at)::admittedWith);
     if (!(verdict instanceof Verdict.Valid<Admitted>(var admitted))) {
       return Dropped.Reason.INVALID;
     }

@@ -16,9 +16,8 @@ final class EntryLookahead {
 
   private final Prefetch prefetch = new Prefetch();
 
-  /** Warms as many as a cut takes in. */
   void warm(List<CheckedCut.Entry> entries) {
-    for (int at = 0; at < Math.min(entries.size(), Intake.WEIGHT_MAX); at += BATCH) {
+    for (int at = 0; at < entries.size(); at += BATCH) {
       warmBatch(entries.subList(at, Math.min(at + BATCH, entries.size())));
     }
   }

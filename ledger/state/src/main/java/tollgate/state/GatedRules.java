@@ -7,6 +7,7 @@ import tollgate.codec.Workers;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
+import tollgate.machine.CutSize;
 import tollgate.machine.Outcome;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
@@ -39,6 +40,11 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
   @Override
   public int version() {
     return edition.version();
+  }
+
+  @Override
+  public CutSize cutSize() {
+    return CutSize.of(edition, tariff);
   }
 
   @Override

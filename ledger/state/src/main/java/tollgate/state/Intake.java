@@ -21,7 +21,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
-import tollgate.machine.Budget;
+import tollgate.machine.CutSize;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
@@ -32,11 +32,6 @@ import tollgate.protocol.Name;
  * share, or all that it asked for if that is less.
  */
 final class Intake {
-  /**
-   * What one cut takes in. A small deployment weighs 1, a call 2, and each further import 3. A
-   * direct call weighs 1 for each import.
-   */
-  static final int WEIGHT_MAX = Budget.DEPLOYMENTS_MAX;
 
   /**
    * So many bytes of arguments, or of a program however many use it, take as long as a deployment.
@@ -50,7 +45,7 @@ final class Intake {
   private static final int SIGNATURES_PER_WEIGHT = 8;
 
   /** Only a lying leader makes a cut with more entries. The imports of the rest are not weighed. */
-  private static final int WEIGHED_MAX = 4 * WEIGHT_MAX;
+  private static final int WEIGHED_CUTS_MAX = 4;
 
   /** The work of reading, pricing and merging a byte of arguments or of a program. */
   private static final int BYTE_TICKS = 4;
@@ -73,16 +68,28 @@ final class Intake {
   private static final int CUTS_PER_HEAVY_FIRST = 16;
 
   private final Function<Hash, @Nullable VerifiedProgram> programs;
+
+  /**
+   * What one cut takes in. A small deployment weighs 1, a call 2, and each further import 3. A
+   * direct call weighs 1 for each import.
+   */
+  private final int weightMax;
+
   private final @Nullable Hash lot;
   private final Imports imports;
 
   /** With no room for outsized entries, as under rules 4. */
   Intake(Function<Hash, @Nullable VerifiedProgram> programs, Imports imports) {
-    this(programs, imports, null);
+    this(programs, imports, null, CutSize.ONE_CORE);
   }
 
   /** {@code lot} decides whether an outsized entry is taken, and which. */
-  Intake(Function<Hash, @Nullable VerifiedProgram> programs, Imports imports, @Nullable Hash lot) {
+  Intake(
+      Function<Hash, @Nullable VerifiedProgram> programs,
+      Imports imports,
+      @Nullable Hash lot,
+      CutSize size) {
+    this.weightMax = size.deploymentsMax();
     this.lot = lot;
     this.programs = programs;
     this.imports = imports;
@@ -93,7 +100,7 @@ final class Intake {
     @Nullable VerifiedProgram[] owns = new VerifiedProgram[entries.size()];
     Arrays.setAll(
         owns, i -> programs.apply(entries.get(i).authorized().deployment().programHash()));
-    prefetch(entries.subList(0, Math.min(entries.size(), WEIGHT_MAX)), owns);
+    prefetch(entries.subList(0, Math.min(entries.size(), weightMax)), owns);
     int[] weights = new int[entries.size()];
     List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
     Set<ProgramSize> distinct = new HashSet<>();
@@ -102,16 +109,16 @@ final class Intake {
       Intent intent = entries.get(i).authorized().deployment().intent();
       VerifiedProgram own = owns[i];
       weights[i] = weigh(intent, own);
-      needs.add(programsOf(own, i < WEIGHED_MAX ? intent.imports() : List.of()));
+      needs.add(programsOf(own, i < WEIGHED_CUTS_MAX * weightMax ? intent.imports() : List.of()));
       distinct.addAll(needs.getLast());
       total += weights[i];
     }
     long programWeight = weigh(distinct);
-    if (total + programWeight <= WEIGHT_MAX || entries.size() == 1) {
+    if (total + programWeight <= weightMax || entries.size() == 1) {
       return new BitSet(0);
     }
-    long forPrograms = Math.min(programWeight, Math.max(WEIGHT_MAX / 2, WEIGHT_MAX - total));
-    BitSet out = pastTheShares(entries, weights, (int) (WEIGHT_MAX - forPrograms), height);
+    long forPrograms = Math.min(programWeight, Math.max(weightMax / 2, weightMax - total));
+    BitSet out = pastTheShares(entries, weights, (int) (weightMax - forPrograms), height);
     OptionalInt outsized = drawOutsized(needs, out);
     leaveOutRarePrograms(needs, forPrograms, out);
     outsized.ifPresent(out::clear);
@@ -125,7 +132,7 @@ final class Intake {
     }
     int[] outsized =
         IntStream.range(0, needs.size())
-            .filter(i -> !out.get(i) && weigh(needs.get(i)) > WEIGHT_MAX / 2)
+            .filter(i -> !out.get(i) && weigh(needs.get(i)) > weightMax / 2)
             .toArray();
     return outsized.length == 0
         ? OptionalInt.empty()
@@ -198,7 +205,7 @@ final class Intake {
 
   private void prefetch(List<CheckedCut.Entry> entries, @Nullable VerifiedProgram[] owns) {
     List<Name> names = new ArrayList<>(entries.size());
-    for (int i = 0; i < entries.size() && names.size() < LOOKUPS_PER_WEIGHT * WEIGHT_MAX; i++) {
+    for (int i = 0; i < entries.size() && names.size() < LOOKUPS_PER_WEIGHT * weightMax; i++) {
       Intent intent = entries.get(i).authorized().deployment().intent();
       VerifiedProgram own = owns[i];
       if (own == null || own.program().direct() == null) {
@@ -271,26 +278,26 @@ final class Intake {
   }
 
   /** An entry's level is its payer's weight up to and with it. The lowest levels are taken. */
-  private static BitSet pastTheShares(
+  private BitSet pastTheShares(
       List<CheckedCut.Entry> entries, int[] weights, int room, long height) {
     int[] levels = new int[weights.length];
-    long[] weightAt = new long[WEIGHT_MAX + 2];
+    long[] weightAt = new long[weightMax + 2];
     Map<Hash, Integer> byPayer = new HashMap<>();
     for (int i = 0; i < levels.length; i++) {
       Hash payer = entries.get(i).authorized().parties().payer();
-      levels[i] = byPayer.merge(payer, weights[i], (a, b) -> Math.min(a + b, WEIGHT_MAX + 1));
+      levels[i] = byPayer.merge(payer, weights[i], (a, b) -> Math.min(a + b, weightMax + 1));
       weightAt[levels[i]] += weights[i];
     }
     int last = 0;
     long left = room;
-    while (last <= WEIGHT_MAX && weightAt[last] <= left) {
+    while (last <= weightMax && weightAt[last] <= left) {
       left -= weightAt[last++];
     }
     // What is left goes to the level that does not fit, from a place that moves with the height.
     BitSet out = new BitSet(levels.length);
     for (int n = 0; n < levels.length; n++) {
-      int i = (int) ((height % levels.length * WEIGHT_MAX + n) % levels.length);
-      if (levels[i] == last && last <= WEIGHT_MAX && weights[i] <= left) {
+      int i = (int) ((height % levels.length * weightMax + n) % levels.length);
+      if (levels[i] == last && last <= weightMax && weights[i] <= left) {
         left -= weights[i];
       } else if (levels[i] >= last) {
         out.set(i);

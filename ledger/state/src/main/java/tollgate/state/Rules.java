@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.CutSize;
 import tollgate.protocol.Invalid;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
@@ -18,6 +19,10 @@ public interface Rules {
 
   /** The longest validity window that these rules take. A longer one is invalid. */
   long windowMsMax();
+
+  default CutSize cutSize() {
+    return CutSize.ONE_CORE;
+  }
 
   default Verdict<Window> admit(Window window) {
     if (window.untilMs() - window.fromMs() <= windowMsMax()) {

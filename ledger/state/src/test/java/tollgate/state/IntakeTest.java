@@ -10,11 +10,15 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
+import tollgate.machine.CutSize;
 import tollgate.machine.Machine;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.RecordSource;
 import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
@@ -38,7 +42,8 @@ class IntakeTest {
     Applied applied = exchange.cutOf(List.of(entries));
     assertThat(others).extracting(exchange::fate).containsOnly("EXECUTED");
     int taken = applied.receipts().size() + exchange.ledger.sizes().delayed();
-    assertThat(taken).isBetween(Intake.WEIGHT_MAX - 8, Intake.WEIGHT_MAX);
+    assertThat(taken)
+        .isBetween(CutSize.ONE_CORE.deploymentsMax() - 8, CutSize.ONE_CORE.deploymentsMax());
     assertThat(applied.dropped())
         .hasSize(entries.size() - taken)
         .allMatch(it -> it.reason() == Dropped.Reason.CROWDED_OUT);
@@ -116,7 +121,9 @@ class IntakeTest {
   @Test
   void aCutIsFullSoonerWithTheBytesOfItsPrograms() {
     List<CheckedCut.Entry> entries =
-        IntStream.range(0, Intake.WEIGHT_MAX).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
+        IntStream.range(0, CutSize.ONE_CORE.deploymentsMax())
+            .mapToObj(_ -> exchange.transfer(1, 2, 1))
+            .toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     VerifiedProgram large = Prover.prove("@1!(\"" + "x".repeat(30_000) + "\")").orThrow().program();
     assertThat(new Intake(_ -> null, new Imports(machine, SERVICES)).crowdedOut(entries, 1))
@@ -142,5 +149,16 @@ class IntakeTest {
     BitSet out =
         new Intake(_ -> programs.next(), new Imports(machine, SERVICES)).crowdedOut(entries, 1);
     assertThat(80 - out.cardinality()).isBetween(2 * 10, 2 * 26).isEven();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RULES_5, 3, 2048", "RULES_6, 1, 2048", "RULES_6, 3, 4096"})
+  void aCutGrowsWithTheNetworksCoresFromRules6On(Edition edition, int cores, int taken) {
+    Tariff tariff = Tariff.DEVELOPMENT.withCutCores(cores);
+    Exchange network = new Exchange(edition, Budget.DEFAULT, Exchange.FUEL, tariff).withoutChecks();
+    List<CheckedCut.Entry> entries =
+        IntStream.range(0, 4200).mapToObj(i -> network.deploy(i % 8, "Nil")).toList();
+
+    assertThat(network.cutOf(List.of(entries)).receipts()).hasSize(taken);
   }
 }
