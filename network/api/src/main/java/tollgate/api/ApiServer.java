@@ -13,7 +13,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +37,17 @@ public final class ApiServer implements AutoCloseable {
   public record Transport(IoHandlerFactory io, Class<? extends ServerChannel> channelType) {}
 
   public record Options(
-      InetSocketAddress listen, Transport transport, Optional<Tls> tls, Limits limits) {}
+      InetSocketAddress listen,
+      Transport transport,
+      Optional<Tls> tls,
+      Limits limits,
+      List<URI> sources) {
+    /** For a validator, which has no sources. */
+    public Options(
+        InetSocketAddress listen, Transport transport, Optional<Tls> tls, Limits limits) {
+      this(listen, transport, tls, limits, List.of());
+    }
+  }
 
   private final Channel listener;
   private final HttpServer http;
@@ -61,7 +73,7 @@ public final class ApiServer implements AutoCloseable {
             .next();
     ValidatorProxy proxy =
         runOn(validatorLoop, () -> new ValidatorProxy(validator, validatorLoop, loop));
-    HttpServer http = runOn(loop, () -> serve(loop, options.limits(), network, proxy));
+    HttpServer http = runOn(loop, () -> serve(loop, options, network, proxy));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
@@ -105,9 +117,9 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static HttpServer serve(
-      EventLoop loop, Limits limits, NetworkFile network, ValidatorProxy validator) {
+      EventLoop loop, Options options, NetworkFile network, ValidatorProxy validator) {
     Router router = new Router();
-    HttpServer http = new HttpServer(router, limits, loop);
+    HttpServer http = new HttpServer(router, options.limits(), loop);
     Watchers watchers = new Watchers(validator);
     new SubmissionRoutes(validator, loop).addTo(router);
     new ReceiptRoutes(validator, watchers).addTo(router);
@@ -117,9 +129,10 @@ public final class ApiServer implements AutoCloseable {
     new ServiceRoute(reads).addTo(router);
     new DryRunRoute(reads, network.domain()).addTo(router);
     new HistoryRoutes(validator, watchers).addTo(router);
-    new StatusRoutes(validator, network, watchers).addTo(router);
+    new StatusRoutes(validator, network, options.sources(), watchers).addTo(router);
     new MetricsRoute(validator, router, http.crowd()).add();
     new CommitteeRoutes(validator, network).addTo(router);
+    FeedRoute.addTo(router, validator);
     new FileRoutes().addTo(router);
     return http;
   }

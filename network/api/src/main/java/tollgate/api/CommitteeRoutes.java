@@ -85,6 +85,10 @@ final class CommitteeRoutes {
   }
 
   private static Optional<Problem> offer(CommitteeChange change, Validator validator) {
+    if (validator.isFollower()) {
+      return Optional.of(
+          new Problem(ErrorCode.BAD_REQUEST, "this is a follower; send a change to a validator"));
+    }
     if (validator.phase().whyClosed().isPresent()) {
       return Optional.of(new Problem(ErrorCode.NOT_READY, validator.phase().meaning()));
     }

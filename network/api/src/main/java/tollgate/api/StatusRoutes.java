@@ -1,8 +1,10 @@
 package tollgate.api;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
@@ -12,6 +14,7 @@ import tollgate.crypto.Member;
 import tollgate.crypto.Votes;
 import tollgate.kernel.Tariff;
 import tollgate.protocol.Checkpoint;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.MediaType;
@@ -28,9 +31,12 @@ final class StatusRoutes {
   private final ValidatorProxy validator;
   private final NetworkFile network;
   private final List<String> regions;
+  private final List<URI> sources;
   private final LiveCuts live;
 
-  StatusRoutes(ValidatorProxy validator, NetworkFile network, Watchers watchers) {
+  StatusRoutes(
+      ValidatorProxy validator, NetworkFile network, List<URI> sources, Watchers watchers) {
+    this.sources = sources;
     this.validator = validator;
     this.network = network;
     this.regions = network.members().stream().map(Member::region).toList();
@@ -81,7 +87,8 @@ final class StatusRoutes {
     return new Status(
         network.networkId(),
         status.index(),
-        regions.get(status.index()),
+        status.isFollower() ? "" : regions.get(status.index()),
+        Optional.of(sourcesOf(status)).filter(_ -> status.isFollower()),
         Json.word(phase),
         phase == Phase.READY,
         status.height(),
@@ -101,6 +108,13 @@ final class StatusRoutes {
         status.storage().map(StatusRoutes::summarize),
         warningsOf(status),
         phase == Phase.READY ? Optional.empty() : Optional.of(Replies.notReady(phase)));
+  }
+
+  private List<Status.Source> sourcesOf(ValidatorStatus status) {
+    return IntStream.range(0, status.sources().size())
+        .mapToObj(
+            i -> new Status.Source(BaseUrl.of(sources.get(i)), Json.word(status.sources().get(i))))
+        .toList();
   }
 
   private static Status.Storage summarize(StorageUse use) {

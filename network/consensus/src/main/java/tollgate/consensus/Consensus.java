@@ -1,9 +1,11 @@
 package tollgate.consensus;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -15,7 +17,7 @@ import tollgate.host.Disk;
 import tollgate.host.Host;
 
 /** One validator's part in ordering payloads. Every method is called on the host's loop. */
-public final class Consensus {
+public final class Consensus implements Ordering {
   private final Host host;
   private final Context context;
   private final Application application;
@@ -66,6 +68,7 @@ public final class Consensus {
   }
 
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
+  @Override
   public void start(Anchor anchor) {
     run = new Run(host, context, application, anchor, clocks, trust);
     run.begin(votedView, survivors, isUnbroken);
@@ -131,6 +134,7 @@ public final class Consensus {
   }
 
   /** Stops for good, at a fork. Nothing more is sent, decided or delivered. */
+  @Override
   public void stop() {
     context.peers().mute();
     if (run != null) {
@@ -146,6 +150,7 @@ public final class Consensus {
   }
 
   /** Takes a frame whose first byte is below {@link Message#TAG_END}. */
+  @Override
   public void onFrame(int peer, byte[] frame) {
     if (run == null || context.peers().isMuted() || context.peers().isBlamed(peer)) {
       return;
@@ -166,6 +171,7 @@ public final class Consensus {
   }
 
   /** Says that {@link Application#nextPayload} may have something. */
+  @Override
   public void offer() {
     if (run != null) {
       run.offer();
@@ -173,11 +179,13 @@ public final class Consensus {
   }
 
   /** Says that work is left over for later cuts, so that they should come soon even if empty. */
+  @Override
   public void hurry() {
     started().hurry();
   }
 
   /** Votes for the result of a height. It does nothing if that is certified or we may not vote. */
+  @Override
   public void signCheckpoint(long height, Hash digest) {
     started().signCheckpoint(height, digest);
   }
@@ -186,6 +194,7 @@ public final class Consensus {
    * Verified votes for a checkpoint that is not yet certified, from at least {@link
    * Committee#overlap} validators. They are verified only when this asks, and once.
    */
+  @Override
   public Optional<Votes> shortCertificate(Ballot checkpoint) {
     return started().shortCertificate(checkpoint);
   }
@@ -193,6 +202,7 @@ public final class Consensus {
   /**
    * Carries on from a snapshot: the next final cut that the application gets follows the anchor.
    */
+  @Override
   public void jumpTo(Anchor anchor) {
     started().jumpTo(anchor);
   }
@@ -201,39 +211,52 @@ public final class Consensus {
    * Makes the delivered cuts durable. A snapshot must wait for this: a restart from it forgets the
    * votes below it, and peers that are a little behind may find those cuts nowhere else.
    */
+  @Override
   public void syncCuts(Runnable done) {
     started().syncCuts(done);
   }
 
   /** Says that a cut is final, as a handover shows of its last. It counts if we hold that cut. */
+  @Override
   public void onProvenFinal(Hash cut) {
     if (run != null) {
       run.onProvenFinal(cut);
     }
   }
 
+  @Override
   public VoteMemory voteMemory() {
     return run == null ? VoteMemory.NONE : run.voteMemory();
   }
 
   /** Frees the cuts below a height. */
+  @Override
   public void pruneBelow(long height) {
     started().pruneBelow(height);
   }
 
+  @Override
+  public Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
+    return started().readCuts(fromHeight, toHeight);
+  }
+
+  @Override
   public boolean isStarted() {
     return run != null;
   }
 
+  @Override
   public boolean mayVote() {
     return run != null && run.mayVote();
   }
 
+  @Override
   public boolean isReady() {
     return run != null && run.standing() == Standing.READY;
   }
 
   /** Whether nothing is being finalized, and no quorum answers. */
+  @Override
   public boolean isCutOff() {
     return run != null && run.isCutOff();
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import tollgate.codec.Hash;
 import tollgate.consensus.VoteLog.Entry;
 import tollgate.crypto.Ballot;
@@ -187,6 +188,10 @@ final class Run implements Recovery.Progress {
   void pruneBelow(long height) {
     long limit = Math.min(height, chain.delivered().height());
     context.loop().work(Worker.BULK, archive.forgetBelow(limit), () -> {});
+  }
+
+  Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
+    return blockServer.readCuts(fromHeight, toHeight);
   }
 
   boolean mayVote() {

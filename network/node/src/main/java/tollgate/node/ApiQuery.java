@@ -2,6 +2,7 @@ package tollgate.node;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
@@ -62,6 +63,19 @@ final class ApiQuery {
     http.setRequestProperty("Accept", mediaType);
     authorization.ifPresent(it -> http.setRequestProperty("Authorization", it));
     return http;
+  }
+
+  /** The binary answer to a binary request. Throws at any error. */
+  byte[] post(String path, byte[] request, int bytesMax) throws IOException {
+    HttpURLConnection http = open(path, MediaType.BINARY);
+    http.setRequestProperty("Content-Type", MediaType.BINARY);
+    http.setDoOutput(true);
+    try (OutputStream body = http.getOutputStream()) {
+      body.write(request);
+    }
+    try (InputStream body = http.getInputStream()) {
+      return body.readNBytes(bytesMax);
+    }
   }
 
   /** The binary answer, or none if the validator says that it lacks it. */

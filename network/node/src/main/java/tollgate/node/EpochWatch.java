@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
 import tollgate.host.Loop;
+import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.protocol.Handover;
 import tollgate.schema.NetworkFile;
@@ -42,6 +43,10 @@ final class EpochWatch {
   private final Validator validator;
   private final Succession succession;
   private final NodeFiles files;
+
+  /** A follower's, which it asks in the place of the validators. */
+  private final List<URI> sources;
+
   private final Consumer<Move> moveOn;
   private Lineage newest;
   private long height = -1;
@@ -51,7 +56,9 @@ final class EpochWatch {
   private boolean hasSaidFarewell;
 
   /** {@code moveOn} is called at most once, on the loop, with the later epoch prepared. */
-  EpochWatch(Loop loop, Validator validator, NodeFiles files, Consumer<Move> moveOn) {
+  EpochWatch(
+      Loop loop, Validator validator, NodeFiles files, List<URI> sources, Consumer<Move> moveOn) {
+    this.sources = sources;
     this.loop = loop;
     this.validator = validator;
     this.succession = validator.succession();
@@ -64,16 +71,18 @@ final class EpochWatch {
     if (succession.handover().isPresent() && epochsAhead() == 0) {
       newest = newest.following(List.of(succession.handover().get()));
     }
-    if (succession.mayMoveOn()) {
-      if (newest.network().indexOf(files.key().identity()).isPresent()) {
-        boolean isUnbroken = succession.prepareFor(newest.committee());
+    if (succession.mayMoveOn() && !wouldSkipCuts()) {
+      Lineage next = nextEpoch();
+      if (next.network().indexOf(files.key().identity()).isPresent()
+          || files.config().follow().isPresent()) {
+        boolean isUnbroken = succession.prepareFor(next.committee());
         moveOn.accept(
             new Move(
-                newest,
+                next,
                 isUnbroken,
                 succession.hasServed(),
                 validator.status().isStateChecked(),
-                validator.passedMs()));
+                validator.isFollower() ? () -> 0 : validator.passedMs()));
         return;
       }
       sayFarewell();
@@ -84,6 +93,23 @@ final class EpochWatch {
 
   void onTidings(byte[] unverified) {
     tidings = unverified;
+  }
+
+  /** A follower that has run its epoch to the end takes the next, whose cuts it may yet be fed. */
+  private Lineage nextEpoch() {
+    return validator.isFollower() && hasRunLastCut()
+        ? new Lineage(files.network(), validator.committee())
+            .following(List.of(succession.handover().orElseThrow()))
+        : newest;
+  }
+
+  private boolean wouldSkipCuts() {
+    return files.config().follow().filter(NodeConfig.Follow::everyCut).isPresent()
+        && !hasRunLastCut();
+  }
+
+  private boolean hasRunLastCut() {
+    return validator.executedHeight() >= succession.handover().orElseThrow().last().height();
   }
 
   private int epochsAhead() {
@@ -141,8 +167,11 @@ final class EpochWatch {
   private Lineage askAnyone(Lineage known) {
     try {
       Lineage told = known.following(NetworkFile.read(files.config().network()).handovers());
-      List<NetworkFile.Seat> seats = told.network().validators();
-      URI api = seats.get(ThreadLocalRandom.current().nextInt(seats.size())).api();
+      List<URI> apis =
+          sources.isEmpty()
+              ? told.network().validators().stream().map(NetworkFile.Seat::api).toList()
+              : sources;
+      URI api = apis.get(ThreadLocalRandom.current().nextInt(apis.size()));
       return told.epochsSince(known.network()) == 0
           ? known.following(HandoverQuery.ask(api, known.network().currentEpoch(), ANSWER_TIME_MAX))
           : told;

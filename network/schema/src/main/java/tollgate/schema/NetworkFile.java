@@ -119,8 +119,11 @@ public record NetworkFile(
 
   /** Reads a network file, or the one in a folder. */
   public static NetworkFile read(Path fileOrFolder) throws IOException {
-    Path file = Files.isDirectory(fileOrFolder) ? fileOrFolder.resolve(NAME) : fileOrFolder;
-    return JsonValue.read(file, BYTES_MAX, NetworkFile::fromJson);
+    return JsonValue.read(fileIn(fileOrFolder), BYTES_MAX, NetworkFile::fromJson);
+  }
+
+  public static Path fileIn(Path fileOrFolder) {
+    return Files.isDirectory(fileOrFolder) ? fileOrFolder.resolve(NAME) : fileOrFolder;
   }
 
   /** Whether a file has handovers, and was written by a release that gave no addresses to edit. */

@@ -1,5 +1,6 @@
 package tollgate.schema;
 
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
@@ -8,6 +9,8 @@ import tollgate.crypto.PublicKey;
 /**
  * What a validator says of itself. Nothing here is proved.
  *
+ * @param validator its number in the committee, or -1 if it is a follower
+ * @param sources present only for a follower
  * @param phase {@code ready}, or why not
  * @param height of its last certified checkpoint
  * @param ageMs how long ago that checkpoint's cut was, by the validator's clock
@@ -27,6 +30,7 @@ public record Status(
     Hash networkId,
     int validator,
     String region,
+    Optional<List<Source>> sources,
     String phase,
     boolean ready,
     long height,
@@ -46,6 +50,13 @@ public record Status(
     Optional<Problem> error) {
   /** Those of a validator of release 0.3.0. */
   private static final long RULES_UNSTATED = 3;
+
+  /** {@code state} is {@code feeding}, {@code spare}, {@code failing} or {@code lied}. */
+  public record Source(URI api, String state) {
+    private static Source fromJson(JsonValue json) {
+      return new Source(json.get("api").textAs(BaseUrl::parse), json.get("state").text());
+    }
+  }
 
   /** Consecutive heights, both ends included. */
   public record Gap(long fromHeight, long toHeight) {
@@ -94,8 +105,9 @@ public record Status(
   public static Status fromJson(JsonValue json) {
     return new Status(
         json.get("networkId").hash(),
-        (int) json.get("validator").nat(),
+        (int) json.get("validator").integer(),
         json.get("region").text(),
+        json.find("sources").map(all -> all.list(Source::fromJson)),
         json.get("phase").text(),
         json.get("ready").bool(),
         json.get("height").nat(),

@@ -61,7 +61,7 @@ final class ForkWatch {
     int rate = LOOKUPS_PER_PEER_PER_SECOND;
     allowances =
         Stream.generate(() -> new TokenBucket(rate, 2 * rate, now))
-            .limit(peers.committee().size())
+            .limit(peers.census().size())
             .toList();
   }
 

@@ -1,8 +1,10 @@
 package tollgate.validator;
 
 import java.util.BitSet;
+import java.util.function.Supplier;
 import tollgate.codec.Hash;
 import tollgate.consensus.Consensus;
+import tollgate.consensus.Ordering;
 import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -15,7 +17,8 @@ import tollgate.validator.snapshot.Recovery;
 
 /** A validator's parts, as its succession sees them. */
 record Incumbent(
-    Consensus consensus,
+    Supplier<Ordering> ordering,
+    Supplier<Consensus> consensus,
     Executor executor,
     Certifier certifier,
     Recovery recovery,
@@ -39,28 +42,28 @@ record Incumbent(
 
   @Override
   public VoteMemory voteMemory() {
-    return consensus.voteMemory();
+    return ordering.get().voteMemory();
   }
 
   @Override
   public boolean mayVote() {
-    return consensus.mayVote();
+    return ordering.get().mayVote();
   }
 
   @Override
   public boolean isReadyToVote() {
-    return consensus.isReady();
+    return ordering.get().isReady();
   }
 
   @Override
   public void carryOn(CertifiedCheckpoint last) {
-    consensus.carryOn();
+    consensus.get().carryOn();
     freshness.carryOnFrom(last);
   }
 
   @Override
   public void relyOn(BitSet survivors) {
-    consensus.relyOn(survivors);
+    consensus.get().relyOn(survivors);
   }
 
   @Override
@@ -70,12 +73,12 @@ record Incumbent(
 
   @Override
   public void onPayloadWaiting() {
-    consensus.offer();
+    ordering.get().offer();
   }
 
   @Override
   public void syncCuts(Runnable done) {
-    consensus.syncCuts(done);
+    ordering.get().syncCuts(done);
   }
 
   @Override
@@ -85,13 +88,13 @@ record Incumbent(
 
   @Override
   public void onEnded(Hash lastCut) {
-    consensus.onProvenFinal(lastCut);
+    ordering.get().onProvenFinal(lastCut);
     recovery.onEpochEnded();
   }
 
   @Override
   public void sign(Checkpoint checkpoint) {
-    consensus.signCheckpoint(checkpoint.height(), checkpoint.hash());
+    ordering.get().signCheckpoint(checkpoint.height(), checkpoint.hash());
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.lang.System.Logger.Level.DEBUG;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class Keeper {
   final SnapshotWriter writer;
   final OldCertificates oldCertificates;
   private final HistoryServer server;
+  private final Peers peers;
 
   Keeper(
       Host host,
@@ -50,6 +52,7 @@ final class Keeper {
       Consumer<Certificate> onOldCertificate,
       Consumer<Runnable> syncCuts,
       BooleanSupplier isServing) {
+    this.peers = peers;
     history = new History(host, settings.retention());
     backfill = new Backfill(host, history, peers, metrics);
     server = new HistoryServer(history, peers, backfill::lackAt);
@@ -106,6 +109,22 @@ final class Keeper {
     if (isOurs && decode(peer, frame) instanceof Message.CertificateRequest request) {
       server.onRequest(peer, request);
     }
+  }
+
+  /** Answers anyone's request for offers, a snapshot or history. Throws at any other frame. */
+  void onGuestsFrame(byte[] frame, Consumer<Optional<byte[]>> reply) {
+    peers.serveGuest(
+        switch (Decoder.whole(frame, Message::decode)) {
+          case Message.Offers _ -> {
+            Message ours = snapshots.offersToGuests();
+            yield () -> Optional.of(ours);
+          }
+          case Message.PieceRequest request -> snapshots.replyToGuest(request);
+          case Message.HistoryRequest request -> server.replyTo(request);
+          case Message.CertificateRequest request -> server.replyTo(request);
+          default -> throw new MalformedException("that frame is no request");
+        },
+        reply);
   }
 
   private static @Nullable Message decode(int peer, byte[] frame) {

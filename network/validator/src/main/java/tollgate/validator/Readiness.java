@@ -5,7 +5,8 @@ import static java.lang.System.Logger.Level.INFO;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import tollgate.consensus.Consensus;
+import java.util.function.Supplier;
+import tollgate.consensus.Ordering;
 import tollgate.host.Loop;
 import tollgate.protocol.Handover;
 import tollgate.validator.answer.Unavailable;
@@ -22,7 +23,7 @@ final class Readiness {
       new Unavailable(Unavailable.Reason.STALE, "no quorum answers this validator; try another");
 
   private final List<DiskWatch> diskWatches;
-  private final Consensus consensus;
+  private final Supplier<Ordering> ordering;
   private final Executor executor;
   private final Recovery recovery;
   private final Keeper keeper;
@@ -34,7 +35,7 @@ final class Readiness {
 
   Readiness(
       Loop loop,
-      Consensus consensus,
+      Supplier<Ordering> ordering,
       Executor executor,
       Recovery recovery,
       Keeper keeper,
@@ -45,7 +46,7 @@ final class Readiness {
         List.of(
             new DiskWatch(loop, Loop.Worker.SYNC, SYNC_PATIENCE_MICROS),
             new DiskWatch(loop, Loop.Worker.BULK, BULK_PATIENCE_MICROS));
-    this.consensus = consensus;
+    this.ordering = ordering;
     this.executor = executor;
     this.recovery = recovery;
     this.keeper = keeper;
@@ -87,7 +88,9 @@ final class Readiness {
 
   /** What a door admits while it is cut off can only wait, so it closes before it is stale. */
   Optional<Unavailable> whyDoorIsClosed() {
-    return phase().whyClosed().or(() -> Optional.of(CUT_OFF).filter(_ -> consensus.isCutOff()));
+    return phase()
+        .whyClosed()
+        .or(() -> Optional.of(CUT_OFF).filter(_ -> ordering.get().isCutOff()));
   }
 
   /** The phase that a status shows, which also heeds the clock. */
@@ -108,7 +111,7 @@ final class Readiness {
     if (executor.ledger().isPresent()) {
       // A cut past the ledger's start, unless the present is that very start, as after a handover.
       long neededHeight = executor.startHeight() + (freshness.isAtHandover() ? 0 : 1);
-      return consensus.isReady() && diskWatches.stream().noneMatch(DiskWatch::isStuck)
+      return ordering.get().isReady() && diskWatches.stream().noneMatch(DiskWatch::isStuck)
           ? keeper.qualify(freshness.phase(), neededHeight)
           : Phase.CATCHING_UP;
     }

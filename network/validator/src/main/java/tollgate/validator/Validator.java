@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
 import tollgate.consensus.Anchor;
 import tollgate.consensus.Application;
 import tollgate.consensus.Block;
@@ -17,6 +18,7 @@ import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.Fork;
+import tollgate.consensus.Ordering;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.crypto.PublicKey;
@@ -27,6 +29,7 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Handover;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
 import tollgate.validator.answer.Answer;
@@ -45,6 +48,12 @@ import tollgate.validator.execution.Drift;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
+import tollgate.validator.feed.Feed;
+import tollgate.validator.feed.FeedPage;
+import tollgate.validator.feed.FeedRequest;
+import tollgate.validator.feed.Feeder;
+import tollgate.validator.feed.Following;
+import tollgate.validator.feed.Forwarder;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.Leaver;
 import tollgate.validator.metrics.Count;
@@ -56,20 +65,23 @@ import tollgate.validator.rules.Switcher;
 import tollgate.validator.snapshot.Recovery;
 import tollgate.validator.snapshot.SavedSnapshots;
 
-/** One validator. It joins the parts, and holds no rule of its own. */
+/** One validator, or one follower. It joins the parts, and holds no rule of its own. */
 public final class Validator implements Network.Receiver {
   private static final System.Logger LOG = System.getLogger(Validator.class.getName());
   private static final long TICK_MICROS = 100_000;
 
   private final Host host;
   private final Settings settings;
+
+  /** Its lane. No block is in a follower's. */
   private final int self;
+
   private final Metrics metrics = new Metrics();
-  private final Consensus consensus;
+  private final Role role;
   private final BlockChecks checks;
   private final Executor executor;
   private final Certifier certifier = new Certifier(this::onCertified, this::onDrift);
-  private final Switcher switcher;
+  private final Feeder feeder;
   private final Succession succession;
   private final Committee committee;
   private final Peers peers;
@@ -91,21 +103,49 @@ public final class Validator implements Network.Receiver {
   /** Touches neither disk nor network until {@link #start}. */
   public Validator(
       Host host, Committee committee, Signer signer, GenesisSource genesis, Settings settings) {
+    this(
+        host,
+        committee,
+        new Peers(host, committee, committee.indexOf(signer.identity()).orElseThrow()),
+        genesis,
+        settings,
+        it -> it.asVoter(signer));
+  }
+
+  /** The same for a follower. */
+  public Validator(
+      Host host,
+      Committee committee,
+      Following following,
+      GenesisSource genesis,
+      Settings settings) {
+    this(
+        host,
+        committee,
+        Peers.ofFollower(host, committee, following.sources()),
+        genesis,
+        settings,
+        it -> it.asFollower(following));
+  }
+
+  private Validator(
+      Host host,
+      Committee committee,
+      Peers peers,
+      GenesisSource genesis,
+      Settings settings,
+      Function<Validator, Role> roleOf) {
     Loop loop = host.loop();
     this.host = host;
     this.settings = settings;
     this.committee = committee;
-    Host voting =
-        new Host(loop, host.network(), EpochDisk.of(host.disk(), committee), host.random());
-    consensus = new Consensus(voting, committee.alone(), signer, settings.tuning(), new Ordered());
-    self = committee.indexOf(signer.identity()).orElseThrow();
+    this.peers = peers;
+    self = peers.isMember() ? peers.self() : committee.size();
     Verdicts verdicts = new Verdicts(committee.at(0).domain());
     checks =
         new BlockChecks(loop, committee, verdicts, metrics, this::executedTimeMs, this::onChecked);
     executor = new Executor(loop, checks, this::onExecuted, this::onDamage);
-    var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
-    switcher = new Switcher(host, committee, signer, policy);
-    peers = new Peers(host, committee, self);
+
     keeper =
         new Keeper(
             host,
@@ -116,12 +156,20 @@ public final class Validator implements Network.Receiver {
             done -> succession().syncCuts(done),
             this::isReady);
     forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
-    evidence = new ForkEvidence(host, committee.size(), self);
+    evidence = new ForkEvidence(host, peers.census().size(), peers.self());
     recovery =
         new Recovery(host, peers, keeper.snapshots, metrics, genesis.reader(), new Recovering());
     freshness = new Freshness(loop);
     var incumbent =
-        new Incumbent(consensus, executor, certifier, recovery, keeper, freshness, forkWatch);
+        new Incumbent(
+            this::ordering,
+            this::consensus,
+            executor,
+            certifier,
+            recovery,
+            keeper,
+            freshness,
+            forkWatch);
     succession = new Succession(host, committee, incumbent);
     var place = new Lane.Place(self, committee.size(), genesis.purses());
     lane = new Lane(host, place, executor, metrics, new Proposing());
@@ -130,16 +178,38 @@ public final class Validator implements Network.Receiver {
             loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
     readiness =
         new Readiness(
-            loop, consensus, executor, recovery, keeper, freshness, succession, this::hasLeft);
+            loop, this::ordering, executor, recovery, keeper, freshness, succession, this::hasLeft);
     var inquiries =
         new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::isRetired);
     receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);
     shortReceipts =
-        new ShortReceipts(certifier, receipts, consensus::shortCertificate, forkWatch::onServed);
+        new ShortReceipts(
+            certifier, receipts, it -> ordering().shortCertificate(it), forkWatch::onServed);
     reads = new StateReads(loop, executor, freshness, this::phase);
     publisher = new Publisher(loop, metrics);
     publisher.subscribe(receipts::onCertified);
     publisher.subscribe(cut -> reads.onCertified(cut.certified()));
+    feeder = new Feeder(loop, peers, keeper.history, this::ordering, succession::handover, metrics);
+    role = roleOf.apply(this);
+  }
+
+  private Role asVoter(Signer signer) {
+    Disk disk = EpochDisk.of(host.disk(), committee);
+    Host voting = new Host(host.loop(), host.network(), disk, host.random());
+    var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
+    return new Role.Voter(
+        new Consensus(voting, committee.alone(), signer, settings.tuning(), new Ordered()),
+        new Switcher(host, committee, signer, policy));
+  }
+
+  private Role asFollower(Following following) {
+    boolean isArchive = settings.retention().isArchive();
+    if (isArchive || following.isAuditor()) {
+      recovery.preferReplay();
+    }
+    Feed feed = new Feed(host, committee, following, isArchive, metrics, new Ordered());
+    var forwarder = new Forwarder(host.loop(), following.upstream(), feed::usableSources, lane);
+    return new Role.Follower(feed, forwarder, lane, settings.rulebook().newestVersion());
   }
 
   /** Prepares a disk for a network that has never run, and on no other occasion. */
@@ -154,32 +224,32 @@ public final class Validator implements Network.Receiver {
 
   /** Before the start: see {@link Consensus#expectVoteIn}. */
   public void expectVoteIn(long view) {
-    consensus.expectVoteIn(view);
+    consensus().expectVoteIn(view);
   }
 
   /** Before the start: see {@link Consensus#doubtDisk}. */
   public void doubtDisk() {
-    consensus.doubtDisk();
+    consensus().doubtDisk();
   }
 
   /** Before the start: see {@link Consensus#presumeDiskCurrent}. */
   public void presumeDiskCurrent() {
-    consensus.presumeDiskCurrent();
+    consensus().presumeDiskCurrent();
   }
 
   /** See {@link Consensus#vouchForDisk}. */
   public boolean vouchForDisk() {
-    return consensus.vouchForDisk();
+    return consensus().vouchForDisk();
   }
 
   /** See {@link Consensus#passedMs}. */
   public LongSupplier passedMs() {
-    return consensus.passedMs();
+    return consensus().passedMs();
   }
 
   /** Before the start: see {@link Consensus#inheritTime}. */
   public void inheritTime(long passedMs) {
-    consensus.inheritTime(passedMs);
+    consensus().inheritTime(passedMs);
   }
 
   /** Before the start: see {@link Recovery#trustState}. */
@@ -192,9 +262,16 @@ public final class Validator implements Network.Receiver {
     keeper.backfill.inheritFrom(leavers);
   }
 
+  /**
+   * Before the start: takes the handovers that lead to this epoch, for followers in earlier ones.
+   */
+  public void inheritHandovers(List<Handover> handovers) {
+    feeder.inherit(handovers);
+  }
+
   /** Takes the newest committee that verified handovers show, however many epochs ahead. */
   public void onNewestCommittee(Committee newest) {
-    isOutOfNewest = newest.indexOf(identity()).isEmpty();
+    isOutOfNewest = !isFollower() && newest.indexOf(identity()).isEmpty();
   }
 
   public void start() {
@@ -216,7 +293,7 @@ public final class Validator implements Network.Receiver {
 
   @Override
   public void onTwin(int peer) {
-    consensus.onTwin(peer);
+    consensus().onTwin(peer);
   }
 
   @Override
@@ -225,16 +302,39 @@ public final class Validator implements Network.Receiver {
       keeper.onFrameAfterFork(peer, frame);
       return;
     }
-    if (frame.length == 0 || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND) {
+    if (frame.length == 0
+        || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND
+        || (isFollower() && FeedPage.isFrame(frame))) {
       // One whose disk cannot keep up is as if cut off, and catches up in the same way.
       if (keeper.history.ration().takesCuts()) {
-        consensus.onFrame(peer, frame);
+        ordering().onFrame(peer, frame);
       }
     } else if (Announcement.isFrame(frame)) {
-      switcher.onFrame(peer, frame);
+      role.onAnnouncement(peer, frame);
     } else {
       keeper.onFrame(peer, frame, recovery, forkWatch);
     }
+  }
+
+  /**
+   * Answers once a request of a follower's, which anyone may make: for cuts, offers, a snapshot or
+   * history. There may be no frame to answer with.
+   *
+   * @throws MalformedException if it is no such request
+   */
+  public void serveFollower(byte[] frame, Consumer<Optional<byte[]>> reply) {
+    if (readiness.isHalted()) {
+      reply.accept(Optional.empty());
+    } else if (FeedRequest.isFrame(frame)) {
+      feeder.onRequest(FeedRequest.fromFrame(frame), page -> reply.accept(Optional.of(page)));
+    } else {
+      keeper.onGuestsFrame(frame, reply);
+    }
+  }
+
+  /** Any thread may ask. */
+  public boolean isFollower() {
+    return !peers.isMember();
   }
 
   /** {@code source} names the sender, among whom the door's queues are fair. */
@@ -248,7 +348,11 @@ public final class Validator implements Network.Receiver {
   public void submit(
       long source, byte[] deployment, Consumer<Admission> answer, Consumer<Unavailable> withdrawn) {
     door.submit(
-        source, deployment, readiness.whyDoorIsClosed(), receipts.unlessFilling(answer), withdrawn);
+        source,
+        deployment,
+        readiness.whyDoorIsClosed(),
+        role.before(receipts.unlessFilling(answer), deployment),
+        withdrawn);
   }
 
   /** Any thread may ask. */
@@ -297,25 +401,39 @@ public final class Validator implements Network.Receiver {
 
   public ValidatorStatus status() {
     return new ValidatorStatus(
-        self,
+        isFollower() ? ValidatorStatus.FOLLOWER : self,
         readiness.shownPhase(),
         recovery.isChecked(),
         freshness.latest().map(CertifiedCheckpoint::checkpoint).orElse(null),
         executor.executedHeight(),
         freshness.ageMs(),
-        consensus.isStarted() ? consensus.status() : null,
+        ordering() instanceof Consensus voter && voter.isStarted() ? voter.status() : null,
         keeper.history.coverage(),
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
         lane.conduct().heldBack(),
-        peers.unlinked(),
-        switcher.status(),
+        isFollower() ? List.of() : peers.unlinked(),
+        role.rules(executor.executedRules()),
         executor.ledger().flatMap(Ledger::storageUse),
-        forkWatch.contradicted());
+        forkWatch.contradicted(),
+        ordering() instanceof Feed feed ? feed.sourceStates() : List.of());
   }
 
   public Metrics metrics() {
     return metrics;
+  }
+
+  private Ordering ordering() {
+    return role.ordering();
+  }
+
+  private Consensus consensus() {
+    return voter().ordering();
+  }
+
+  private Role.Voter voter() {
+    Invariant.check(role instanceof Role.Voter, "only a member votes");
+    return (Role.Voter) role;
   }
 
   private void tick() {
@@ -333,22 +451,19 @@ public final class Validator implements Network.Receiver {
     if (succession.handover().isPresent()) {
       lane.onEpochEnded();
     }
-    if (succession.isRecovering()) {
-      switcher.hurryTo(Succession.RULES_MIN);
+    if (executor.ledger().isPresent()) {
+      role.tick(executor, succession.isRecovering());
     }
-    if (executor.ledger().isPresent()
-        && switcher.tick(executor.executedRules(), executor.executedTimeMs())) {
-      consensus.offer();
-    }
+    feeder.tick();
     keeper.snapshots.tick();
     // Old receipts can wait while the core is needed to reach the present.
     keeper.history.tick(/* mayScrub= */ freshness.isNearPresent());
     keeper.backfill.tick(
         /* mayAsk= */ freshness.isNearPresent(),
         /* mayHurry= */ executor.waitedMicros() < TICK_MICROS);
-    if (consensus.isStarted() && keeper.snapshots.prunableHeight() > prunedHeight) {
+    if (ordering().isStarted() && keeper.snapshots.prunableHeight() > prunedHeight) {
       prunedHeight = keeper.snapshots.prunableHeight();
-      consensus.pruneBelow(prunedHeight);
+      ordering().pruneBelow(prunedHeight);
     }
     readiness.tick();
   }
@@ -364,6 +479,9 @@ public final class Validator implements Network.Receiver {
 
   /** Only one that left with this epoch can have had every height of its time as a member. */
   private boolean hasLeft() {
+    if (isFollower()) {
+      return false;
+    }
     PublicKey identity = identity();
     return succession.handover().stream()
         .anyMatch(
@@ -384,7 +502,7 @@ public final class Validator implements Network.Receiver {
     long height = cut.height();
     succession.onExecuted(cut);
     if (cut.applied().hasCarriedWork()) {
-      consensus.hurry();
+      ordering().hurry();
     }
     lane.onExecuted(cut);
     if (cut.ending() != null) {
@@ -413,6 +531,7 @@ public final class Validator implements Network.Receiver {
         certified, certified.programs(hash -> executor.ledger().flatMap(it -> it.program(hash))));
     publisher.publish(certified);
     succession.onCertified(certified);
+    feeder.onCertified(certified.proofOf(certified.cuts().size() - 1));
     lane.onCertified(certified.votes().ballot().number());
   }
 
@@ -440,15 +559,16 @@ public final class Validator implements Network.Receiver {
     }
     readiness.halt();
     forkWatch.stop();
-    consensus.stop();
+    ordering().stop();
     certifier.stop();
   }
 
-  /** What consensus sees. */
+  /** What consensus, or a feed, sees. */
   private final class Ordered implements Application {
     @Override
     public Optional<byte[]> nextPayload(int bytesMax) {
-      return switcher
+      return voter()
+          .switcher()
           .nextPayload()
           .or(succession::nextPayload)
           .or(() -> lane.nextPayload(bytesMax, checks::vouchFor));
@@ -470,6 +590,7 @@ public final class Validator implements Network.Receiver {
     @Override
     public void onFinal(FinalCut cut) {
       executor.onFinal(cut);
+      feeder.onFinal(cut);
     }
 
     @Override
@@ -484,6 +605,7 @@ public final class Validator implements Network.Receiver {
           || executor.hasEnded()
           || reads.isWaiting()
           || publisher.isUrgent()
+          || feeder.isAwaited()
           || certifier.anyUncertifiedUpTo(
               height, cut -> cut.hasBlockOf(self) || receipts.isAwaitedIn(cut));
     }
@@ -505,9 +627,9 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void onCheckpoint(Certificate certificate) {
-      forkWatch.onCertificate(self, certificate.votes());
+      forkWatch.onCertificate(peers.self(), certificate.votes());
       freshness.onNetworkCertified(
-          certificate.ballot().number(), consensus.isReady(), executor.executedHeight());
+          certificate.ballot().number(), ordering().isReady(), executor.executedHeight());
       door.onNetworkCertified(certificate.ballot().number());
       certifier.onCertificate(certificate);
     }
@@ -545,10 +667,10 @@ public final class Validator implements Network.Receiver {
     public void restartAt(Anchor anchor) {
       executor.restartAt(anchor);
       certifier.restartFrom(anchor.height());
-      if (consensus.isStarted()) {
-        consensus.jumpTo(anchor);
+      if (ordering().isStarted()) {
+        ordering().jumpTo(anchor);
       } else {
-        consensus.start(anchor);
+        ordering().start(anchor);
       }
     }
 
@@ -592,7 +714,7 @@ public final class Validator implements Network.Receiver {
   private final class Proposing implements Lane.Listener {
     @Override
     public void onPayloadWaiting() {
-      consensus.offer();
+      role.onPayloadWaiting();
     }
 
     @Override

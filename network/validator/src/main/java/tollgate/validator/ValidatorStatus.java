@@ -8,6 +8,7 @@ import tollgate.consensus.Warnings;
 import tollgate.crypto.Votes;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.StorageUse;
+import tollgate.validator.feed.SourceState;
 import tollgate.validator.history.Coverage;
 import tollgate.validator.rules.RulesStatus;
 
@@ -24,6 +25,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param unlinked the other validators that it has no link to
  * @param storage as of the last cut executed. Absent while it has no ledger, and under rules 3
  * @param falseShortCertificate one that a peer has shown, and a full certificate contradicts
+ * @param sources a follower's, in their order
  */
 public record ValidatorStatus(
     int index,
@@ -40,7 +42,14 @@ public record ValidatorStatus(
     List<Integer> unlinked,
     RulesStatus rules,
     Optional<StorageUse> storage,
-    Optional<Votes> falseShortCertificate) {
+    Optional<Votes> falseShortCertificate,
+    List<SourceState> sources) {
+  /** The index of one who is no member. */
+  public static final int FOLLOWER = -1;
+
+  public boolean isFollower() {
+    return index == FOLLOWER;
+  }
 
   public Warnings warnings() {
     return consensus == null ? Warnings.NONE : consensus.warnings();

@@ -166,12 +166,51 @@ public final class Devnet {
     }
   }
 
+  public Followers followers() {
+    return new Followers(folder, network);
+  }
+
+  /**
+   * Makes sure of so many followers, starts all that are not running, and does not wait.
+   *
+   * @param coresEach how many cores of its own to give each that has none. With 0 they share those
+   *     that no validator has
+   */
+  public Fleet startFollowers(int count, int coresEach) throws IOException {
+    try (FileChannel _ = lock(folder)) {
+      LoopbackPorts ports = new LoopbackPorts();
+      followers().create(count, _ -> onFreePort(configFor(shape()), ports));
+      Cores free = freeCores();
+      List<ValidatorProcess> unpinned = new ArrayList<>();
+      for (ValidatorProcess follower : followers().fleet().members()) {
+        free = free.without(follower.cores());
+        if (follower.cores().count() == 0) {
+          unpinned.add(follower);
+        }
+        if (!follower.isRunning() && !LoopbackPorts.becomesFree(follower.api().getPort())) {
+          Followers.prepare(
+              follower.folder(),
+              onFreePort(NodeConfig.readAsWritten(follower.configFile()), ports));
+        }
+      }
+      allot(free, unpinned, coresEach);
+      return followers().start(coresEach() > 0 ? free : Cores.NONE);
+    }
+  }
+
+  private static NodeConfig onFreePort(NodeConfig config, LoopbackPorts ports) {
+    return config.following(
+        config.follow().orElse(NodeConfig.Follow.VALIDATORS),
+        Addresses.parse(LoopbackPorts.HOST + ":" + ports.take(1)));
+  }
+
   /** Starts one validator unless it runs, and does not wait. */
   public void start(int index) throws IOException {
     fleet.start(validator(index), NodeMain.class, validator(index).cores());
   }
 
   public void down() throws IOException, InterruptedException {
+    followers().fleet().stop();
     fleet.stop();
     heal();
   }

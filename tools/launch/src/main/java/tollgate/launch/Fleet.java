@@ -137,7 +137,7 @@ public final class Fleet {
         if (isWholeNetwork) {
           requireNoWaitForLostDisks();
         }
-        news.accept("waiting for validator " + next.index() + whyItWaits(next));
+        news.accept("waiting for " + next.title() + whyItWaits(next));
       }
     }
   }
@@ -195,7 +195,7 @@ public final class Fleet {
     List<String> tail = logTail(validator);
     return new SetupException(
         code,
-        "validator %d %s. The end of %s:\n%s"
-            .formatted(validator.index(), what, validator.logFile(), String.join("\n", tail)));
+        "%s %s. The end of %s:\n%s"
+            .formatted(validator.title(), what, validator.logFile(), String.join("\n", tail)));
   }
 }

@@ -154,6 +154,26 @@ public final class HostFolder {
     }
   }
 
+  /** The followers that were started with this log folder. */
+  public Followers followers(Path logs) throws IOException {
+    return new Followers(logs.toRealPath(), network);
+  }
+
+  /** Makes sure of so many followers, whose APIs take the ports from one up. */
+  public void createFollowers(Path logs, Options options, int count, int firstPort)
+      throws IOException {
+    String host = Addresses.checkHost(options.listen().orElse(EVERY_ADDRESS));
+    followers(logs)
+        .create(
+            count,
+            index ->
+                NodeConfig.beside(folder.resolve(NetworkFile.NAME), NodeConfig.Development.OFF)
+                    .withData(options.data().toAbsolutePath().resolve(Followers.PREFIX + index))
+                    .following(
+                        NodeConfig.Follow.VALIDATORS,
+                        Addresses.parse(host + ":" + (firstPort + index))));
+  }
+
   /** The validators that were started with this log folder. */
   public Fleet fleet(Path logs) throws IOException {
     List<ValidatorProcess> known = withConfigs(logs);
@@ -201,13 +221,18 @@ public final class HostFolder {
 
   private ValidatorProcess validator(Path logs, String name, NodeConfig config) {
     Tenure tenure = tenureOf(name);
-    InetSocketAddress api = config.listen().apiOf(tenure.seat());
+    return new ValidatorProcess(tenure, localApi(config, tenure.seat()), logs.resolve(name));
+  }
+
+  /** Where this machine reaches the API. */
+  static URI localApi(NodeConfig config, NetworkFile.Seat seat) {
+    InetSocketAddress api = config.listen().apiOf(seat);
     String address =
         api.getHostString().equals(EVERY_ADDRESS)
             ? LoopbackPorts.HOST + ":" + api.getPort()
             : Addresses.toText(api);
     String scheme = config.listen().apiTls().isPresent() ? "https://" : "http://";
-    return new ValidatorProcess(tenure, URI.create(scheme + address), logs.resolve(name));
+    return URI.create(scheme + address);
   }
 
   private static Optional<NodeConfig> keptConfig(Path logs, String name) throws IOException {
@@ -226,7 +251,8 @@ public final class HostFolder {
         false,
         Optional.empty(),
         false,
-        NodeConfig.Development.OFF);
+        NodeConfig.Development.OFF,
+        Optional.empty());
   }
 
   /**
@@ -291,7 +317,8 @@ public final class HostFolder {
         kept.outwaitsSilence(),
         new NodeConfig.Development(
             options.regionDelays() || kept.development().regionDelays(),
-            kept.development().partitionFile()));
+            kept.development().partitionFile()),
+        kept.follow());
   }
 
   /** A file with no host is of a release before 0.5.0, which wrote the listed ports into it. */

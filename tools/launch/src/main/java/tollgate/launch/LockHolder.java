@@ -21,7 +21,7 @@ final class LockHolder {
 
   /** As a fleet starts one, as the command {@code node} does, or of a process that is dying. */
   private static final Pattern VALIDATORS_COMMAND =
-      Pattern.compile("(?s).*Main\0([^\0]+\0|(--json\0)?node\0.*)|");
+      Pattern.compile("(?s).*Main\0([^\0]+\0|(--json\0)?(node|follow)\0.*)|");
 
   private LockHolder() {}
 

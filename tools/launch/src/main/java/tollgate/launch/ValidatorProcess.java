@@ -47,6 +47,11 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
     return tenure.index();
   }
 
+  /** Such as {@code validator 2}. */
+  String title() {
+    return (tenure.seat().peer().isEmpty() ? "follower " : "validator ") + index();
+  }
+
   public String region() {
     return tenure.seat().member().region();
   }
@@ -151,7 +156,7 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   public void kill() throws InterruptedException {
     processes().forEach(ProcessHandle::destroyForcibly);
     if (!awaitExit()) {
-      throw new SetupException("cannot-stop", "validator " + index() + " survived SIGKILL");
+      throw new SetupException("cannot-stop", title() + " survived SIGKILL");
     }
   }
 

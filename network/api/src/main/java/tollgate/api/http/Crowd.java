@@ -40,6 +40,7 @@ public final class Crowd {
   private final Budget pushes;
   private final Budget probes;
   private final Budget statuses;
+  private final Budget feeds;
   private final Budget gifts;
   private final Budget arrivals;
   private final Budget screening;
@@ -63,6 +64,7 @@ public final class Crowd {
     this.pushes = new Budget(PUSH_PERCENT, loop, this::nowMicros);
     this.probes = new Budget(PROBE_PERCENT, loop, this::nowMicros);
     this.statuses = new Budget(PROBE_PERCENT, loop, this::nowMicros);
+    this.feeds = new Budget(limits.readPercent(), loop, this::nowMicros);
     this.gifts = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.arrivals = new Budget(limits.arrivalPercent(), loop, this::nowMicros);
     this.screening = new Budget(SCREENING_PERCENT, loop, this::nowMicros);
@@ -123,6 +125,10 @@ public final class Crowd {
 
   Budget statuses() {
     return statuses;
+  }
+
+  Budget feeds() {
+    return feeds;
   }
 
   Budget gifts() {

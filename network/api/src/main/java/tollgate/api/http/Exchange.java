@@ -152,6 +152,12 @@ public final class Exchange {
     return this;
   }
 
+  /** Marks a follower's request. No crowd of readers holds up those who could take it off. */
+  public Exchange asFeed() {
+    connection.payFrom(connection.crowd().feeds());
+    return this;
+  }
+
   /** Takes a place among the streams, or else answers the request and returns false. */
   public boolean becomeStream() {
     if (head.method().equals(HttpMethod.HEAD)) {

@@ -2,11 +2,13 @@ package tollgate.node.config;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile.Seat;
@@ -21,6 +23,7 @@ import tollgate.validator.history.Retention;
  * @param switchWait how long to wait for validators that do not announce the next rules, if not as
  *     long as usual
  * @param outwaitsSilence see {@link tollgate.consensus.Tuning#outwaitsSilence}
+ * @param follow if present, it runs as a follower while its key is not in the committee
  */
 public record NodeConfig(
     Path network,
@@ -31,7 +34,8 @@ public record NodeConfig(
     boolean prunesArchive,
     Optional<Duration> switchWait,
     boolean outwaitsSilence,
-    Development development) {
+    Development development,
+    Optional<Follow> follow) {
   /** The file's usual name. */
   public static final String NAME = "config.json";
 
@@ -64,6 +68,17 @@ public record NodeConfig(
     }
   }
 
+  /**
+   * Whom a follower asks.
+   *
+   * @param sources the APIs to ask first
+   * @param onlySources whether never to fall back on the network file's validators
+   * @param everyCut whether to run every cut from the genesis, and wait rather than skip one
+   */
+  public record Follow(List<URI> sources, boolean onlySources, boolean everyCut) {
+    public static final Follow VALIDATORS = new Follow(List.of(), false, false);
+  }
+
   /** A certificate chain and its PKCS #8 key. */
   public record Pem(Path certificate, Path key) {}
 
@@ -83,13 +98,46 @@ public record NodeConfig(
         false,
         Optional.empty(),
         false,
-        development);
+        development,
+        Optional.empty());
   }
 
   public static NodeConfig read(Path file) throws IOException {
     Path absolute = file.toAbsolutePath();
     return JsonValue.read(
         file, json -> fromJson(json, path -> path.textAs(absolute::resolveSibling).normalize()));
+  }
+
+  /** With its paths as the file has them, so that it can be changed and written back. */
+  public static NodeConfig readAsWritten(Path file) throws IOException {
+    return JsonValue.read(file, json -> fromJson(json, path -> path.textAs(Path::of)));
+  }
+
+  public NodeConfig following(Follow whom, InetSocketAddress api) {
+    Listen at = new Listen(listen.host(), listen.peers(), Optional.of(api), listen.apiTls());
+    return with(network, data, at, Optional.of(whom));
+  }
+
+  public NodeConfig withNetwork(Path other) {
+    return with(other, data, listen, follow);
+  }
+
+  public NodeConfig withData(Path other) {
+    return with(network, other, listen, follow);
+  }
+
+  private NodeConfig with(Path file, Path folder, Listen at, Optional<Follow> whom) {
+    return new NodeConfig(
+        file,
+        key,
+        folder,
+        at,
+        retention,
+        prunesArchive,
+        switchWait,
+        outwaitsSilence,
+        development,
+        whom);
   }
 
   public NodeConfig asArchive() {
@@ -102,7 +150,8 @@ public record NodeConfig(
         false,
         switchWait,
         outwaitsSilence,
-        development);
+        development,
+        follow);
   }
 
   /** The text of the file. */
@@ -140,7 +189,9 @@ public record NodeConfig(
             "outwaitSilence",
             outwaitsSilence ? true : null,
             "development",
-            development));
+            development,
+            "follow",
+            follow));
   }
 
   private static NodeConfig fromJson(JsonValue json, Function<JsonValue, Path> path) {
@@ -148,7 +199,7 @@ public record NodeConfig(
     refuseOthers(
         json,
         "format version network key data listen peerListen apiListen apiTls archive historyMiB "
-            + "pruneArchive switchWaitSeconds outwaitSilence development");
+            + "pruneArchive switchWaitSeconds outwaitSilence development follow");
     Listen listen =
         new Listen(
             json.find("listen").map(text -> text.textAs(Addresses::checkHost)),
@@ -164,7 +215,23 @@ public record NodeConfig(
         isSet(json, "pruneArchive"),
         json.find("switchWaitSeconds").map(NodeConfig::readSeconds),
         isSet(json, "outwaitSilence"),
-        json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF));
+        json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF),
+        json.find("follow").map(part -> readFollow(part, listen)));
+  }
+
+  private static Follow readFollow(JsonValue json, Listen listen) {
+    refuseOthers(json, "sources onlySources everyCut");
+    List<URI> sources =
+        json.find("sources")
+            .map(all -> all.list(it -> it.textAs(BaseUrl::parse)))
+            .orElse(List.of());
+    if (listen.api().isEmpty()) {
+      throw json.complaint("needs apiListen, since no network file lists a follower");
+    }
+    if (sources.isEmpty() && isSet(json, "onlySources")) {
+      throw json.get("onlySources").complaint("needs some sources");
+    }
+    return new Follow(sources, isSet(json, "onlySources"), isSet(json, "everyCut"));
   }
 
   private static Retention readRetention(JsonValue json) {

@@ -1,6 +1,7 @@
 package tollgate.node.config;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -16,6 +17,7 @@ import tollgate.schema.NetworkFile.Seat;
 import tollgate.schema.Tenure;
 import tollgate.state.Rulebook;
 import tollgate.validator.Validator;
+import tollgate.validator.ValidatorStatus;
 
 /**
  * A config with the files that it names, read and checked against each other.
@@ -33,7 +35,14 @@ public record NodeFiles(
   public static NodeFiles read(NodeConfig config, NetworkFile file) throws IOException {
     ValidatorKey key = ValidatorKeyFile.read(config.key());
     PublicKey identity = key.identity();
+    // One that would run every cut must begin with the first committee.
+    boolean startsAtGenesis =
+        config.follow().filter(it -> it.everyCut() || config.retention().isArchive()).isPresent()
+            && Tenure.of(identity, file).isEmpty();
     NetworkFile network = EnteredEpoch.of(config.data(), file);
+    if (startsAtGenesis && DataFolder.isUnused(config.data())) {
+      network = network.atFounding();
+    }
     OptionalInt index = network.indexOf(identity);
     if (index.isPresent()) {
       Seat own = network.validators().get(index.getAsInt());
@@ -43,10 +52,24 @@ public record NodeFiles(
               .orElse(own);
       return new NodeFiles(config, network, key, index.getAsInt(), seat);
     }
+    if (config.follow().isPresent()) {
+      return new NodeFiles(
+          config, network, key, ValidatorStatus.FOLLOWER, seatOfFollower(config, key));
+    }
     throw new SetupException(
         "not-a-member",
         "the key in %s (%s) is not a validator's in %s. If it joined later, run: committee follow"
             .formatted(config.key(), identity, config.network()));
+  }
+
+  /** No file lists it, and it has no address for peers. */
+  public static Seat seatOfFollower(NodeConfig config, ValidatorKey key) {
+    String api = Addresses.toText(config.listen().api().orElseThrow());
+    return new Seat(key.toMember("follower"), "", URI.create("http://" + api));
+  }
+
+  public boolean isFollower() {
+    return index == ValidatorStatus.FOLLOWER;
   }
 
   /** Refuses a network whose rules this release does not have. */

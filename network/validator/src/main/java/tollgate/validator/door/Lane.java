@@ -152,6 +152,16 @@ public final class Lane {
     withdrawAll(Door.HANDED_OVER);
   }
 
+  /** For a follower, which proposes nothing. What was queued stays pending. */
+  public void forgetQueue() {
+    mempool.forgetQueue();
+  }
+
+  /** Drops one that a follower could not pass on. */
+  public void withdraw(Hash id, Unavailable why) {
+    ifPending(id, pending -> mempool.withdraw(pending, why));
+  }
+
   private void withdrawAll(Unavailable why) {
     mempool.select(_ -> true).forEach(pending -> mempool.withdraw(pending, why));
   }

@@ -99,6 +99,12 @@ final class Mempool {
     waiting.add(pending.byHash.payer(), pending.sizeBytes(), pending);
   }
 
+  void forgetQueue() {
+    while (!waiting.isEmpty()) {
+      waiting.take();
+    }
+  }
+
   void defer(Pending pending, long untilHeight) {
     deferred.add(new Deferred(pending, untilHeight));
   }

@@ -113,7 +113,7 @@ public final class Backfill {
     this.history = history;
     this.peers = peers;
     this.metrics = metrics;
-    this.fetcher = new Fetcher<>(loop, peers.committee().size(), new Requests());
+    this.fetcher = new Fetcher<>(loop, peers.census().size(), new Requests());
     this.prefetch = new Prefetch(loop, peers);
     this.patience = new Patience(host, history);
   }
@@ -291,7 +291,7 @@ public final class Backfill {
 
   private Denials denialsOf(long top) {
     return denialsByTop.computeIfAbsent(
-        top, _ -> new Denials(peers.committee(), patience.needsAll(top)));
+        top, _ -> new Denials(peers.census(), patience.needsAll(top)));
   }
 
   /** What is said to a probe reopens nothing. */
@@ -473,7 +473,7 @@ public final class Backfill {
     @Override
     public void onSilence(int server, Batch batch) {
       // So many cannot all be liars, so our links may be slow.
-      if (++silencesInARow > peers.committee().faultsMax()) {
+      if (++silencesInARow > peers.census().faultsMax()) {
         silencesInARow = 0;
         timeoutMicros = Math.min(TIMEOUT_MICROS_MAX, 2 * timeoutMicros);
       }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import tollgate.crypto.Committee;
+import tollgate.validator.peers.Census;
 
 /**
  * What peers have said of one height. They are asked in rounds, each once a round, until one serves
@@ -20,7 +20,7 @@ final class Denials {
 
   private static final int DOUBLINGS_MAX = 4;
 
-  private final Committee committee;
+  private final Census census;
   private final boolean needsAll;
   private final BitSet settled = new BitSet();
   private final BitSet denied = new BitSet();
@@ -32,11 +32,11 @@ final class Denials {
   private final int[] lateAnswers;
   private int overruns;
 
-  Denials(Committee committee, boolean needsAll) {
-    this.committee = committee;
+  Denials(Census census, boolean needsAll) {
+    this.census = census;
     this.needsAll = needsAll;
-    this.failures = new int[committee.size()];
-    this.lateAnswers = new int[committee.size()];
+    this.failures = new int[census.size()];
+    this.lateAnswers = new int[census.size()];
   }
 
   void onLack(int peer, Lack lack) {
@@ -115,7 +115,7 @@ final class Denials {
   }
 
   boolean areComplete(List<Integer> linked) {
-    return denied.cardinality() == committee.size() - 1
+    return denied.cardinality() == census.size() - 1
         || (isPruned() && linked.stream().noneMatch(this::mayYetServe));
   }
 
@@ -132,7 +132,7 @@ final class Denials {
 
   private boolean isPruned() {
     return !needsAll
-        && settled.cardinality() >= Math.min(committee.faultsMax() + 1, committee.quorum() - 1)
-        && denied.cardinality() >= committee.quorum() - 1;
+        && settled.cardinality() >= Math.min(census.faultsMax() + 1, census.quorum() - 1)
+        && denied.cardinality() >= census.quorum() - 1;
   }
 }

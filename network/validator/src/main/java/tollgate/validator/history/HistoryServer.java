@@ -34,19 +34,29 @@ public final class HistoryServer {
   }
 
   public void onRequest(int peer, Message.HistoryRequest request) {
-    long top = request.top();
-    int offset = request.offset();
-    Lack lack = lackAt.apply(top);
-    serve(
-        peer, () -> Optional.of(shelf.holds(top) ? slice(top, offset) : denial(top, offset, lack)));
+    peers.serve(peer, replyTo(request));
   }
 
   public void onRequest(int peer, Message.CertificateRequest request) {
-    serve(peer, () -> certificateFrom(request.height()));
+    peers.serve(peer, replyTo(request));
   }
 
-  private void serve(int peer, Supplier<Optional<Message>> reply) {
-    peers.serve(peer, () -> History.attempt(reply).flatMap(message -> message));
+  /** What reads the reply, on the bulk worker. */
+  public Supplier<Optional<Message>> replyTo(Message.HistoryRequest request) {
+    long top = request.top();
+    int offset = request.offset();
+    Lack lack = lackAt.apply(top);
+    return attempting(
+        () -> Optional.of(shelf.holds(top) ? slice(top, offset) : denial(top, offset, lack)));
+  }
+
+  /** The same. */
+  public Supplier<Optional<Message>> replyTo(Message.CertificateRequest request) {
+    return attempting(() -> certificateFrom(request.height()));
+  }
+
+  private static Supplier<Optional<Message>> attempting(Supplier<Optional<Message>> reply) {
+    return () -> History.attempt(reply).flatMap(message -> message);
   }
 
   private Message denial(long top, int offset, Lack lack) {

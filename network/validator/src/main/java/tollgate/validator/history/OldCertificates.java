@@ -31,7 +31,7 @@ public final class OldCertificates {
     this.history = history;
     this.peers = peers;
     this.onFound = onFound;
-    this.fetcher = new Fetcher<>(loop, peers.committee().size(), new Requests());
+    this.fetcher = new Fetcher<>(loop, peers.census().size(), new Requests());
   }
 
   /** Looks for one at or a little above a height. Nothing depends on finding it. */

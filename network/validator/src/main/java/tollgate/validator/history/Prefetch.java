@@ -37,7 +37,7 @@ final class Prefetch {
 
   Prefetch(Loop loop, Peers peers) {
     this.peers = peers;
-    this.fetcher = new Fetcher<>(loop, peers.committee().size(), new Requests());
+    this.fetcher = new Fetcher<>(loop, peers.census().size(), new Requests());
   }
 
   /** Asks for more of a gap, going by the size of the records that lie above it. */

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import tollgate.crypto.Committee;
 import tollgate.host.Fetcher;
@@ -17,7 +19,9 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.validator.pace.TokenBucket;
 
-/** The other validators: whom to ask first, and how fast to serve them old data. */
+/**
+ * The other validators, or a follower's sources: whom to ask first, and how fast to serve old data.
+ */
 public final class Peers {
   /** Slow enough that receipts do not notice, on one core. */
   static final int UPLOAD_BYTES_PER_SECOND = 24 << 20;
@@ -27,22 +31,48 @@ public final class Peers {
   /** What a reply costs beyond its bytes, so that tiny requests are not free. */
   private static final int REPLY_OVERHEAD_BYTES = 16 << 10;
 
+  /** All who are not peers share one turn, so they cannot crowd out a returning validator. */
+  private static final int GUESTS = -1;
+
+  private static final int GUESTS_UPLOADS_MAX = 256;
+
+  private record Upload<T>(Supplier<T> read, ToIntFunction<T> bytes, Consumer<T> done) {}
+
   private final Host host;
   private final Committee committee;
   private final int self;
+  private final Census census;
+  private final boolean isMember;
   private final List<Integer> nearestFirst;
   private final TokenBucket total;
 
   /** What each peer waits for, the one being read included. The first peer has the turn. */
-  private final SequencedMap<Integer, Queue<Supplier<Optional<Message>>>> uploads =
-      new LinkedHashMap<>();
+  private final SequencedMap<Integer, Queue<Upload<?>>> uploads = new LinkedHashMap<>();
 
   public Peers(Host host, Committee committee, int self) {
+    this(host, committee, self, true, nearestTo(self, committee, host));
+  }
+
+  private Peers(
+      Host host, Committee committee, int self, boolean isMember, List<Integer> nearestFirst) {
+    this.isMember = isMember;
+    this.census = isMember ? Census.of(committee) : Census.ofSources(nearestFirst.size());
+    this.nearestFirst = nearestFirst;
     this.host = host;
     this.committee = committee;
     this.self = self;
     long now = host.loop().nowMicros();
     this.total = new TokenBucket(UPLOAD_BYTES_PER_SECOND, UPLOAD_BYTES_PER_SECOND / 32.0, now);
+  }
+
+  /**
+   * A follower's peers, which are its sources in their order. Its own number comes after theirs.
+   */
+  public static Peers ofFollower(Host host, Committee committee, int sources) {
+    return new Peers(host, committee, sources, false, IntStream.range(0, sources).boxed().toList());
+  }
+
+  private static List<Integer> nearestTo(int self, Committee committee, Host host) {
     List<Integer> others = new ArrayList<>();
     IntStream.range(0, committee.size()).filter(peer -> peer != self).forEach(others::add);
     Collections.shuffle(others, host.random());
@@ -50,7 +80,15 @@ public final class Peers {
     others.sort(Comparator.comparing(peer -> !committee.members().get(peer).region().equals(home)));
     int near = Math.min(others.size(), Fetcher.SERVERS_IN_TURN);
     Collections.shuffle(others.subList(near, others.size()), host.random());
-    this.nearestFirst = List.copyOf(others);
+    return List.copyOf(others);
+  }
+
+  public boolean isMember() {
+    return isMember;
+  }
+
+  public Census census() {
+    return census;
   }
 
   public int self() {
@@ -80,36 +118,60 @@ public final class Peers {
 
   /** Sends what {@code reply} reads on the bulk worker, in turn with other peers' requests. */
   public void serve(int peer, Supplier<Optional<Message>> reply) {
+    Consumer<byte[]> send = frame -> host.network().send(peer, frame);
+    queue(peer, UPLOADS_PER_PEER_MAX, framed(reply, frame -> frame.ifPresent(send)));
+  }
+
+  /** The same for anyone who is no peer. {@code done} hears of no frame if too many wait. */
+  public void serveGuest(Supplier<Optional<Message>> reply, Consumer<Optional<byte[]>> done) {
+    if (!queue(GUESTS, GUESTS_UPLOADS_MAX, framed(reply, done))) {
+      done.accept(Optional.empty());
+    }
+  }
+
+  /** The same for what is not a message. Returns false, and does nothing, if too many wait. */
+  public <T> boolean serveGuest(Supplier<T> read, ToIntFunction<T> bytes, Consumer<T> done) {
+    return queue(GUESTS, GUESTS_UPLOADS_MAX, new Upload<>(read, bytes, done));
+  }
+
+  private static Upload<Optional<byte[]>> framed(
+      Supplier<Optional<Message>> reply, Consumer<Optional<byte[]>> done) {
+    return new Upload<>(
+        () -> reply.get().map(Message::toFrame),
+        frame -> frame.map(bytes -> bytes.length).orElse(0),
+        done);
+  }
+
+  private boolean queue(int asker, int queuedMax, Upload<?> upload) {
     boolean wasIdle = uploads.isEmpty();
-    var queue = uploads.computeIfAbsent(peer, _ -> new ArrayDeque<>());
-    if (queue.size() < UPLOADS_PER_PEER_MAX) {
-      queue.add(reply);
+    var queue = uploads.computeIfAbsent(asker, _ -> new ArrayDeque<>());
+    boolean hasRoom = queue.size() < queuedMax;
+    if (hasRoom) {
+      queue.add(upload);
     }
     if (wasIdle) {
-      serveNext();
+      serveNext(upload);
     }
+    return hasRoom;
   }
 
-  private void serveNext() {
+  private <T> void serveNext(Upload<T> next) {
     Loop loop = host.loop();
-    Supplier<Optional<Message>> next = uploads.firstEntry().getValue().element();
     loop.after(
         total.waitMicros(0, loop.nowMicros()),
-        () -> loop.work(Loop.Worker.BULK, () -> next.get().map(Message::toFrame), this::finish));
+        () -> loop.work(Loop.Worker.BULK, next.read(), (T read) -> finish(next, read)));
   }
 
-  private void finish(Optional<byte[]> frame) {
+  private <T> void finish(Upload<T> upload, T read) {
+    total.spend(REPLY_OVERHEAD_BYTES + upload.bytes().applyAsInt(read), host.loop().nowMicros());
+    upload.done().accept(read);
     var served = uploads.pollFirstEntry();
-    int peer = served.getKey();
     served.getValue().remove();
     if (!served.getValue().isEmpty()) {
-      uploads.putLast(peer, served.getValue());
+      uploads.putLast(served.getKey(), served.getValue());
     }
-    int cost = REPLY_OVERHEAD_BYTES + frame.map(bytes -> bytes.length).orElse(0);
-    total.spend(cost, host.loop().nowMicros());
-    frame.ifPresent(bytes -> host.network().send(peer, bytes));
     if (!uploads.isEmpty()) {
-      serveNext();
+      serveNext(uploads.firstEntry().getValue().element());
     }
   }
 }

@@ -67,6 +67,7 @@ public final class Recovery {
   private long wantedHeightMin;
   private boolean isRepairingDrift;
   private boolean hasEpochEnded;
+  private boolean prefersReplay;
 
   /** Whether this process has written or read all of the newest state on the disk. */
   private boolean isChecked;
@@ -94,7 +95,7 @@ public final class Recovery {
 
   public void start() {
     boolean isEmpty = host.disk().names().isEmpty();
-    snapshots.saved().open(() -> openNewest(/* mayWaitForPeers= */ isEmpty));
+    snapshots.saved().open(() -> openNewest(/* mayWaitForPeers= */ isEmpty && !prefersReplay));
   }
 
   /** Whether a ledger is on its way. */
@@ -117,6 +118,11 @@ public final class Recovery {
   /** Before the start: says that this process has checked the state, in the epoch before. */
   public void trustState() {
     isChecked = true;
+  }
+
+  /** Before the start: says to skip cuts only when they cannot be had, however many there are. */
+  public void preferReplay() {
+    prefersReplay = true;
   }
 
   /** What went wrong on the way here says little about the next absence. */
@@ -245,7 +251,8 @@ public final class Recovery {
 
   private boolean isFarBehind() {
     return isHistoryGone()
-        || patient.networkHeight() > patient.executedHeight() + breakEven.heights();
+        || (!prefersReplay
+            && patient.networkHeight() > patient.executedHeight() + breakEven.heights());
   }
 
   private void lookForSnapshot() {

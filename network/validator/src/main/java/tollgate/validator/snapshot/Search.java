@@ -53,11 +53,15 @@ final class Search {
   }
 
   boolean hasWaitedForLive() {
-    return asks > ASKS_FOR_LIVE;
+    return asks > (peers.isMember() ? ASKS_FOR_LIVE : 1);
   }
 
   /** The height to fetch. It may lie below {@code heightMin}, and is then of no use. */
   long best(long heightMin, long networkHeight, boolean hasLedger) {
+    if (!peers.isMember()) {
+      // Any of a follower's sources may lie, however many agree.
+      return hasWaitedForLive() ? drawnFrom(snapshots.newestOfEach(heightMin)) : 0;
+    }
     long onDisks = snapshots.newestOffered();
     if (hasWaitedForLive() && onDisks >= heightMin) {
       // A live one that few offer may be a lie, but with this to fall back on it is worth one try.
@@ -77,7 +81,10 @@ final class Search {
    * gives a liar only its share of our time.
    */
   long lastResort(long heightMin) {
-    List<Long> heights = asks > ASKS_FOR_SHARED ? snapshots.newestOfEach(heightMin) : List.of();
+    return asks > ASKS_FOR_SHARED ? drawnFrom(snapshots.newestOfEach(heightMin)) : 0;
+  }
+
+  private long drawnFrom(List<Long> heights) {
     return heights.isEmpty() ? 0 : heights.get(host.random().nextInt(heights.size()));
   }
 
@@ -114,6 +121,6 @@ final class Search {
   }
 
   private int manyPeers() {
-    return peers.committee().faultsMax() + 1;
+    return peers.census().faultsMax() + 1;
   }
 }

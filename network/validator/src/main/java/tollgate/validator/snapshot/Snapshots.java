@@ -62,9 +62,9 @@ public final class Snapshots {
     this.saved = saved;
     this.host = host;
     this.peers = peers;
-    this.offers = new ArrayList<>(Collections.nCopies(peers.committee().size(), List.of()));
-    this.liveOffers = new long[peers.committee().size()];
-    this.offeredMicros = new long[peers.committee().size()];
+    this.offers = new ArrayList<>(Collections.nCopies(peers.census().size(), List.of()));
+    this.liveOffers = new long[peers.census().size()];
+    this.offeredMicros = new long[peers.census().size()];
     this.live = new LiveSnapshots(host.loop(), saved);
     this.announcer = new Announcer(peers, this::ourOffers);
   }
@@ -127,7 +127,7 @@ public final class Snapshots {
 
   /** The newest snapshot on disk that some honest peer offers, since more do than can lie; or 0. */
   long newestOffered() {
-    return newestOf(peers.committee().faultsMax() + 1, offers.stream().flatMap(List::stream));
+    return newestOf(peers.census().faultsMax() + 1, offers.stream().flatMap(List::stream));
   }
 
   /** The newest live snapshot that at least so many peers offer; or 0. */
@@ -175,13 +175,25 @@ public final class Snapshots {
 
   public void onOffers(int peer, Message.Offers theirs) {
     offers.set(peer, theirs.heights().stream().distinct().sorted().toList());
-    liveOffers[peer] = theirs.liveHeight();
+    liveOffers[peer] = peers.isMember() ? theirs.liveHeight() : 0;
     offeredMicros[peer] = host.loop().nowMicros();
-    if (theirs.asks()) {
+    if (theirs.asks() && peers.isMember()) {
       live.want();
       askers.set(peer);
       peers.send(peer, ourOffers(false));
     }
+  }
+
+  /** What we offer one who is no member. It may not have us pin a live snapshot. */
+  public Message offersToGuests() {
+    return ourOffers(false);
+  }
+
+  /** What reads a piece on the bulk worker, for one who is no member. */
+  public Supplier<Optional<Message>> replyToGuest(Message.PieceRequest request) {
+    Supplier<Bytes> reader = diskReader(request).orElse(() -> Bytes.EMPTY);
+    return () ->
+        Optional.of(new Message.Piece(request.height(), request.piece(), unlessGone(reader)));
   }
 
   public void onRequest(int peer, Message.PieceRequest request) {
@@ -214,7 +226,9 @@ public final class Snapshots {
         () -> {
           if (snapshot.isOffered()) {
             prune();
-            announcer.tellAllInTurn();
+            if (peers.isMember()) {
+              announcer.tellAllInTurn();
+            }
           }
           done.run();
         });
@@ -236,10 +250,13 @@ public final class Snapshots {
 
   /** The greatest height at or above which a quorum, ourselves included, has a snapshot. */
   private long quorumHeight() {
+    if (!peers.isMember()) {
+      return newestHeight();
+    }
     List<Long> newest = new ArrayList<>(List.of(newestHeight()));
     offers.forEach(heights -> newest.add(heights.isEmpty() ? 0 : heights.getLast()));
     newest.sort(Comparator.reverseOrder());
-    return newest.get(peers.committee().quorum() - 1);
+    return newest.get(peers.census().quorum() - 1);
   }
 
   private Message ourOffers(boolean asks) {

@@ -96,7 +96,7 @@ final class Transfer {
     // It grows, so that a slow link to a lone honest server gets through in the end.
     this.patienceMicros = CHUNK_TIMEOUT_MICROS * (1 + search.failures());
     this.done = done;
-    this.fetcher = new Fetcher<>(host.loop(), peers.committee().size(), new Requests());
+    this.fetcher = new Fetcher<>(host.loop(), peers.census().size(), new Requests());
     this.isLive = height != snapshots.newestOffered();
     this.begunMicros = host.loop().nowMicros();
     this.tickedMicros = begunMicros;
@@ -119,7 +119,7 @@ final class Transfer {
 
   /** Whether more servers were too late than can lie, so that our links may be slow. */
   boolean seemsTooHasty() {
-    return silentServers > peers.committee().faultsMax();
+    return silentServers > peers.census().faultsMax();
   }
 
   /** It ends at a later tick, once the pieces in hand are checked. */
@@ -250,7 +250,7 @@ final class Transfer {
 
   private boolean seemsLeftToLiars(long nowMicros, boolean hasFallback) {
     boolean mayLackHonest =
-        servers.size() <= peers.committee().faultsMax()
+        servers.size() <= peers.census().faultsMax()
             || (hasFallback && nowMicros - begunMicros > UNASKED_MICROS_MAX);
     return mayLackHonest && patienceMicros < 0 && piecesInHand == 0;
   }

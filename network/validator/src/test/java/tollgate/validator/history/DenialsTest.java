@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.crypto.FakeSignatures;
+import tollgate.validator.peers.Census;
 
 class DenialsTest {
   /** The rest of seven are away. Those who seek may be joiners, each waiting for the others. */
@@ -16,7 +17,8 @@ class DenialsTest {
       int settled, int seeking, boolean isGivenUp) {
     Denials denials =
         new Denials(
-            FakeSignatures.committee(Records.COMMITTEE.domain(), 7, List.of("here")), false);
+            Census.of(FakeSignatures.committee(Records.COMMITTEE.domain(), 7, List.of("here"))),
+            false);
     List<Integer> linked = IntStream.rangeClosed(1, settled + seeking).boxed().toList();
     linked.forEach(peer -> denials.onLack(peer, peer <= settled ? Lack.SETTLED : Lack.SEEKING));
 

@@ -17,6 +17,8 @@ import tollgate.kernel.Tariff;
 import tollgate.launch.Cores;
 import tollgate.launch.Devnet;
 import tollgate.launch.Devnet.Shape;
+import tollgate.launch.Fleet;
+import tollgate.launch.Followers;
 import tollgate.schema.Json;
 
 @Command(
@@ -54,9 +56,20 @@ final class DevnetCommand {
         description = "Pin each to N cores of its own, now and at later starts. 0 pins none.")
     @Nullable Integer cores;
 
+    @Option(names = "--followers", paramLabel = "N", description = "Run at least N followers too.")
+    int followers;
+
+    @Option(
+        names = "--follower-cores",
+        paramLabel = "N",
+        description = "Pin each follower to N cores of its own, now and at later starts.")
+    int followerCores;
+
     @Override
     public int run(Console console) throws IOException, InterruptedException {
       Tariff tariff = storage.orDevelopment();
+      Failure.checkRange("--followers", followers, 0, Followers.COUNT_MAX);
+      Failure.checkRange("--follower-cores", followerCores, 0, CORES_MAX);
       if (cores != null) {
         Failure.checkRange("--cores", cores, 0, CORES_MAX);
         if (!Devnet.exists(dir)) {
@@ -76,8 +89,10 @@ final class DevnetCommand {
       devnet.startMissing(lies.main());
       Duration timeout =
           timeoutSeconds == null ? devnet.patience() : Duration.ofSeconds(timeoutSeconds);
+      Fleet following = devnet.startFollowers(followers, followerCores);
       devnet.fleet().awaitReadyUnaided(timeout, console::progress);
-      return FleetReport.print(console, devnet.fleet());
+      following.awaitReady(timeout, console::progress);
+      return FleetReport.print(console, devnet.fleet(), following);
     }
   }
 
@@ -85,7 +100,8 @@ final class DevnetCommand {
   static final class Status extends InFolder {
     @Override
     public int run(Console console) throws IOException {
-      return FleetReport.print(console, Devnet.open(dir).fleet());
+      Devnet devnet = Devnet.open(dir);
+      return FleetReport.print(console, devnet.fleet(), devnet.followers().fleet());
     }
   }
 
@@ -95,7 +111,7 @@ final class DevnetCommand {
     public int run(Console console) throws IOException, InterruptedException {
       Devnet devnet = Devnet.open(dir);
       devnet.down();
-      return FleetReport.print(console, devnet.fleet());
+      return FleetReport.print(console, devnet.fleet(), devnet.followers().fleet());
     }
   }
 

@@ -3,7 +3,6 @@ package tollgate.cli.network;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
@@ -22,10 +21,22 @@ final class FleetReport {
 
   private FleetReport() {}
 
-  static int print(Console console, Fleet fleet) throws IOException {
+  static int print(Console console, Fleet fleet, Fleet followers) throws IOException {
+    StringBuilder text = new StringBuilder();
+    Object json =
+        Json.object(
+            "validators",
+            list("validator", fleet, text),
+            "followers",
+            followers.validators().isEmpty() ? List.of() : list("follower", followers, text));
+    console.result(json, text.toString());
+    return Action.OK;
+  }
+
+  private static List<Object> list(String kind, Fleet fleet, StringBuilder text)
+      throws IOException {
     List<Object> rows = new ArrayList<>();
-    StringBuilder text =
-        new StringBuilder(String.format(ROW, "validator", "state", "pid", "region", "api", "data"));
+    text.append(String.format(ROW, kind, "state", "pid", "region", "api", "data"));
     for (ValidatorProcess validator : fleet.validators()) {
       Optional<Object> pid = validator.process().map(ProcessHandle::pid);
       String state = pid.isEmpty() ? "stopped" : stateOfRunning(validator);
@@ -49,8 +60,7 @@ final class FleetReport {
               BaseUrl.of(validator.api()),
               validator.dataFolder()));
     }
-    console.result(Map.of("validators", rows), text.toString());
-    return Action.OK;
+    return rows;
   }
 
   private static String stateOfRunning(ValidatorProcess validator) {

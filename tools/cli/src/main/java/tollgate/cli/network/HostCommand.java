@@ -12,9 +12,12 @@ import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.launch.Cores;
 import tollgate.launch.Fleet;
+import tollgate.launch.Followers;
 import tollgate.launch.HostFolder;
 import tollgate.launch.ValidatorProcess;
+import tollgate.node.config.Addresses;
 
 @Command(
     name = "host",
@@ -91,6 +94,15 @@ final class HostCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 180.")
     int timeoutSeconds = 180;
 
+    @Option(names = "--followers", paramLabel = "N", description = "Run at least N followers too.")
+    int followers;
+
+    @Option(
+        names = "--follower-port",
+        paramLabel = "PORT",
+        description = "Of the first new follower's API. Default: 8700.")
+    int followerPort = 8700;
+
     @Mixin LieOption lies;
 
     @Override
@@ -99,19 +111,23 @@ final class HostCommand {
       if (archive && pruneArchive) {
         throw Failure.usage("give --archive or --prune-archive, not both");
       }
-      Fleet fleet =
-          new HostFolder(dir)
-              .start(
-                  logs,
-                  new HostFolder.Options(data, listen, cores, archive, pruneArchive, regionDelays),
-                  lies.main());
+      Failure.checkRange("--followers", followers, 0, Followers.COUNT_MAX);
+      Failure.checkRange("--follower-port", followerPort, 1, Addresses.PORT_MAX - followers);
+      HostFolder host = new HostFolder(dir);
+      var options =
+          new HostFolder.Options(data, listen, cores, archive, pruneArchive, regionDelays);
+      Fleet fleet = host.start(logs, options, lies.main());
+      host.createFollowers(logs, options, followers, followerPort);
+      Fleet following = host.followers(logs).start(Cores.NONE);
       Duration timeout = Duration.ofSeconds(timeoutSeconds);
-      if (ready) {
-        fleet.awaitReady(timeout, console::progress);
-      } else {
-        fleet.awaitListening(timeout, console::progress);
+      for (Fleet each : List.of(fleet, following)) {
+        if (ready) {
+          each.awaitReady(timeout, console::progress);
+        } else {
+          each.awaitListening(timeout, console::progress);
+        }
       }
-      return FleetReport.print(console, fleet);
+      return FleetReport.print(console, fleet, following);
     }
   }
 
@@ -119,7 +135,8 @@ final class HostCommand {
   static final class Status extends WithLogs {
     @Override
     public int run(Console console) throws IOException {
-      return FleetReport.print(console, new HostFolder(dir).fleet(logs));
+      HostFolder host = new HostFolder(dir);
+      return FleetReport.print(console, host.fleet(logs), host.followers(logs).fleet());
     }
   }
 
@@ -137,9 +154,12 @@ final class HostCommand {
   static final class Stop extends WithLogs {
     @Override
     public int run(Console console) throws IOException, InterruptedException {
-      Fleet fleet = new HostFolder(dir).fleet(logs);
+      HostFolder host = new HostFolder(dir);
+      Fleet fleet = host.fleet(logs);
+      Fleet following = host.followers(logs).fleet();
+      following.stop();
       fleet.stop();
-      return FleetReport.print(console, fleet);
+      return FleetReport.print(console, fleet, following);
     }
   }
 }

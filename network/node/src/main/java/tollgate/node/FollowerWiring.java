@@ -1,0 +1,57 @@
+package tollgate.node;
+
+import java.net.URI;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Predicate;
+import tollgate.crypto.PublicKey;
+import tollgate.host.Host;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.link.KeptLinks;
+import tollgate.schema.BaseUrl;
+import tollgate.validator.Validator;
+import tollgate.validator.feed.Following;
+
+/** A follower's links to its sources. */
+final class FollowerWiring implements Wiring {
+  private final SourceLinks links;
+  private final Validator validator;
+
+  FollowerWiring(Parts parts, Legacy before) {
+    NodeConfig.Follow follow = parts.files().config().follow().orElseThrow();
+    links = new SourceLinks(parts.loop(), SourceLinks.apisFor(follow, parts.files().network()));
+    validator =
+        new Validator(
+            new Host(parts.loop(), links, parts.data().disk(), new SecureRandom()),
+            before.committee(),
+            new Following(links.apis().size(), links, follow.everyCut()),
+            parts.genesis(),
+            parts.settings());
+  }
+
+  @Override
+  public Validator validator() {
+    return validator;
+  }
+
+  @Override
+  public List<URI> sources() {
+    return links.apis();
+  }
+
+  @Override
+  public String description() {
+    return "a follower of " + links.apis().stream().map(BaseUrl::of).toList();
+  }
+
+  @Override
+  public void start(EpochWatch epochWatch) {
+    validator.start();
+    links.start(validator);
+  }
+
+  @Override
+  public KeptLinks leave(Predicate<PublicKey> stays) {
+    return KeptLinks.none();
+  }
+}

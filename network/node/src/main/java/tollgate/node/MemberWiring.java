@@ -1,0 +1,170 @@
+package tollgate.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import tollgate.codec.Hash;
+import tollgate.consensus.Status;
+import tollgate.crypto.Committee;
+import tollgate.crypto.PublicKey;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.host.Network;
+import tollgate.node.config.Addresses;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
+import tollgate.node.config.RecoveryOrder;
+import tollgate.node.config.ReferenceRegions;
+import tollgate.node.config.VoteMark;
+import tollgate.node.host.ConsentSlip;
+import tollgate.node.host.DataFolder;
+import tollgate.node.host.LaunchToken;
+import tollgate.node.host.ReachMark;
+import tollgate.node.host.ThreadLoop;
+import tollgate.node.link.DelayedNetwork;
+import tollgate.node.link.KeptLinks;
+import tollgate.node.link.Mesh;
+import tollgate.node.link.PartitionedNetwork;
+import tollgate.node.link.Roster;
+import tollgate.node.link.Tidings;
+import tollgate.protocol.CommitteeChange;
+import tollgate.schema.NetworkFile;
+import tollgate.validator.Validator;
+
+/** A member's links to the others, and the marks that keep it from forgetting a vote. */
+final class MemberWiring implements Wiring {
+  private static final long MARK_MICROS = 1_000_000;
+
+  private final NodeFiles files;
+  private final DataFolder data;
+  private final ThreadLoop loop;
+  private final Legacy before;
+  private final Optional<CommitteeChange> recovery;
+  private final InetSocketAddress peerAddress;
+  private final Mesh mesh;
+  private final Validator validator;
+  private final LaunchToken launch;
+  private final boolean isCopy;
+  private final boolean isPresumedCurrent;
+  private boolean hasVoted;
+
+  MemberWiring(Parts parts, Legacy before, Interposer interposer) throws IOException {
+    this.before = before;
+    files = parts.files();
+    data = parts.data();
+    loop = parts.loop();
+    launch = files.launchToken();
+    NetworkFile network = files.network();
+    Committee committee = before.committee();
+    List<InetSocketAddress> peers =
+        network.validators().stream().map(seat -> Addresses.parse(seat.peer())).toList();
+    recovery = RecoveryOrder.of(files, committee);
+    // So a recovery involves only processes that were started for it, and hold no old votes.
+    Hash fingerprint =
+        recovery.map(it -> it.next().seal(network.fingerprint())).orElse(network.fingerprint());
+    mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key(), before.links());
+    peerAddress = files.config().listen().peersOf(files.seat());
+    mesh.bind(Addresses.resolve(peerAddress));
+
+    Host host = new Host(loop, shaped(mesh, loop, files), data.disk(), new SecureRandom());
+    host = interposer.around(host, files, committee, parts.settings().tuning());
+    validator = new Validator(host, committee, files.key(), parts.genesis(), parts.settings());
+    isCopy = data.copyWatch().isCopy();
+    isPresumedCurrent = before.hasServed() || launch.exists();
+  }
+
+  @Override
+  public Validator validator() {
+    return validator;
+  }
+
+  @Override
+  public List<URI> sources() {
+    return List.of();
+  }
+
+  @Override
+  public String description() {
+    return "peers on " + Addresses.toText(peerAddress);
+  }
+
+  @Override
+  public void start(EpochWatch epochWatch) {
+    VoteMark mark = files.voteMark();
+    ReachMark reach = data.reachMark(before.committee());
+    validator.expectVoteIn(Math.max(mark.read(), reach.read()));
+    recovery.ifPresent(validator.succession()::recover);
+    validator.inheritTime(before.passedMs().getAsLong());
+    if (before.isUnbroken()) {
+      validator.succession().carryOn(files.network().handovers().getLast());
+    }
+    if (isCopy) {
+      validator.doubtDisk();
+    }
+    if (isPresumedCurrent) {
+      validator.presumeDiskCurrent();
+    }
+    validator.start();
+    keepMarking(mark, reach);
+    mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));
+    mesh.start(validator);
+    new ConsentWatch(loop, validator, new ConsentSlip(files.config().data())).tick();
+  }
+
+  @Override
+  public void beforeStopping() {
+    noteVotes();
+  }
+
+  @Override
+  public KeptLinks leave(Predicate<PublicKey> stays) {
+    return mesh.leave(stays);
+  }
+
+  private void keepMarking(VoteMark mark, ReachMark reach) {
+    long view = noteVotes();
+    loop.work(
+        Loop.Worker.BULK,
+        () -> {
+          mark.write(view);
+          reach.write(view);
+        },
+        () ->
+            loop.after(view == 0 ? MARK_MICROS / 20 : MARK_MICROS, () -> keepMarking(mark, reach)));
+  }
+
+  /** Returns how far this run has voted. Its first vote ends any doubt of the disk. */
+  private long noteVotes() {
+    long view =
+        Optional.ofNullable(validator.status().consensus()).map(Status::votedView).orElse(0L);
+    if (view > 0 && !hasVoted) {
+      hasVoted = true;
+      launch.spend();
+      loop.work(Loop.Worker.BULK, data.copyWatch()::onTrusted, () -> {});
+    }
+    return view;
+  }
+
+  /** The links, under whatever faults the config asks for. */
+  private static Network shaped(Mesh mesh, Loop loop, NodeFiles files) {
+    NodeConfig.Development development = files.config().development();
+    Network network =
+        development
+            .partitionFile()
+            .<Network>map(file -> new PartitionedNetwork(mesh, loop, file, files.index()))
+            .orElse(mesh);
+    if (!development.regionDelays()) {
+      return network;
+    }
+    String here = files.seat().member().region();
+    List<Long> delaysMicros =
+        files.network().members().stream()
+            .map(member -> ReferenceRegions.oneWayMicros(here, member.region()))
+            .toList();
+    return new DelayedNetwork(network, loop, delaysMicros);
+  }
+}

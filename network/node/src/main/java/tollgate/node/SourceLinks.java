@@ -1,0 +1,189 @@
+package tollgate.node;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tollgate.host.Loop;
+import tollgate.host.Network;
+import tollgate.node.config.NodeConfig;
+import tollgate.schema.Answer;
+import tollgate.schema.BaseUrl;
+import tollgate.schema.Batch;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+import tollgate.validator.answer.Unavailable;
+import tollgate.validator.feed.Following;
+import tollgate.validator.peers.Message;
+
+/**
+ * A follower's network. Each frame is a request to a source's API, and the answer comes back as a
+ * frame. So a source needs no other port, and may stand behind any proxy.
+ */
+final class SourceLinks implements Network, Following.Upstream {
+  private static final System.Logger LOG = System.getLogger(SourceLinks.class.getName());
+  private static final int VALIDATORS_MAX = 8;
+  private static final int REQUESTS_EACH_MAX = 64;
+  private static final Duration FRAME_TIME_MAX = Duration.ofSeconds(30);
+  private static final Duration FORWARD_TIME_MAX = Duration.ofSeconds(1);
+  private static final int ANSWERS_BYTES_MAX = 1 << 20;
+  private static final long RETRY_MICROS_MIN = 250_000;
+  private static final long RETRY_MICROS_MAX = 4_000_000;
+
+  private static final class Source {
+    final URI api;
+    int requests;
+    long retryMicros;
+    long downUntilMicros = Long.MIN_VALUE;
+
+    Source(URI api) {
+      this.api = api;
+    }
+  }
+
+  private final Loop loop;
+  private final List<Source> sources;
+  private Receiver receiver = (_, _) -> {};
+
+  SourceLinks(Loop loop, List<URI> apis) {
+    this.loop = loop;
+    this.sources = apis.stream().map(Source::new).toList();
+  }
+
+  /** Those that the config names, and then, unless it forbids that, some validators at random. */
+  static List<URI> apisFor(NodeConfig.Follow follow, NetworkFile network) {
+    List<URI> named = follow.sources().stream().map(BaseUrl::of).toList();
+    List<URI> validators = new ArrayList<>();
+    if (!follow.onlySources()) {
+      network.validators().stream()
+          .map(NetworkFile.Seat::api)
+          .filter(api -> !named.contains(BaseUrl.of(api)))
+          .forEach(validators::add);
+    }
+    Collections.shuffle(validators);
+    return Stream.concat(follow.sources().stream(), validators.stream().limit(VALIDATORS_MAX))
+        .toList();
+  }
+
+  List<URI> apis() {
+    return sources.stream().map(source -> source.api).toList();
+  }
+
+  void start(Receiver frames) {
+    receiver = frames;
+  }
+
+  @Override
+  public void send(int peer, byte[] frame) {
+    // A source takes only requests, and what consensus would say is none.
+    if (frame[0] >= Message.FIRST_KIND) {
+      post(
+          sources.get(peer),
+          FRAME_TIME_MAX,
+          api -> api.post("/v1/feed", frame, FRAME_BYTES_MAX),
+          reply -> reply.filter(it -> it.length > 0).ifPresent(it -> receiver.onFrame(peer, it)));
+    }
+  }
+
+  @Override
+  public boolean isLinked(int peer) {
+    return loop.nowMicros() >= sources.get(peer).downUntilMicros;
+  }
+
+  @Override
+  public void forward(
+      int source, List<byte[]> deployments, Consumer<List<Optional<Unavailable>>> done) {
+    int count = deployments.size();
+    post(
+        sources.get(source),
+        FORWARD_TIME_MAX,
+        api ->
+            refusalsIn(
+                api.post("/v1/batches", Batch.encodeRequest(deployments), ANSWERS_BYTES_MAX),
+                count),
+        refusals -> done.accept(refusals.orElseGet(() -> unanswered(count))));
+  }
+
+  private interface Query<T> {
+    T ask(ApiQuery api) throws IOException;
+  }
+
+  private <T> void post(
+      Source source, Duration timeMax, Query<T> query, Consumer<Optional<T>> done) {
+    if (source.requests == REQUESTS_EACH_MAX) {
+      loop.after(0, () -> done.accept(Optional.empty()));
+      return;
+    }
+    source.requests++;
+    Thread.ofVirtual()
+        .start(
+            () -> {
+              try {
+                T answer =
+                    ApiQuery.within(timeMax, () -> query.ask(new ApiQuery(source.api, timeMax)));
+                loop.after(0, () -> onAnswer(source, () -> done.accept(Optional.of(answer))));
+              } catch (IOException failure) {
+                loop.after(
+                    0, () -> onFailure(source, failure, () -> done.accept(Optional.empty())));
+              }
+            });
+  }
+
+  private static void onAnswer(Source source, Runnable then) {
+    source.requests--;
+    source.retryMicros = 0;
+    then.run();
+  }
+
+  private void onFailure(Source source, IOException failure, Runnable then) {
+    source.requests--;
+    if (loop.nowMicros() >= source.downUntilMicros) {
+      LOG.log(
+          source.retryMicros == 0 ? Level.INFO : Level.DEBUG,
+          () -> "source %s failed: %s".formatted(BaseUrl.of(source.api), failure.getMessage()));
+      source.retryMicros = Math.clamp(2 * source.retryMicros, RETRY_MICROS_MIN, RETRY_MICROS_MAX);
+      source.downUntilMicros = loop.nowMicros() + source.retryMicros;
+    }
+    then.run();
+  }
+
+  private static List<Optional<Unavailable>> unanswered(int count) {
+    Unavailable why = new Unavailable(Unavailable.Reason.BUSY, "this follower's source is silent");
+    return Collections.nCopies(count, Optional.of(why));
+  }
+
+  static List<Optional<Unavailable>> refusalsIn(byte[] body, int count) {
+    List<Optional<Unavailable>> refusals = new ArrayList<>(unanswered(count));
+    for (ByteBuffer frames = ByteBuffer.wrap(body); frames.hasRemaining(); ) {
+      byte[] frame = new byte[Math.clamp(frames.getInt(), 0, frames.remaining())];
+      frames.get(frame);
+      for (Answer answer : Batch.decodeFrame(frame)) {
+        refusals.set(
+            answer.index(),
+            answer instanceof Answer.Rejected(_, Problem problem)
+                ? Optional.of(notNow(problem))
+                : Optional.empty());
+      }
+    }
+    return refusals;
+  }
+
+  /** Whatever a source says is only its word, so none of it may sound final. */
+  private static Unavailable notNow(Problem problem) {
+    Unavailable.Reason reason =
+        problem.code() == ErrorCode.NEEDS_PROGRAM
+            ? Unavailable.Reason.PROGRAM_NEEDED
+            : Unavailable.Reason.BUSY;
+    return new Unavailable(
+        reason, "this follower's source did not take it (" + Json.word(problem.code()) + ")");
+  }
+}

@@ -1,0 +1,334 @@
+package tollgate.validator.feed;
+
+import static java.lang.System.Logger.Level.WARNING;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.consensus.Anchor;
+import tollgate.consensus.Application;
+import tollgate.consensus.FinalCut;
+import tollgate.consensus.Fork;
+import tollgate.consensus.Ordering;
+import tollgate.consensus.WholeCut;
+import tollgate.crypto.Certificate;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Votes;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.protocol.Window;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.metrics.Metrics;
+
+/** A follower's supply of cuts. It asks two sources for each, and takes the first true answer. */
+public final class Feed implements Ordering {
+  private static final System.Logger LOG = System.getLogger(Feed.class.getName());
+  private static final long TICK_MICROS = 50_000;
+  private static final int AHEAD_CUTS_MAX = 16;
+
+  /** A source answers within {@link Feeder#HOLD_MICROS}, and a full page may take a while. */
+  private static final long SILENCE_MICROS = 10_000_000;
+
+  /** An idle network certifies about twice a second. */
+  private static final long STALL_MICROS = 2_000_000;
+
+  /** A source that sends older cuts than this, and fewer than it could, is lagging. */
+  private static final long TIMELY_MS = 3_000;
+
+  /** How long an archive looks for cuts elsewhere, before it leaves a gap in them. */
+  private static final long ARCHIVE_SEARCH_MICROS = 10_000_000;
+
+  /** So that its own followers may be away for minutes, and need no snapshot. */
+  private static final long EXTRA_KEPT_HEIGHTS = 10_000;
+
+  private record Asked(long fromHeight, long atMicros) {}
+
+  private record Arrival(int source, FeedPage page) {}
+
+  private final Host host;
+  private final Loop loop;
+  private final Committee committee;
+  private final Application application;
+  private final Metrics metrics;
+  private final boolean isArchive;
+  private final boolean isAuditor;
+  private final Sources sources;
+  private final CutLog log;
+
+  /** A request stays here until its answer has been dealt with, so each source has only one. */
+  private final Map<Integer, Asked> asked = new TreeMap<>();
+
+  private final Map<Integer, Long> askAgainMicros = new HashMap<>();
+  private final SequencedMap<Integer, Arrival> unchecked = new LinkedHashMap<>();
+  private @Nullable Anchor tip;
+  private long networkHeight;
+  private long advancedMicros;
+  private long servedMicros;
+  private boolean isChecking;
+  private boolean isReady;
+  private boolean isStopped;
+
+  public Feed(
+      Host host,
+      Committee committee,
+      Following following,
+      boolean isArchive,
+      Metrics metrics,
+      Application application) {
+    this.host = host;
+    this.loop = host.loop();
+    this.committee = committee;
+    this.application = application;
+    this.metrics = metrics;
+    this.isArchive = isArchive;
+    this.isAuditor = following.isAuditor();
+    this.sources = new Sources(host, following.sources());
+    this.log = new CutLog(host.disk(), isArchive);
+  }
+
+  @Override
+  public void start(Anchor anchor) {
+    jumpTo(anchor);
+    loop.after(0, this::tick);
+  }
+
+  @Override
+  public void jumpTo(Anchor anchor) {
+    tip = anchor;
+    advancedMicros = loop.nowMicros();
+    servedMicros = advancedMicros;
+  }
+
+  @Override
+  public void stop() {
+    isStopped = true;
+  }
+
+  @Override
+  public boolean isStarted() {
+    return tip != null;
+  }
+
+  @Override
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public void onFrame(int source, byte[] frame) {
+    Asked request = asked.get(source);
+    if (request == null || unchecked.containsKey(source) || !FeedPage.isFrame(frame)) {
+      return;
+    }
+    try {
+      FeedPage page = FeedPage.fromFrame(frame);
+      // Any other answers a request that was given up.
+      if (page.fromHeight() == request.fromHeight()) {
+        unchecked.put(source, new Arrival(source, page));
+        checkNext();
+      }
+    } catch (MalformedException lie) {
+      asked.remove(source);
+      onLie(source, lie);
+    }
+  }
+
+  @Override
+  public void signCheckpoint(long height, Hash digest) {
+    askIfRoom();
+  }
+
+  @Override
+  public void syncCuts(Runnable done) {
+    loop.work(Loop.Worker.BULK, log::sync, done);
+  }
+
+  @Override
+  public void pruneBelow(long height) {
+    if (!isArchive) {
+      loop.work(Loop.Worker.BULK, () -> log.pruneBelow(height - EXTRA_KEPT_HEIGHTS), () -> {});
+    }
+  }
+
+  @Override
+  public Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
+    return () -> log.read(fromHeight, toHeight);
+  }
+
+  /** Those that are worth a request, the preferred first. */
+  public List<Integer> usableSources() {
+    return sources.usable();
+  }
+
+  public List<SourceState> sourceStates() {
+    return sources.states();
+  }
+
+  private long tipHeight() {
+    return Objects.requireNonNull(tip).height();
+  }
+
+  private boolean hasRoom() {
+    return tipHeight() - application.executedHeight() < AHEAD_CUTS_MAX;
+  }
+
+  private void tick() {
+    if (isStopped) {
+      return;
+    }
+    loop.after(TICK_MICROS, this::tick);
+    long now = loop.nowMicros();
+    for (int source : List.copyOf(asked.keySet())) {
+      long askedMicros = Objects.requireNonNull(asked.get(source)).atMicros();
+      boolean isLost = now - askedMicros > SILENCE_MICROS || !host.network().isLinked(source);
+      if (isLost && !unchecked.containsKey(source)) {
+        asked.remove(source);
+        sources.onFailure(source);
+      }
+    }
+    if (!hasRoom()) {
+      advancedMicros = now;
+      servedMicros = now;
+    } else if (now - servedMicros > STALL_MICROS) {
+      servedMicros = now;
+      sources.chosen().forEach(sources::onFailure);
+    }
+    askIfRoom();
+  }
+
+  private void askIfRoom() {
+    if (isStopped || !hasRoom()) {
+      return;
+    }
+    long now = loop.nowMicros();
+    for (int source : sources.chosen()) {
+      if (!asked.containsKey(source) && askAgainMicros.getOrDefault(source, now) <= now) {
+        FeedRequest request = new FeedRequest(committee.domain().epoch(), tipHeight() + 1);
+        asked.put(source, new Asked(request.fromHeight(), now));
+        host.network().send(source, request.toFrame());
+      }
+    }
+  }
+
+  /** One at a time, so that the slower source's copy of a page costs no check. */
+  private void checkNext() {
+    while (!isChecking && !unchecked.isEmpty()) {
+      Arrival next = unchecked.firstEntry().getValue();
+      FeedPage page = next.page();
+      if (!page.cuts().isEmpty() && page.toHeight() <= tipHeight()) {
+        finish(next, () -> onCopy(next));
+      } else {
+        isChecking = true;
+        loop.<Runnable>work(Loop.Worker.CHECK, () -> check(next), then -> onChecked(next, then));
+      }
+    }
+  }
+
+  private Runnable check(Arrival arrival) {
+    try {
+      CheckedPage checked = CheckedPage.of(arrival.page(), committee);
+      return () -> onPage(arrival.source(), checked);
+    } catch (MalformedException lie) {
+      return () -> onLie(arrival.source(), lie);
+    }
+  }
+
+  private void onChecked(Arrival arrival, Runnable then) {
+    isChecking = false;
+    finish(arrival, then);
+    checkNext();
+  }
+
+  private void finish(Arrival arrival, Runnable then) {
+    if (!isStopped) {
+      then.run();
+    }
+    unchecked.remove(arrival.source());
+    asked.remove(arrival.source());
+    askIfRoom();
+  }
+
+  /** A source that is always second is no use once the first fails, unless it is close behind. */
+  private void onCopy(Arrival arrival) {
+    if (tipHeight() - arrival.page().toHeight() > 2 * FeedPage.CUTS_MAX) {
+      sources.onFailure(arrival.source());
+    } else {
+      sources.onServed(arrival.source());
+    }
+  }
+
+  private void onLie(int source, MalformedException lie) {
+    LOG.log(WARNING, "source " + source + " sent a false page of cuts: " + lie.getMessage());
+    metrics.count(Count.BAD_SERVERS);
+    sources.onLie(source);
+  }
+
+  private void onPage(int source, CheckedPage checked) {
+    FeedPage page = checked.page();
+    if (page.cuts().isEmpty()) {
+      askAgainMicros.put(source, loop.nowMicros() + (page.isGone() ? 10 : 2) * TICK_MICROS);
+    } else if (page.fromHeight() <= tipHeight() + 1 && page.toHeight() > tipHeight()) {
+      deliver(checked);
+      long ageMs = loop.wallMicros() / 1000 - checked.cuts().getLast().cut().timeMs();
+      isReady |= page.newest().isEmpty() && ageMs < Window.CLOCK_SLACK_MS;
+      if (page.isFull() || ageMs < TIMELY_MS) {
+        servedMicros = loop.nowMicros();
+        sources.onServed(source);
+      }
+    }
+    for (Certificate certificate : checked.certificates()) {
+      networkHeight = Math.max(networkHeight, certificate.ballot().number());
+      if (!isStopped) {
+        application.onCheckpoint(certificate);
+      }
+    }
+    if (page.isGone() && page.fromHeight() == tipHeight() + 1) {
+      onGone(source);
+    }
+  }
+
+  /** One source's word drops no ledger: the network must be ahead, and no one else have served. */
+  private void onGone(int source) {
+    sources.onFailure(source);
+    long patienceMicros = isArchive ? ARCHIVE_SEARCH_MICROS : STALL_MICROS;
+    if (!isAuditor
+        && networkHeight > tipHeight()
+        && loop.nowMicros() - advancedMicros > patienceMicros) {
+      application.onHistoryGone();
+    }
+  }
+
+  private void deliver(CheckedPage checked) {
+    FeedPage page = checked.page();
+    loop.work(Loop.Worker.BULK, () -> log.append(page.fromHeight(), page.cuts()), () -> {});
+    advancedMicros = loop.nowMicros();
+    for (WholeCut cut : checked.cuts()) {
+      if (cut.cut().height() > tipHeight()) {
+        FinalCut next = cut.after(Objects.requireNonNull(tip)).orElse(null);
+        if (next == null) {
+          onOtherBranch(checked);
+          return;
+        }
+        tip = next.anchor();
+        application.onFinal(next);
+      }
+    }
+  }
+
+  private void onOtherBranch(CheckedPage checked) {
+    Votes theirs = checked.certificates().getFirst().votes();
+    application.onFork(
+        new Fork(
+            "a quorum certified height %d on a branch without the certified cut at height %d"
+                .formatted(theirs.ballot().number(), tipHeight()),
+            List.of(theirs)));
+  }
+}
