@@ -48,6 +48,8 @@ import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Shapes;
 import tollgate.validator.Phase;
+import tollgate.validator.feed.FeedPage;
+import tollgate.validator.feed.FeedRequest;
 
 /** Every call here is also checked against the OpenAPI description. Each test has its own user. */
 @Timeout(120)
@@ -488,6 +490,22 @@ class ApiTest {
       assertThat(NetworkFile.fromJson(JsonValue.parse(next.toText()))).isEqualTo(next);
       assertThat(Handover.listFrom(door.getBinary("/v1/handovers?afterEpoch=1").body())).isEmpty();
       api.exercised.addAll(door.exercised);
+    }
+  }
+
+  @Test
+  void anyoneIsFedCertifiedCutsAndNonsenseIsRefused() throws Exception {
+    long height = api.get("/v1/status").json().get("height").nat() + 1;
+    FeedPage page;
+    do {
+      byte[] request = new FeedRequest(0, height).toFrame();
+      page = FeedPage.fromFrame(api.postBinary("/v1/feed", request).body());
+    } while (page.cuts().isEmpty());
+
+    assertThat(page.fromHeight()).isEqualTo(height);
+    assertThat(page.proof().orElseThrow().isValid(committee)).isTrue();
+    for (int length : List.of(0, 5, 500)) {
+      assertThat(api.postBinary("/v1/feed", new byte[length]).error()).isEqualTo("400 bad-request");
     }
   }
 

@@ -19,7 +19,7 @@ import tollgate.protocol.Refusal;
 import tollgate.protocol.Window;
 import tollgate.sim.world.BrokenPromise;
 import tollgate.sim.world.Cluster;
-import tollgate.sim.world.Member;
+import tollgate.sim.world.Machine;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.door.Admission;
@@ -36,12 +36,12 @@ final class Clients {
   private static final long BALANCE_AGE_MS_MAX = 21_000;
 
   private final Cluster cluster;
-  private final List<Member> doors;
+  private final List<Machine> doors;
   private final List<Errand> errands = new ArrayList<>();
   private final List<Order> orders = new ArrayList<>();
   private int unanswered;
 
-  Clients(Cluster cluster, List<Member> doors) {
+  Clients(Cluster cluster, List<Machine> doors) {
     this.cluster = cluster;
     this.doors = doors;
   }
@@ -94,7 +94,7 @@ final class Clients {
     return lines;
   }
 
-  private void readBalance(Member door, Hash purse) {
+  private void readBalance(Machine door, Hash purse) {
     long askedMs = cluster.nowMs();
     door.call(
         validator ->
@@ -149,7 +149,7 @@ final class Clients {
 
     void send() {
       int attempt = ++attempts;
-      Member door = cluster.anyOf(doors);
+      Machine door = cluster.anyOf(doors);
       retry(attempt, SILENCE_MICROS);
       door.call(
           validator ->
@@ -168,7 +168,7 @@ final class Clients {
       }
     }
 
-    private void onTurnedAway(Member door, Admission admission, int attempt) {
+    private void onTurnedAway(Machine door, Admission admission, int attempt) {
       BrokenPromise.unless(
           !(admission instanceof Admission.Rejected), "a sound deployment was called invalid");
       if (admission instanceof Admission.Expired && !door.isLiar()) {
@@ -180,7 +180,7 @@ final class Clients {
       }
     }
 
-    private void onReceipt(Member door, CertifiedReceipt proof) {
+    private void onReceipt(Machine door, CertifiedReceipt proof) {
       Receipt given = proof.receipt();
       BrokenPromise.unless(
           proof.isValid(cluster.committee()) && given.id().equals(id) && proof.suits(form, window),

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.host.fake.World;
 import tollgate.load.audit.Audit;
@@ -32,15 +33,19 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Receipt;
+import tollgate.sim.faults.FollowersNemesis;
 import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Nemesis;
 import tollgate.sim.world.BrokenPromise;
 import tollgate.sim.world.Cluster;
+import tollgate.sim.world.Follower;
 import tollgate.sim.world.LinkConditions;
+import tollgate.sim.world.Machine;
 import tollgate.sim.world.Member;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.ValidatorStatus;
+import tollgate.validator.history.Retention;
 import tollgate.validator.metrics.Count;
 
 /** One seed's run. */
@@ -58,6 +63,7 @@ public final class Simulation {
   private final Cluster cluster;
   private final Map<Plan, Clients> loads = new LinkedHashMap<>();
   private final List<String> story = new ArrayList<>();
+  private final List<Follower> followers = new ArrayList<>();
   private int awaited;
 
   private Simulation(Scenario scenario) {
@@ -68,11 +74,16 @@ public final class Simulation {
             : scenario.settings();
     cluster =
         new Cluster(scenario.seed(), scenario.size(), scenario.hasRegions(), GENESIS, settings);
-    List<Member> doors = new ArrayList<>();
+    List<Machine> doors = new ArrayList<>();
     scenario
         .liars()
         .forEach((index, lie) -> doors.addAll(Liar.turn(cluster, cluster.member(index), lie)));
     doors.addAll(cluster.honest());
+    if (scenario.traffic() == Traffic.FOLLOWERS) {
+      addFollowers();
+      IntStream.range(0, scenario.size())
+          .forEach(i -> doors.add(followers.get(i % followers.size())));
+    }
     Schedule schedule = Schedule.steady(scenario.rate(), scenario.seconds());
     for (Contracts contracts : scenario.traffic().contracts()) {
       Plan plan = new Plan(scenario.seed() + loads.size(), schedule, POPULATION);
@@ -98,6 +109,16 @@ public final class Simulation {
         simulation.cluster.trace());
   }
 
+  /** An archive of the members, and one that asks it first. */
+  private void addFollowers() {
+    Settings settings = cluster.settings();
+    List<Machine> sources = new ArrayList<>(cluster.members());
+    Settings archive = settings.withRetention(Retention.ARCHIVE);
+    followers.add(new Follower(cluster, scenario.size(), sources, archive, false));
+    sources.addFirst(followers.getFirst());
+    followers.add(new Follower(cluster, scenario.size() + 1, sources, settings, false));
+  }
+
   private void play() {
     awaitAllReady();
     long startMs = cluster.nowMs();
@@ -111,7 +132,10 @@ public final class Simulation {
     }
     Nemesis nemesis = new Nemesis(cluster, scenario.faults(), this::tell);
     nemesis.start(scenario.faultGapMs() * 1000);
+    FollowersNemesis theirs = new FollowersNemesis(cluster, followers, this::tell);
+    theirs.start();
     cluster.world().runFor(scenario.seconds() * SECOND);
+    theirs.stop();
     nemesis.stop();
     new Operator(cluster, this::tell).watch();
 
@@ -127,6 +151,10 @@ public final class Simulation {
           member.isTampered() || member.count(Count.DRIFTS) == 0,
           "validator " + member.index() + " drifted by itself");
     }
+    for (Follower follower : followers) {
+      BrokenPromise.unless(
+          follower.countEver(Count.DRIFTS) == 0, "follower " + follower.index() + " drifted");
+    }
     List<Testimony> witnesses = testify(startMs + scenario.seconds() * 1000L + LAST_TIMER_MS);
     loads.forEach((plan, clients) -> audit(plan, clients, startMs, witnesses));
   }
@@ -140,6 +168,9 @@ public final class Simulation {
       cluster.await("validator " + member.index() + " was ready", () -> isReady(member));
     }
     tell("every honest validator has been ready");
+    for (Follower follower : followers) {
+      cluster.await("follower " + follower.index() + " was ready", follower::isReady);
+    }
   }
 
   private static boolean isReady(Member member) {
@@ -169,7 +200,10 @@ public final class Simulation {
   private List<Testimony> testify(long endMs) {
     Member first = cluster.honest().getFirst();
     cluster.await("the last timers were due", () -> certifiedTimeMs(first) >= endMs);
-    List<Testimony> all = cluster.honest().stream().map(it -> new Testimony(cluster, it)).toList();
+    List<Testimony> all =
+        Stream.<Machine>concat(cluster.honest().stream(), followers.stream())
+            .map(it -> new Testimony(cluster, it))
+            .toList();
     List<Hash> purses = OPENING.stream().map(Amount::purse).toList();
     List<Receipt> saved = receipts();
     all.forEach(one -> expect(done -> one.takeBalances(purses, done)));
@@ -235,7 +269,8 @@ public final class Simulation {
           .limit(12)
           .forEach(at -> story.add("  at " + at));
     }
-    for (Member member : cluster.members()) {
+    for (Machine member :
+        Stream.<Machine>concat(cluster.members().stream(), followers.stream()).toList()) {
       story.add((member.isUp() ? "up: " : "down: ") + member.validator().status());
     }
   }

@@ -15,7 +15,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.sim.world.BrokenPromise;
 import tollgate.sim.world.Cluster;
-import tollgate.sim.world.Member;
+import tollgate.sim.world.Machine;
 import tollgate.validator.Trail;
 import tollgate.validator.Validator;
 import tollgate.validator.answer.Answer;
@@ -24,13 +24,13 @@ import tollgate.validator.history.CutRecord;
 /** What one validator says at the end. It is taken beforehand, since the audit uses threads. */
 final class Testimony implements Witness {
   private final Cluster cluster;
-  private final Member member;
+  private final Machine member;
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<Hash, Receipt> receipts = new HashMap<>();
   private final Map<Hash, Long> balances = new HashMap<>();
   private long balancesHeight;
 
-  Testimony(Cluster cluster, Member member) {
+  Testimony(Cluster cluster, Machine member) {
     this.cluster = cluster;
     this.member = member;
   }

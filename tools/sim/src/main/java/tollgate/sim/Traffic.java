@@ -10,11 +10,13 @@ public enum Traffic {
   /** Both at once, each with a plan of its own. */
   BOTH,
   /** Both, to a network of rules 5 that is upgraded meanwhile. Services wait for the switch. */
-  UPGRADE;
+  UPGRADE,
+  /** Plain, with half of it through followers, which are harmed and lied to. */
+  FOLLOWERS;
 
   List<Contracts> contracts() {
     return switch (this) {
-      case PLAIN -> List.of(Contracts.PLAIN);
+      case PLAIN, FOLLOWERS -> List.of(Contracts.PLAIN);
       case SERVICES -> List.of(Contracts.SERVICES);
       case BOTH, UPGRADE -> List.of(Contracts.values());
     };

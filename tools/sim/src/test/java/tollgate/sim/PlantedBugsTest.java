@@ -26,6 +26,8 @@ class PlantedBugsTest {
   private static final String CONSENSUS = "network/consensus/src/main/java/tollgate/consensus/";
   private static final String SERVICES = "calculus/service-runtime/src/main/java/tollgate/runtime/";
 
+  private static final String FEED = "network/validator/src/main/java/tollgate/validator/feed/";
+
   @TempDir Path patched;
 
   @Test
@@ -146,14 +148,33 @@ class PlantedBugsTest {
     assertFails("RestoredDisksTest", "aSlowHandoverWithAMemberDownNeedsNoOperator");
   }
 
+  @Test
+  void aFollowerThatRunsACutWhichItsCertificateDoesNotName() throws Exception {
+    plant(FEED + "CheckedPage.java", "checkpoint.cutHash().equals(named)", "true");
+    assertThat(hunt(Traffic.FOLLOWERS, Fault.KILL, "follower . drifted|follower . was ready"))
+        .isPresent();
+  }
+
+  @Test
+  void aFollowerThatKeepsForwardingToOneWhoSwallows() throws Exception {
+    plant(FEED + "Forwarder.java", "() -> grudges.putLast(source, loop.nowMicros())", "() -> {}");
+    assertThatThrownBy(
+            () -> runStory("FollowersTest", "aSourceThatSwallowsDeploymentsIsPassedOver"))
+        .hasRootCauseMessage("no progress: waited in vain until a validator answered");
+  }
+
   /** Runs one scripted story on the patched code. */
-  private void assertFails(String test, String story) throws ReflectiveOperationException {
+  private void assertFails(String test, String story) {
+    assertThatThrownBy(() -> runStory(test, story)).hasCauseInstanceOf(AssertionError.class);
+  }
+
+  private void runStory(String test, String story) throws ReflectiveOperationException {
     Class<?> stories = new Patching().loadClass("tollgate.sim.stories." + test);
     Constructor<?> constructor = stories.getDeclaredConstructor();
     Method method = stories.getDeclaredMethod(story);
     AccessibleObject.setAccessible(new AccessibleObject[] {constructor, method}, true);
     Object instance = constructor.newInstance();
-    assertThatThrownBy(() -> method.invoke(instance)).hasCauseInstanceOf(AssertionError.class);
+    method.invoke(instance);
   }
 
   private void plant(String file, String right, String wrong) throws IOException {

@@ -33,6 +33,12 @@ class SimulationTest {
   }
 
   @Test
+  void followersKeepThemWhileTheyAreHarmedAndLiedTo() {
+    assertAllPass(
+        LongStream.rangeClosed(23, 26).mapToObj(it -> Scenario.of(it, 4).with(Traffic.FOLLOWERS)));
+  }
+
+  @Test
   void eachLieIsSurvivedWhenTheFirstLeaderTellsIt() {
     assertAllPass(Stream.of(Lie.values()).map(SimulationTest::withOneLiar));
   }

@@ -20,7 +20,7 @@ import tollgate.validator.Validator;
 import tollgate.validator.metrics.Count;
 
 /** One validator's machine, through all its restarts. */
-public final class Member {
+public final class Member implements Machine {
   /** Stands between a liar and its links. */
   public interface Mouth {
     /** The frames that go to a peer in place of an honest one. */
@@ -50,10 +50,12 @@ public final class Member {
     life.validator().presumeDiskCurrent();
   }
 
+  @Override
   public int index() {
     return index;
   }
 
+  @Override
   public Validator validator() {
     return life.validator();
   }
@@ -75,6 +77,7 @@ public final class Member {
     return count(what) + earlierCounts.getOrDefault(what, 0L);
   }
 
+  @Override
   public boolean isUp() {
     return loop().isAlive();
   }
@@ -83,6 +86,7 @@ public final class Member {
     return isUp() && validator().isReady();
   }
 
+  @Override
   public boolean isLiar() {
     return liar != null;
   }
@@ -92,9 +96,7 @@ public final class Member {
     return isTampered;
   }
 
-  /**
-   * Calls the validator on its loop, as a client does: late if it is paused, never if it is down.
-   */
+  @Override
   public void call(Consumer<Validator> action) {
     Validator called = validator();
     loop().after(0, () -> action.accept(called));

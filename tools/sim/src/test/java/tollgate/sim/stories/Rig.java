@@ -22,6 +22,7 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Window;
 import tollgate.sim.world.Cluster;
+import tollgate.sim.world.Machine;
 import tollgate.sim.world.Member;
 import tollgate.validator.Settings;
 import tollgate.validator.Trail;
@@ -196,10 +197,15 @@ final class Rig {
   /** Asserts that a member proves every receipt that any client was given. */
   void assertHasAllSaved(int member) {
     awaitReady(member);
+    assertHasAllSaved(member(member));
+  }
+
+  void assertHasAllSaved(Machine ready) {
     world.runFor(SECOND);
     assertThat(saved).isNotEmpty();
     for (CertifiedReceipt known : List.copyOf(saved)) {
-      Trail trail = given(answer -> at(member).receipts().find(known.receipt().id(), answer));
+      Trail trail =
+          given(answer -> ready.validator().receipts().find(known.receipt().id(), answer));
       assertThat(trail.receipts()).hasSize(1);
       assertThat(trail.receipts().getFirst().receipt()).isEqualTo(known.receipt());
       assertThat(trail.receipts().getFirst().isValid(committee)).isTrue();

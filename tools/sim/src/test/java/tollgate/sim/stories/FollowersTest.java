@@ -1,0 +1,185 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tollgate.codec.Bytes;
+import tollgate.codec.MalformedException;
+import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.Deployment;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.sim.faults.SourceLie;
+import tollgate.sim.world.Follower;
+import tollgate.sim.world.Machine;
+import tollgate.validator.Phase;
+import tollgate.validator.Settings;
+import tollgate.validator.Validator;
+import tollgate.validator.answer.Answer;
+import tollgate.validator.answer.Reading;
+import tollgate.validator.door.Admission;
+import tollgate.validator.feed.FeedPage;
+import tollgate.validator.feed.FeedRequest;
+import tollgate.validator.history.Retention;
+import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Message;
+
+class FollowersTest {
+  private static final Settings ARCHIVE = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
+
+  private final Rig rig = new Rig(38);
+
+  @Test
+  void aPaymentGoesThroughAChainOfTwoAndIsSeenThere() {
+    Follower first = ready(follower(Rig.SETTINGS, rig.member(0), rig.member(1)));
+    Follower second = ready(follower(Rig.SETTINGS, first));
+    Deployment payment = rig.payment();
+
+    CertifiedReceipt proof = deploy(second, payment);
+
+    Reading<Long> balance =
+        rig.given(
+            answer ->
+                second
+                    .validator()
+                    .read(proof.receipt().height(), it -> it.balance(payment.payer()), answer));
+    assertThat(balance.value()).isLessThan(DevelopmentPurses.BALANCE);
+    assertThat(balance.certified().isValid(rig.committee)).isTrue();
+  }
+
+  @Test
+  void aLateOneStartsFromASnapshotAndFetchesTheOldReceipts() {
+    rig.payFor(30);
+    Follower late = ready(follower(Rig.SETTINGS, rig.member(2)));
+
+    assertThat(late.countEver(Count.SNAPSHOTS_FETCHED)).isPositive();
+    assertHasAllSaved(late);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void twoLyingSourcesAreReplaced(SourceLie lie) {
+    Follower follower = follower(Rig.SETTINGS, rig.member(0), rig.member(1), rig.member(2));
+    ready(follower);
+    follower.setConduct(0, lie.conduct(rig.world.random()));
+    follower.setConduct(1, lie.conduct(rig.world.random()));
+    rig.payFor(4);
+
+    assertThat(follower.validator().status().height())
+        .isGreaterThan(rig.at(0).status().height() - 10);
+    assertThat(deploy(follower, rig.payment()).isValid(rig.committee)).isTrue();
+    assertThat(follower.countEver(Count.DRIFTS)).isZero();
+    assertHasAllSaved(follower);
+  }
+
+  @Test
+  void aSourceThatSwallowsDeploymentsIsPassedOver() {
+    Follower follower = ready(follower(Rig.SETTINGS, rig.member(0), rig.member(1)));
+    follower.setConduct(0, SourceLie.SWALLOWING.conduct(rig.world.random()));
+    deploy(follower, rig.payment());
+
+    long sentMicros = rig.world.nowMicros();
+    deploy(follower, rig.payment());
+
+    assertThat(rig.world.nowMicros() - sentMicros).isLessThan(SECOND);
+  }
+
+  @Test
+  void falseOffersDoNotKeepAnEmptyOneFromStarting() {
+    rig.payFor(20);
+    Follower follower = follower(Rig.SETTINGS, rig.member(0), rig.member(1), rig.member(2));
+    follower.setConduct(0, SourceLie.GONE.conduct(rig.world.random()));
+    follower.setConduct(1, SourceLie.GONE.conduct(rig.world.random()));
+
+    assertHasAllSaved(ready(follower));
+  }
+
+  @Test
+  void oneThatIsCutOffSaysSoAndShowsNoBalance() {
+    Follower follower = ready(follower(Rig.SETTINGS, rig.member(0)));
+    follower.setConduct(0, SourceLie.SILENCE.conduct(rig.world.random()));
+    rig.world.runFor(6 * SECOND);
+
+    assertThat(follower.validator().phase()).isEqualTo(Phase.STALE);
+    Answer<Reading<Long>> answer = rig.result(it -> follower.validator().read(0, _ -> 0L, it));
+    assertThat(answer).isInstanceOf(Answer.Withheld.class);
+    follower.setConduct(0, Follower.Conduct.HONEST);
+    ready(follower);
+  }
+
+  @Test
+  void anAuditorReplaysAnArchiveThatHasLostPowerFromTheGenesis() {
+    Follower archive = ready(follower(ARCHIVE, rig.member(0), rig.member(1)));
+    for (int i = 0; i < 5; i++) {
+      rig.payFor(6);
+      archive.losePower();
+      archive.restart();
+    }
+    ready(archive);
+    Follower auditor = ready(new Follower(rig.cluster, 9, List.of(archive), Rig.SETTINGS, true));
+
+    assertThat(auditor.countEver(Count.SNAPSHOTS_FETCHED)).isZero();
+    assertThat(auditor.countEver(Count.RECEIPTS)).isGreaterThanOrEqualTo(rig.saved.size());
+    assertHasAllSaved(auditor);
+  }
+
+  @Test
+  void anAuditorSkipsNothingWhereTheCutsAreGone() {
+    rig.payFor(20);
+    Follower auditor = new Follower(rig.cluster, 9, rig.cluster.members(), Rig.SETTINGS, true);
+    rig.world.runFor(30 * SECOND);
+
+    assertThat(auditor.validator().executedHeight()).isZero();
+  }
+
+  @Test
+  void aCrowdOfAskersGetsABoundedNumberOfPages() {
+    rig.payFor(1);
+    long from = rig.at(0).status().height();
+    List<FeedPage> pages = new ArrayList<>();
+    for (int tenth = 0; tenth < 20; tenth++) {
+      byte[] request =
+          new FeedRequest(0, tenth < 10 ? from : rig.at(0).status().height()).toFrame();
+      for (int i = 0; i < 2_000; i++) {
+        rig.at(0).serveFollower(request, it -> pages.add(FeedPage.fromFrame(it.orElseThrow())));
+      }
+      rig.world.runFor(SECOND / 10);
+    }
+
+    // 768 a second, and a burst of a quarter of that.
+    assertThat(pages).filteredOn(it -> !it.cuts().isEmpty()).hasSizeBetween(500, 2 * 768 + 193);
+  }
+
+  @Test
+  void onlyRequestsAreServed() {
+    byte[] reply = new Message.Piece(1, 1, Bytes.EMPTY).toFrame();
+
+    assertThatThrownBy(() -> rig.at(0).serveFollower(reply, _ -> {}))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  private Follower follower(Settings settings, Machine... sources) {
+    return new Follower(rig.cluster, 8, List.of(sources), settings, false);
+  }
+
+  private Follower ready(Follower follower) {
+    rig.await("the follower is ready", follower::isReady);
+    return follower;
+  }
+
+  private CertifiedReceipt deploy(Follower follower, Deployment deployment) {
+    Validator at = follower.validator();
+    Admission admission = rig.result(answer -> at.submit(0, deployment.toBytes(), answer));
+    assertThat(admission).isInstanceOf(Admission.Admitted.class);
+    return rig.result(answer -> at.receipts().await(deployment.id(), answer));
+  }
+
+  private void assertHasAllSaved(Follower follower) {
+    rig.assertHasAllSaved(ready(follower));
+  }
+}
