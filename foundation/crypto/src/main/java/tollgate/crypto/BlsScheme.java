@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import supranational.blst.BLST_ERROR;
 import supranational.blst.P1;
 import supranational.blst.P1_Affine;
 import supranational.blst.P2;
 import supranational.blst.P2_Affine;
+import supranational.blst.Pairing;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -21,9 +21,9 @@ import tollgate.codec.MalformedException;
  * that a relay does with it.
  */
 final class BlsScheme implements Scheme {
-  static final String VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
   static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
   private static final int VOTE_BYTES = 96;
+  private static final P2_Affine MINUS_GENERATOR = P2.generator().neg().to_affine();
 
   private record KeySum(BitSet voters, P2_Affine key) {}
 
@@ -54,8 +54,10 @@ final class BlsScheme implements Scheme {
   static boolean provesPossession(Member member) {
     P2_Affine key = voteKey(member);
     return key.in_group()
-        && !key.is_inf()
-        && verifies(key, member.voteKey().array(), POSSESSION_SUITE, member.possession());
+        && verifies(
+            key,
+            new P1().hash_to(member.voteKey().array(), POSSESSION_SUITE).to_affine(),
+            member.possession());
   }
 
   /** All cuts wait for this, so those who stay are not verified again. */
@@ -84,7 +86,7 @@ final class BlsScheme implements Scheme {
     if (voters.isEmpty() || voters.length() > voteKeys.size() || sum.length() != VOTE_BYTES) {
       return false;
     }
-    return verifies(keyOf(voters), statement.toBytes(), VOTE_SUITE, sum);
+    return verifies(keyOf(voters), VotePoints.of(statement), sum);
   }
 
   @Override
@@ -117,11 +119,19 @@ final class BlsScheme implements Scheme {
     return key;
   }
 
-  /** The library checks here that the signature lies in the group. */
-  private static boolean verifies(P2_Affine key, byte[] message, String suite, Bytes signature) {
-    return point(signature)
-        .filter(point -> point.core_verify(key, true, message, suite) == BLST_ERROR.BLST_SUCCESS)
-        .isPresent();
+  /**
+   * The standard's CoreVerify, with both Miller loops in one pass. The key must lie in its group,
+   * as every sum of checked keys does.
+   */
+  private static boolean verifies(P2_Affine key, P1_Affine message, Bytes signature) {
+    P1_Affine point = point(signature).orElse(null);
+    if (point == null || point.is_inf() || !point.in_group() || key.is_inf()) {
+      return false;
+    }
+    Pairing product = new Pairing(true, "");
+    product.raw_aggregate(key, message);
+    product.raw_aggregate(MINUS_GENERATOR, point);
+    return product.as_fp12().final_exp().is_one();
   }
 
   private static Optional<P1_Affine> point(Bytes signature) {

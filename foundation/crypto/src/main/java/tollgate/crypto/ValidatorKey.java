@@ -34,7 +34,6 @@ public final class ValidatorKey implements Signer {
 
   @Override
   public Bytes vote(Hash statement) {
-    P1 point = new P1().hash_to(statement.toBytes(), BlsScheme.VOTE_SUITE);
-    return Bytes.wrap(point.sign_with(voteKey).serialize());
+    return Bytes.wrap(new P1(VotePoints.of(statement)).sign_with(voteKey).serialize());
   }
 }

@@ -3,6 +3,7 @@ package tollgate.crypto;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -10,12 +11,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import supranational.blst.P1;
+import supranational.blst.P2;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 
 final class CommitteeTest {
   private static final Domain DOMAIN = new Domain(Hash.ofText("network"), 0);
   private static final Ballot BALLOT = Ballot.checkpoint(7, Hash.ofText("result"));
+  private static final BigInteger GROUP_ORDER =
+      new BigInteger("73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001", 16);
   private static final List<ValidatorKey> KEYS =
       IntStream.range(0, 5)
           .mapToObj(i -> new ValidatorKey(new SigningKey(Hash.ofText("key " + i).toBytes())))
@@ -69,6 +74,34 @@ final class CommitteeTest {
       assertThat(COMMITTEE.certify(new Votes(BALLOT, BitSet.valueOf(new long[] {7}), junk)))
           .isEmpty();
     }
+  }
+
+  /** The pairing cannot see a part of small order, so only the check of the group refuses it. */
+  @Test
+  void aSumOutsideTheGroupIsRefused() {
+    byte[] compressed = new byte[48];
+    compressed[0] = (byte) 0x80;
+    compressed[47] = 4;
+    P1 outside = new P1(compressed);
+    P1 small = new P1();
+    for (int bit = GROUP_ORDER.bitLength() - 1; bit >= 0; bit--) {
+      small.dbl().add(GROUP_ORDER.testBit(bit) ? outside : new P1());
+    }
+    assertThat(small.is_inf()).isFalse();
+
+    Votes sound = votes(0b0111, 0, 1, 2);
+    Bytes spoilt = Bytes.wrap(small.add(new P1(sound.signature().array())).serialize());
+    assertThat(COMMITTEE.certify(new Votes(BALLOT, sound.voters(), spoilt))).isEmpty();
+  }
+
+  @Test
+  void keysThatCancelVoteForNothing() {
+    Member first = MEMBERS.getFirst();
+    Bytes opposite = Bytes.wrap(new P2(first.voteKey().array()).neg().compress());
+    Member second = new Member(MEMBERS.get(1).identity(), opposite, Bytes.EMPTY, "here");
+    Votes none =
+        new Votes(BALLOT, BitSet.valueOf(new long[] {3}), Bytes.wrap(new P1().serialize()));
+    assertThat(Committee.of(DOMAIN, List.of(first, second)).certify(none)).isEmpty();
   }
 
   @Test
