@@ -27,6 +27,8 @@ public final class FileDisk implements Disk {
   /** The JDK keeps, for each thread, a native buffer as large as its largest read or write. */
   static final int TRANSFER_BYTES_MAX = 128 << 10;
 
+  private static final byte[] ZEROS = new byte[4 << 10];
+
   private final Path folder;
   private final Set<OpenFile> openFiles = ConcurrentHashMap.newKeySet();
 
@@ -132,8 +134,10 @@ public final class FileDisk implements Disk {
     public void reserve(long wanted) {
       long start = Math.max(size, reserved);
       if (wanted > start) {
-        int length = Math.toIntExact(wanted - start);
-        write(start, new byte[length], length);
+        // Linux caches a large write as one folio, which each later sync would dirty as a whole.
+        for (long at = start; at < wanted; at += ZEROS.length) {
+          write(at, ZEROS, (int) Math.min(ZEROS.length, wanted - at));
+        }
         sync();
         reserved = wanted;
       }
