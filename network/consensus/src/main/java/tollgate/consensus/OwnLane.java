@@ -2,11 +2,11 @@ package tollgate.consensus;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Makes our blocks, and proposes each payload until a cut that holds it is final.
@@ -73,8 +73,15 @@ final class OwnLane {
   void offer() {
     if (!isDue) {
       isDue = true;
-      context.loop().after(Math.max(0, paceMicros - context.microsSince(madeMicros)), this::make);
+      context.loop().after(Math.max(0, gapMicros() - context.microsSince(madeMicros)), this::make);
     }
+  }
+
+  /** A block that goes straight to everyone costs them what a bundle does, and keeps that pace. */
+  private long gapMicros() {
+    return bundler.isDirect()
+        ? Math.max(paceMicros, context.pace().stretch(context.tuning().bundleMicros()))
+        : paceMicros;
   }
 
   /** How long our oldest block has waited to be final. */
@@ -84,10 +91,13 @@ final class OwnLane {
 
   /** How long our oldest payload has, in whichever blocks. */
   long payloadWaitedMicros() {
-    return Stream.concat(pending.values().stream(), passedOver.stream())
-        .mapToLong(ours -> context.microsSince(ours.firstMadeMicros))
-        .max()
-        .orElse(0);
+    long oldestMicros = context.nowMicros();
+    for (Collection<Pending> some : List.of(pending.values(), passedOver)) {
+      for (Pending ours : some) {
+        oldestMicros = Math.min(oldestMicros, ours.firstMadeMicros);
+      }
+    }
+    return context.microsSince(oldestMicros);
   }
 
   /** Says who may take a block that we send now. With none, everyone must get it. */

@@ -22,7 +22,7 @@ final class Forecast {
           "direct-blocks", new Tuning(1024, 5, 50_000, 0, 12),
           "direct-votes", new Tuning(1024, 5, 50_000, 0, Integer.MAX_VALUE));
 
-  /** Takes validators, rate, seconds, the scale of costs, a design, a fault and a seed. */
+  /** Takes validators, rate, seconds, the scale of costs, a design, a fault, a seed and Mbit/s. */
   @Test
   void print() {
     main(System.getProperty("forecast").split(" ", -1));
@@ -37,6 +37,9 @@ final class Forecast {
     Tuning tuning =
         DESIGNS.get(args[4]).withRemoteRegions(args[4].equals("unnamed") ? Set.of() : Set.of("a"));
     Cluster cluster = new Cluster(Long.parseLong(args[6]), size, tuning, costs);
+    if (args.length > 7) {
+      cluster.uplinkBytes = Long.parseLong(args[7]) * 1_000_000 / Byte.SIZE;
+    }
     cluster.awaitReady();
     cluster.load(rate, 3);
     new Outage(cluster, rate).begin(args[5].split(":", -1));
