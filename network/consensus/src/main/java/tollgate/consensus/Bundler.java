@@ -20,7 +20,9 @@ import tollgate.consensus.Roster.Duty;
  * would be too much for one member, and are passed on at once by any.
  */
 final class Bundler {
-  private static final int BYTES_MAX = 1 << 20;
+  /** A forwarder sends a bundle to 74 in turn, so more than this is shared among several. */
+  private static final int BYTES_MAX = 32 << 10;
+
   private static final int SMALL_BYTES_MAX = 4 << 10;
 
   /** The longest that a small bundle waits for others to join it, if no cut comes first. */
@@ -97,15 +99,31 @@ final class Bundler {
 
   private void sendOut(List<Block> blocks) {
     boolean isSmall = isSmall(blocks);
+    int nearby = isSmall || context.pace().isLight() ? context.self() : neighbourWithout(blocks);
     int[] forwarders =
-        otherGroups().map(group -> isSmall ? bundlerOf(group) : anyOf(group)).toArray();
+        IntStream.concat(
+                otherGroups().map(group -> isSmall ? bundlerOf(group) : anyOf(group)),
+                IntStream.of(nearby))
+            .toArray();
     int leading = leader.getAsInt();
     if (Arrays.stream(forwarders).noneMatch(forwarder -> forwarder == leading)) {
       context.peers().send(leading, new Blocks(Hop.LAST, blocks));
     }
     context.peers().send(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
-    passOn(Hop.TO_FORWARDER, blocks);
+    if (nearby == context.self()) {
+      passOn(Hop.TO_FORWARDER, blocks);
+    }
     context.counters().count("bundles_sent");
+  }
+
+  /**
+   * Under load a bundler could not also send all its group's blocks to each of the group. An owner
+   * cannot stand in, since no one passes on a block that it holds.
+   */
+  private int neighbourWithout(List<Block> blocks) {
+    int member = anyOf(context.ownGroup());
+    boolean isOwner = blocks.stream().anyMatch(block -> block.lane() == member);
+    return isOwner || !context.peers().isLinked(member) ? context.self() : member;
   }
 
   private void sendIn(List<Block> blocks) {
