@@ -30,7 +30,10 @@ final class BlockStore {
 
   private static final long LIFE_MICROS = 10_000_000;
 
-  record Held(Block block, long arrivedMicros) {}
+  /** In a stall no leader has passed a block over, and sending it again would deepen the stall. */
+  private static final int LIFE_CUTS = 20;
+
+  record Held(Block block, long arrivedMicros, long arrivedHeight) {}
 
   private static final class Lane {
     final NavigableMap<Long, Held> bySequence = new TreeMap<>();
@@ -45,6 +48,7 @@ final class BlockStore {
   private final Set<Block.Id> unshared = new HashSet<>();
   private long heldBytes;
   private long arrivals;
+  private long sweptHeight;
 
   BlockStore(Context context, Application application) {
     this.context = context;
@@ -105,7 +109,7 @@ final class BlockStore {
 
   /** Keeps a block whose signature holds. */
   void add(Block block) {
-    Held held = new Held(block, context.nowMicros());
+    Held held = new Held(block, context.nowMicros(), sweptHeight);
     if (byId.putIfAbsent(block.id(), held) == null) {
       Lane lane = lanes.get(block.lane());
       if (!isShunned(block)) {
@@ -165,6 +169,7 @@ final class BlockStore {
 
   /** Drops the blocks that history has passed or no leader has taken, unless a cut names them. */
   void sweep(Anchor delivered, Stream<Cut> naming) {
+    sweptHeight = delivered.height();
     promisedByView.headMap(delivered.cut().view(), true).clear();
     Set<Block.Id> named =
         Stream.concat(promisedByView.values().stream(), naming)
@@ -175,7 +180,8 @@ final class BlockStore {
       Block.Id id = held.block.id();
       if (!named.contains(id)
           && (id.sequence() <= delivered.sequences().of(id.lane())
-              || context.microsSince(held.arrivedMicros) > LIFE_MICROS)) {
+              || (context.microsSince(held.arrivedMicros) > LIFE_MICROS
+                  && sweptHeight - held.arrivedHeight > LIFE_CUTS))) {
         release(held.block);
         application.onBlockDropped(held.block);
       }

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of what is still on its way must not fill the links. Times here are simulated. */
 final class ThinLinksTest {
@@ -29,9 +28,6 @@ final class ThinLinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/thinner-links-carry-copies.md",
-      withExceptions = AssertionError.class)
   void soIsOneOnThinnerLinks() {
     for (int firstDoor = 0; firstDoor < 8; firstDoor++) {
       assertServedInTwiceTheTime(4, firstDoor, 300_000, 2_000);
