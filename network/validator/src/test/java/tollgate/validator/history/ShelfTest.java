@@ -157,6 +157,22 @@ class ShelfTest {
   }
 
   @Test
+  void pastTheCeilingOnlyAThirdOfTheTimeIsSureAndTheRestIsNotWantedBack() {
+    Retention ample = new Retention(90_000, 20_000, 40_000, true);
+    Coverage byCeiling = filled(disk, ample).coverage();
+    assertThat(byCeiling.bytes()).isBetween(35_000L, 40_000L);
+    assertThat(byCeiling.newest().lengthMs()).isBetween(35_000L, 80_000L);
+    assertThat(ample.unfinished(byCeiling)).isEmpty();
+    assertThat(new Retention(90_000, 20_000, 60_000, true).unfinished(byCeiling)).hasSize(1);
+
+    Retention flooded = new Retention(90_000, 4_000, 8_000, true);
+    Coverage byTime = filled(new MemoryDisk(), flooded).coverage();
+    assertThat(byTime.newest().lengthMs()).isBetween(30_000L, 35_000L);
+    assertThat(flooded.unfinished(byTime)).isEmpty();
+    assertThat(filled(new MemoryDisk(), flooded.withoutPruning()).coverage().isWhole()).isTrue();
+  }
+
+  @Test
   void aScrubFindsAFlippedBitAnywhereAndLeavesAWholeShelfAlone() {
     Shelf whole = filled(disk, ROOMY);
     scrub(whole);
