@@ -1,5 +1,6 @@
 package tollgate.crypto;
 
+import java.util.Arrays;
 import tollgate.crypto.PointVector.Addend;
 
 /**
@@ -31,12 +32,20 @@ record Comb(int teeth, int columns) {
     return (sums() + 1) * Addend.DOUBLES;
   }
 
-  /** Loads a column's part of [k]P, which is still to be multiplied by 2^column. */
-  void loadColumn(double[] table, Scalar k, int column, Addend into, int lane) {
-    int signs = column == columns - 1 ? sums() : 0;
+  /** Sets each column's signs, a bit for each tooth. There are at most 64 columns. */
+  void findSigns(Scalar k, int[] signs) {
+    Arrays.fill(signs, 0);
+    signs[columns - 1] = sums();
     for (int tooth = 0; tooth < teeth; tooth++) {
-      signs |= k.bit(column + tooth * columns + 1) << tooth;
+      long bits = k.bitsFrom(tooth * columns + 1);
+      for (int column = 0; column < columns; column++, bits >>>= 1) {
+        signs[column] |= ((int) bits & 1) << tooth;
+      }
     }
+  }
+
+  /** Loads a column's part of [k]P, which is still to be multiplied by 2^column. */
+  void loadColumn(double[] table, int signs, Addend into, int lane) {
     int opposite = 1 - (signs >> (teeth - 1));
     int entry = (signs ^ -opposite) & (sums() - 1);
     into.loadLane(lane, table, entry * Addend.DOUBLES, opposite);

@@ -1,5 +1,6 @@
 package tollgate.crypto;
 
+import tollgate.codec.Hash;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import tollgate.codec.Recent;
  */
 final class KeyTables {
   /** A table, its key and its place in the map. */
-  static final int ENTRY_BYTES = Comb.OF_KEYS.tableDoubles() * Double.BYTES + 176;
+  static final int ENTRY_BYTES = Comb.OF_KEYS.tableDoubles() * Double.BYTES + 112;
 
   private static final int USES_FOR_A_TABLE = 3;
 
@@ -23,26 +24,8 @@ final class KeyTables {
 
   private static final int COUNTS_MAX = 1 << 24;
 
-  /** Its hash is secret, so that no one can choose keys that collide. */
-  private record Salted(int hash, PublicKey key) implements Comparable<Salted> {
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Salted salted && key.equals(salted.key);
-    }
-
-    @Override
-    public int hashCode() {
-      return hash;
-    }
-
-    @Override
-    public int compareTo(Salted other) {
-      return key.compareTo(other.key);
-    }
-  }
-
   private final long[] salt = new SecureRandom().longs(PublicKey.BYTES + 1).toArray();
-  private final Recent<Salted, double[]> tables;
+  private final Recent<Hash, double[]> tables;
 
   /** Uses of keys that have no table, by hash. Keys that share a count only get theirs sooner. */
   private final byte[] counts;
@@ -57,12 +40,12 @@ final class KeyTables {
 
   /** No one may change it. */
   double @Nullable [] get(PublicKey key) {
-    return tables.get(new Salted(hash(key), key));
+    return tables.get(Hash.read(key.bytes().array(), 0));
   }
 
   /** Keeps a copy, in place of the table that has been unused for longest. */
   void put(PublicKey key, double[] table) {
-    tables.getOrAdd(new Salted(hash(key), key), table::clone);
+    tables.getOrAdd(Hash.read(key.bytes().array(), 0), table::clone);
   }
 
   /** Counts a valid signature by a key with no table, and says whether it has now earned one. */
@@ -79,7 +62,7 @@ final class KeyTables {
     return false;
   }
 
-  /** Multilinear hashing: any two keys collide for one salt in 2^32. */
+  /** Multilinear hashing with a secret salt: any two keys collide for one salt in 2^32. */
   private int hash(PublicKey key) {
     byte[] bytes = key.bytes().array();
     long sum = salt[PublicKey.BYTES];

@@ -1,6 +1,7 @@
 package tollgate.crypto;
 
 import static tollgate.crypto.FieldVector.LANES;
+import static tollgate.crypto.VectorVerifier.PLACES;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,10 +27,13 @@ final class LaneScheduler {
    */
   private final List<PublicKey> owed = new ArrayList<>(LANES);
 
-  // The places in the list of those that wait for a table, and of those that have one.
-  private final int[] lacking = new int[LANES];
-  private final int[] ready = new int[LANES];
-  private final double[][] readyTables = new double[LANES][];
+  // For a round: the tables that were made for it, and the places in the list that have a table
+  // and that lack one.
+  private final double[][] made = new double[PLACES][Comb.OF_KEYS.tableDoubles()];
+  private final int[] ready = new int[PLACES];
+  private final double[][] readyTables = new double[PLACES][];
+  private final int[] lacking = new int[PLACES];
+  private int readyCount;
 
   LaneScheduler(KeyTables kept) {
     this.kept = kept;
@@ -38,104 +42,82 @@ final class LaneScheduler {
 
   /** The places of the valid ones. */
   BitSet verify(List<Signed> all, Timings timings) {
-    return new Batch(all, timings).verify();
+    BitSet valid = new BitSet(all.size());
+    for (int from = 0; from < all.size(); from += PLACES) {
+      verifyRound(all, from, Math.min(all.size(), from + PLACES), timings, valid);
+    }
+    return valid;
   }
 
-  private final class Batch {
-    private final List<Signed> all;
-    private final Timings timings;
-    private final BitSet valid;
-    private int readyCount;
-
-    Batch(List<Signed> all, Timings timings) {
-      this.all = all;
-      this.timings = timings;
-      this.valid = new BitSet(all.size());
-    }
-
-    BitSet verify() {
-      BitSet withoutTables = new BitSet(all.size());
-      for (int place = 0; place < all.size(); place++) {
-        Signed signed = all.get(place);
-        // A key that has a table has signed validly, so it has passed the checks on keys.
-        double[] table = kept.get(signed.key());
-        if (table == null) {
-          withoutTables.set(place, signed.key().mayVerify(signed.signature().array()));
-        } else if (signed.signature().length() == PublicKey.SIGNATURE_BYTES) {
-          addReady(place, table);
-        }
-      }
-      int place = withoutTables.nextSetBit(0);
-      // The group that is not full goes first, to share the lanes that are part taken.
-      for (int left = withoutTables.cardinality(); left > 0; ) {
-        int count = (left - 1) % LANES + 1;
-        for (int i = 0; i < count; i++, place = withoutTables.nextSetBit(place + 1)) {
-          lacking[i] = place;
-        }
-        if (timings.areTablesWorthMaking(count, readyCount)) {
-          verifyWithNewTables(count);
-        } else {
-          verifyWithoutTables(count);
-        }
-        left -= count;
-      }
-      verifyReady();
-      return valid;
-    }
-
-    private void addReady(int place, double[] table) {
-      ready[readyCount] = place;
-      readyTables[readyCount] = table;
-      if (++readyCount == LANES) {
-        verifyReady();
+  private void verifyRound(List<Signed> all, int from, int to, Timings timings, BitSet valid) {
+    readyCount = 0;
+    int lackingCount = 0;
+    for (int place = from; place < to; place++) {
+      Signed signed = all.get(place);
+      // A key that has a table has signed validly, so it has passed the checks on keys.
+      double[] table = kept.get(signed.key());
+      if (table == null && signed.key().mayVerify(signed.signature().array())) {
+        lacking[lackingCount++] = place;
+      } else if (table != null && signed.signature().length() == PublicKey.SIGNATURE_BYTES) {
+        addReady(place, table);
       }
     }
-
-    private void verifyReady() {
-      if (timings.isGroupWorthRunning(readyCount)) {
-        for (int lane = 0; lane < readyCount; lane++) {
-          vectors.set(lane, all.get(ready[lane]), readyTables[lane]);
-        }
-        int verdicts = vectors.verify(readyCount);
-        for (int lane = 0; lane < readyCount; lane++) {
-          valid.set(ready[lane], (verdicts >> lane & 1) == 1);
-        }
+    int keptCount = readyCount;
+    for (int at = 0; at < lackingCount; at += LANES) {
+      int count = Math.min(LANES, lackingCount - at);
+      if (timings.areTablesWorthMaking(count, readyCount % LANES)) {
+        makeTables(all, at, count);
       } else {
-        for (int i = 0; i < readyCount; i++) {
-          valid.set(ready[i], all.get(ready[i]).isValid());
-        }
-      }
-      readyCount = 0;
-    }
-
-    private void verifyWithNewTables(int count) {
-      for (int lane = 0; lane < count; lane++) {
-        keys[lane] = all.get(lacking[lane]).key().bytes().array();
-      }
-      maker.make(keys);
-      for (int lane = 0; lane < count; lane++) {
-        if (maker.isOnCurve(lane)) {
-          addReady(lacking[lane], maker.table(lane));
-        }
-      }
-      // None may be left waiting, since the maker will overwrite its tables.
-      verifyReady();
-      for (int lane = 0; lane < count; lane++) {
-        PublicKey key = all.get(lacking[lane]).key();
-        if (valid.get(lacking[lane]) && kept.countUse(key)) {
-          kept.put(key, maker.table(lane));
-        }
+        verifyWithoutTables(all, at, count, valid);
       }
     }
+    verifyReady(all, timings, valid);
+    for (int i = keptCount; i < readyCount; i++) {
+      PublicKey key = all.get(ready[i]).key();
+      if (valid.get(ready[i]) && kept.countUse(key)) {
+        kept.put(key, readyTables[i]);
+      }
+    }
+  }
 
-    private void verifyWithoutTables(int count) {
-      for (int i = 0; i < count; i++) {
-        Signed signed = all.get(lacking[i]);
-        if (signed.isValid()) {
-          valid.set(lacking[i]);
-          if (kept.countUse(signed.key())) {
-            owe(signed.key());
-          }
+  private void addReady(int place, double[] table) {
+    ready[readyCount] = place;
+    readyTables[readyCount++] = table;
+  }
+
+  private void verifyReady(List<Signed> all, Timings timings, BitSet valid) {
+    int odd = readyCount % LANES;
+    int count = timings.isGroupWorthRunning(odd) ? readyCount : readyCount - odd;
+    for (int i = 0; i < count; i++) {
+      vectors.set(i, all.get(ready[i]), readyTables[i]);
+    }
+    long verdicts = count == 0 ? 0 : vectors.verify(count);
+    for (int i = 0; i < readyCount; i++) {
+      valid.set(ready[i], i < count ? (verdicts >> i & 1) == 1 : all.get(ready[i]).isValid());
+    }
+  }
+
+  private void makeTables(List<Signed> all, int first, int count) {
+    for (int lane = 0; lane < count; lane++) {
+      keys[lane] = all.get(lacking[first + lane]).key().bytes().array();
+    }
+    maker.make(keys);
+    for (int lane = 0; lane < count; lane++) {
+      if (maker.isOnCurve(lane)) {
+        double[] table = made[first + lane];
+        System.arraycopy(maker.table(lane), 0, table, 0, table.length);
+        addReady(lacking[first + lane], table);
+      }
+    }
+  }
+
+  private void verifyWithoutTables(List<Signed> all, int first, int count, BitSet valid) {
+    for (int i = first; i < first + count; i++) {
+      Signed signed = all.get(lacking[i]);
+      if (signed.isValid()) {
+        valid.set(lacking[i]);
+        if (kept.countUse(signed.key())) {
+          owe(signed.key());
         }
       }
     }

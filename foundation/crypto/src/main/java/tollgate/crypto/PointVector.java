@@ -119,9 +119,12 @@ final class PointVector {
     return onCurve;
   }
 
-  /** Writes the canonical encodings of the first few lanes. */
-  void encode(byte[][] encodings, int lanes) {
-    FieldVector inverse = c.setInverse(z, d);
+  FieldVector z() {
+    return z;
+  }
+
+  /** Writes the canonical encodings of the first few lanes, given the inverse of {@link #z}. */
+  void encode(byte[][] encodings, int lanes, FieldVector inverse) {
     a.setProduct(x, inverse);
     b.setProduct(y, inverse);
     for (int lane = 0; lane < lanes; lane++) {

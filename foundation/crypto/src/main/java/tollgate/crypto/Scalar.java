@@ -27,7 +27,12 @@ final class Scalar {
   private final long[] digits = new long[2 * TOP + 1];
 
   int bit(int place) {
-    return (int) (words[place >> 6] >>> place) & 1;
+    return (int) bitsFrom(place) & 1;
+  }
+
+  /** The 64 from a place up to 255. */
+  long bitsFrom(int place) {
+    return words[place >> 6] >>> place | words[(place >> 6) + 1] << 1 << ~place;
   }
 
   /** Takes 32 little-endian bytes. If they are L or more, it returns false and is not changed. */

@@ -67,7 +67,7 @@ public final class Signatures {
       long tablesNanos = best.tablesNanos();
       long groupNanos = best.groupNanos();
       long libraryNanos = best.libraryNanos();
-      int valid;
+      long valid;
       do {
         long start = System.nanoTime();
         maker.make(keys);

@@ -20,9 +20,7 @@ final class TableMaker {
   private final FieldVector[] stepZs;
   private final Addend[] entries;
   private final FieldVector[] entryZs;
-  private final FieldVector[] earlierZs;
-  private final FieldVector inverse = new FieldVector();
-  private final FieldVector scratch = new FieldVector();
+  private final Inverter inverter;
 
   TableMaker(Comb comb) {
     this.comb = comb;
@@ -31,7 +29,7 @@ final class TableMaker {
     this.stepZs = elements(comb.teeth());
     this.entries = addends(comb.sums() + 1);
     this.entryZs = elements(entries.length);
-    this.earlierZs = elements(entries.length + 1);
+    this.inverter = new Inverter(entries.length);
   }
 
   /** Takes an encoding for every lane, with y reduced and x not 0. */
@@ -81,16 +79,10 @@ final class TableMaker {
     sum.add(steps[highest], stepZs[highest]);
   }
 
-  /** Montgomery's trick: one inversion serves all of a lane's entries. No z on the curve is 0. */
   private void storeWithZsOfOne() {
-    earlierZs[0].set(FieldVector.ONE);
+    FieldVector[] inverses = inverter.invert(entryZs, entries.length);
     for (int i = 0; i < entries.length; i++) {
-      earlierZs[i + 1].setProduct(earlierZs[i], entryZs[i]);
-    }
-    inverse.setInverse(earlierZs[entries.length], scratch);
-    for (int i = entries.length - 1; i >= 0; i--) {
-      entries[i].scale(scratch.setProduct(inverse, earlierZs[i]));
-      inverse.setProduct(inverse, entryZs[i]);
+      entries[i].scale(inverses[i]);
       for (int lane = 0; lane < LANES; lane++) {
         entries[i].storeLane(lane, tables[lane], i * Addend.DOUBLES);
       }
