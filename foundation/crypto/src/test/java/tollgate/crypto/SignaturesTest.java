@@ -145,6 +145,20 @@ final class SignaturesTest {
     }
   }
 
+  @Test
+  void longListsAndTheirCopiesGetTheLibrarysVerdictsWithOrWithoutAMemo() {
+    SignatureMemo memo = new SignatureMemo(100);
+    List<Signed> all = traffic(signers(40), 200);
+    for (int length : new int[] {1, 63, 64, 65, 129, 200, 3}) {
+      List<Signed> some = new ArrayList<>(all.subList(0, length));
+      Signed first = some.getFirst();
+      some.add(first);
+      some.add(new Signed(first.key(), Bytes.EMPTY, first.signature()));
+      Collections.shuffle(some, random);
+      assertThat(memo.verify(some)).isEqualTo(verifyEveryWay(some));
+    }
+  }
+
   private static BitSet oneByOne(List<Signed> all) {
     BitSet valid = new BitSet();
     for (int i = 0; i < all.size(); i++) {

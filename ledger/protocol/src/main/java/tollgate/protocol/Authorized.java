@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
+import tollgate.crypto.SignatureMemo;
 import tollgate.crypto.Signatures;
 import tollgate.crypto.Signed;
 
@@ -43,12 +45,23 @@ public final class Authorized {
 
   /** Checks each that was read, for less than one by one. Those that were not keep their reason. */
   public static List<Verdict<Authorized>> checkAll(List<Verdict<Deployment>> read, Domain network) {
+    return checkAll(read, network, Signatures::verify);
+  }
+
+  /** The same, without verifying again what the memo has seen. */
+  public static List<Verdict<Authorized>> checkAll(
+      List<Verdict<Deployment>> read, Domain network, SignatureMemo memo) {
+    return checkAll(read, network, memo::verify);
+  }
+
+  private static List<Verdict<Authorized>> checkAll(
+      List<Verdict<Deployment>> read, Domain network, Function<List<Signed>, BitSet> verifier) {
     List<Signed> signatures = new ArrayList<>(read.size());
     List<Verdict<Unverified>> all = new ArrayList<>(read.size());
     for (Verdict<Deployment> each : read) {
       all.add(each.then(deployment -> checkAllButSignatures(deployment, network, signatures)));
     }
-    BitSet valid = Signatures.verify(signatures);
+    BitSet valid = verifier.apply(signatures);
     return all.stream().map(each -> each.then(waiting -> waiting.judge(valid))).toList();
   }
 

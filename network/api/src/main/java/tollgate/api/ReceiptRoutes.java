@@ -13,7 +13,6 @@ import tollgate.codec.MalformedException;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
-import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
@@ -22,7 +21,7 @@ import tollgate.schema.Shapes;
 import tollgate.validator.Phase;
 import tollgate.validator.Trail;
 import tollgate.validator.ValidatorStatus;
-import tollgate.validator.answer.Subscription;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.history.Coverage;
 import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.Gap;
@@ -30,7 +29,7 @@ import tollgate.validator.history.Gap;
 /** Reads what has been certified: receipts by id, checkpoints, and whole cuts. */
 final class ReceiptRoutes {
   private static final int CUTS_USUAL = 20;
-  private static final long LOOKUP_MICROS = 100;
+  static final long LOOKUP_MICROS = 100;
   private static final long PAGE_MICROS = 5_000;
 
   private final ValidatorProxy validator;
@@ -74,9 +73,20 @@ final class ReceiptRoutes {
           exchange.cancelTimer();
           runs.reply(proof, RunReplies.FollowUps.NONE, request, exchange);
         };
-    Subscription wait =
-        validator.await(
-            id, ReceiptForm.FULL, exchange.guard(onFinal), _ -> exchange.setTimer(0, otherwise));
+    Waits wait =
+        validator.newWaits(
+            new Waits.Recipient() {
+              @Override
+              public void onReceipt(int index, CertifiedReceipt proof) {
+                exchange.guard(onFinal).accept(proof);
+              }
+
+              @Override
+              public void onWithdrawn(int index, Unavailable why) {
+                exchange.setTimer(0, otherwise);
+              }
+            });
+    validator.await(id, wait);
     exchange.onFinish(wait::cancel);
     exchange.setTimer(
         waitMs,

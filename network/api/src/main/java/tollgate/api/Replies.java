@@ -39,6 +39,10 @@ final class Replies {
     return request.find("form", Replies::parseForm).orElse(ReceiptForm.FULL);
   }
 
+  static boolean isRetry(Request request) {
+    return request.find("retry", Replies::parseBoolean).orElse(false);
+  }
+
   /** A binary body, or the same bytes from a field of a JSON one. */
   static byte[] bytesIn(Request request, Exchange exchange, String field) {
     byte[] body = exchange.body();
@@ -67,7 +71,7 @@ final class Replies {
         MediaType.BINARY,
         new Weight(weight.parts(), ENCODING_COPIES * weight.bytes()),
         1 + weight.bytes() / BINARY_BYTES_PER_MICRO,
-        out -> out.write(bytes.get()));
+        (Draft.Whole) bytes::get);
   }
 
   static Draft json(Weight weight, Supplier<Object> json) {
@@ -121,6 +125,14 @@ final class Replies {
         Problem.GAP,
         "this validator lacks heights %1$d to %2$d. Older ones go on from cursor %1$d.0, and newer ones from %2$d"
             .formatted(gap.fromHeight(), gap.toHeight()));
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw new MalformedException("it must be true or false");
+    };
   }
 
   private static ReceiptForm parseForm(String text) {

@@ -1,6 +1,7 @@
 package tollgate.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import tollgate.api.Submissions.Reports;
 import tollgate.api.http.Draft;
@@ -12,26 +13,33 @@ import tollgate.codec.MalformedException;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.schema.Answer;
 import tollgate.schema.Batch;
+import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.MediaType;
 import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
+import tollgate.validator.answer.Unavailable;
 
 /** Takes deployments, one or many, and answers in the form that was asked for. */
 final class SubmissionRoutes {
   private static final int ACCEPTED = 202;
 
+  private final ValidatorProxy validator;
   private final Submissions submissions;
   private final RunReplies runs;
 
   SubmissionRoutes(ValidatorProxy validator, Executor loop) {
+    this.validator = validator;
     this.submissions = new Submissions(validator, loop);
     this.runs = new RunReplies(validator);
   }
 
   void addTo(Router router) {
-    router.post("/v1/deployments", this::submitOne).post("/v1/batches", this::submitMany);
+    router
+        .post("/v1/deployments", this::submitOne)
+        .post("/v1/batches", this::submitMany)
+        .post("/v1/receipts", this::awaitMany);
   }
 
   private void submitOne(Request request, Exchange exchange) {
@@ -44,6 +52,11 @@ final class SubmissionRoutes {
   }
 
   private void submitMany(Request request, Exchange exchange) {
+    Optional<Unavailable> refusal = validator.whyNoRetries();
+    if (Replies.isRetry(request) && refusal.isPresent()) {
+      exchange.fail(Replies.problemOf(refusal.get(), ErrorCode.NOT_ADMITTED));
+      return;
+    }
     byte[] body = exchange.body();
     List<byte[]> deployments =
         request.sendsBinary()
@@ -59,6 +72,14 @@ final class SubmissionRoutes {
       submissions.start(
           request, exchange, deployments, Reports.AT_THE_END, it -> replyWithAll(it, exchange));
     }
+  }
+
+  private void awaitMany(Request request, Exchange exchange) {
+    if (!request.sendsBinary()) {
+      throw new MalformedException("this path takes only " + MediaType.BINARY);
+    }
+    submissions.await(
+        request, exchange, Batch.decodeIds(exchange.body()), it -> stream(it, exchange));
   }
 
   private static void replyWithAll(Submissions.Progress progress, Exchange exchange) {

@@ -6,10 +6,13 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Weight;
@@ -20,15 +23,18 @@ import tollgate.protocol.ReceiptForm;
 import tollgate.schema.Answer;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
-import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
+import tollgate.validator.door.Arrival;
 import tollgate.validator.door.Door;
 
 /** Follows each request's deployments through the door, and on to their receipts. */
 final class Submissions {
   /** Past this, a deployment is still admitted, but its request does not wait for it. */
   private static final int WAITERS_MAX = 50_000;
+
+  /** Waiting for one id, but for its answer. */
+  private static final long WAIT_MICROS = 1;
 
   private static final Problem EXPIRED =
       new Problem(ErrorCode.EXPIRED, "its window has closed, and it was never judged");
@@ -69,7 +75,10 @@ final class Submissions {
 
   private final ValidatorProxy validator;
   private final Executor loop;
-  private int waiters;
+  private final Semaphore roomForSubmitted = new Semaphore(WAITERS_MAX);
+
+  /** Apart, since anyone can wait for ids that never come. */
+  private final Semaphore roomForIds = new Semaphore(WAITERS_MAX);
 
   Submissions(ValidatorProxy validator, Executor loop) {
     this.validator = validator;
@@ -83,64 +92,149 @@ final class Submissions {
       Reports reports,
       Consumer<Progress> report) {
     int[] sizes = deployments.stream().mapToInt(each -> each.length).toArray();
-    Shipment shipment = new Shipment(request, exchange, sizes, reports, exchange.guard(report));
-    exchange.onFinish(shipment::stopWaiting);
+    Shipment shipment =
+        new Shipment(request, exchange, sizes.length, reports, report, roomForSubmitted);
+    boolean isRetry = Replies.isRetry(request);
     // Base64 and its framing take less, so the rest was parsed for nothing.
     int paddingBytes = exchange.body().length - 2 * IntStream.of(sizes).sum() - FRAMING_BYTES_MAX;
     if (paddingBytes > 0) {
       exchange.book(paddingBytes, false);
     }
     exchange.afterScreening(
-        sizes.length, () -> validator.submit(request.source(), deployments, shipment::onAdmission));
+        sizes.length,
+        () -> {
+          List<Arrival> batch = deployments.stream().map(it -> Arrival.of(it, isRetry)).toList();
+          shipment.submit(request.source(), batch, sizes);
+        });
   }
 
-  private record Unsent(Answer answer, Weight weight, Runnable release) {}
+  /** Reports the receipts of some ids as they come, and nothing else. */
+  void await(Request request, Exchange exchange, List<Hash> ids, Consumer<Progress> report) {
+    Shipment shipment =
+        new Shipment(request, exchange, ids.size(), Reports.AS_THEY_COME, report, roomForIds);
+    exchange.afterPaying(WAIT_MICROS * ids.size(), () -> shipment.await(ids));
+  }
 
-  private final class Shipment {
+  /** Its heap is booked only if it has to wait, and then {@code release} gives that back. */
+  private static final class Unsent {
+    final Answer answer;
+    final Weight weight;
+    @Nullable Runnable release;
+
+    Unsent(Answer answer, Weight weight) {
+      this.answer = answer;
+      this.weight = weight;
+    }
+  }
+
+  private final class Shipment implements Waits.Recipient {
     private final Exchange exchange;
-    private final int[] sizes;
     private final long waitMs;
     private final ReceiptForm form;
     private final Reports reports;
     private final Consumer<Progress> report;
+    private final Semaphore room;
     private final List<Hash> ids;
-    private final List<Subscription> subscriptions = new ArrayList<>();
+    private final Waits waits = validator.newWaits(this);
     private final Deque<Unsent> unsent = new ArrayDeque<>();
     private long unsentBytes;
     private int atDoor;
+
+    /** Those whose last answers may yet come, and which so have places in the room. */
     private int awaited;
 
-    /** Whether a report is due, or is being sent. */
+    private boolean isWaiting;
+    private boolean isTurnDue;
+
+    /** Whether a report is being sent, or the last has been. */
     private boolean isReporting;
 
     Shipment(
         Request request,
         Exchange exchange,
-        int[] sizes,
+        int count,
         Reports reports,
-        Consumer<Progress> report) {
+        Consumer<Progress> report,
+        Semaphore room) {
       this.exchange = exchange;
-      this.sizes = sizes;
       this.waitMs = Replies.waitMs(request);
       this.form = Replies.form(request);
       this.reports = reports;
-      this.report = report;
-      this.ids = new ArrayList<>(Collections.nCopies(sizes.length, Hash.ZERO));
-      this.atDoor = sizes.length;
+      this.report = exchange.guard(report);
+      this.room = room;
+      this.ids = new ArrayList<>(Collections.nCopies(count, Hash.ZERO));
+      exchange.onFinish(this::stopWaiting);
     }
 
-    void onAdmission(Admission admission, int index) {
-      if (admission instanceof Admission.NotAdmitted(Unavailable why) && Door.isShut(why)) {
-        exchange.bookShutOut(sizes[index]);
+    void submit(long source, List<Arrival> batch, int[] sizes) {
+      atDoor = sizes.length;
+      validator.submit(
+          source,
+          batch,
+          (admission, index) -> onAdmission(admission, index, sizes[index]),
+          waitMs > 0 && tryToWait() ? Optional.of(form) : Optional.empty(),
+          waits);
+    }
+
+    void await(List<Hash> wanted) {
+      if (!tryToWait()) {
+        exchange.fail(ErrorCode.BUSY, "too many ids are waited for here; try another validator");
+        return;
+      }
+      exchange.forgetBody();
+      exchange.setTimer(waitMs, this::onTimeUp);
+      validator.awaitNew(
+          wanted, form, waits, count -> exchange.charge(count * ReceiptRoutes.LOOKUP_MICROS));
+    }
+
+    @Override
+    public void onReceipt(int index, CertifiedReceipt proof) {
+      Weight weight = Weights.of(proof);
+      if (unsentBytes > 0 && unsentBytes + weight.bytes() > UNSENT_BYTES_MAX) {
+        reject(index, TOO_HEAVY);
       } else {
-        exchange.book(sizes[index], admission instanceof Admission.Admitted it && it.isNew());
+        note(new Answer.Certified(index, proof), weight);
+      }
+      leaveRoom(1);
+      reportSoon();
+    }
+
+    @Override
+    public void onWithdrawn(int index, Unavailable why) {
+      turnAway(index, why);
+      leaveRoom(1);
+      reportSoon();
+    }
+
+    private boolean tryToWait() {
+      isWaiting = room.tryAcquire(ids.size());
+      awaited = isWaiting ? ids.size() : 0;
+      return isWaiting;
+    }
+
+    private void leaveRoom(int count) {
+      awaited -= count;
+      room.release(count);
+    }
+
+    private void onAdmission(Admission admission, int index, int bytes) {
+      if (admission instanceof Admission.NotAdmitted(Unavailable why) && Door.isShut(why)) {
+        exchange.bookShutOut(bytes);
+      } else {
+        exchange.book(bytes, admission instanceof Admission.Admitted it && it.isNew());
       }
       switch (admission) {
-        case Admission.Admitted admitted -> onAdmitted(index, admitted.id());
+        case Admission.Admitted admitted -> {
+          ids.set(index, admitted.id());
+          note(new Answer.Pending(index), Weight.NONE);
+        }
         case Admission.Rejected(Invalid invalid) -> reject(index, Problem.of(invalid));
         case Admission.NotAdmitted(Unavailable why) -> turnAway(index, why);
         case Admission.Expired _ -> reject(index, EXPIRED);
         case Admission.Unknown _ -> reject(index, FORGOTTEN);
+      }
+      if (isWaiting && !(admission instanceof Admission.Admitted)) {
+        leaveRoom(1);
       }
       if (--atDoor == 0) {
         exchange.forgetBody();
@@ -151,11 +245,12 @@ final class Submissions {
       }
     }
 
-    void stopWaiting() {
-      subscriptions.forEach(Subscription::cancel);
-      waiters -= awaited;
-      subscriptions.clear();
-      awaited = 0;
+    private void stopWaiting() {
+      if (awaited > 0) {
+        waits.cancel();
+        leaveRoom(awaited);
+      }
+      isWaiting = false;
     }
 
     private void onTimeUp() {
@@ -163,55 +258,36 @@ final class Submissions {
       reportSoon();
     }
 
-    private void onAdmitted(int index, Hash id) {
-      ids.set(index, id);
-      note(new Answer.Pending(index), Weight.NONE, () -> {});
-      if (waitMs > 0 && waiters < WAITERS_MAX && !exchange.isFinished()) {
-        waiters++;
-        awaited++;
-        subscriptions.add(
-            validator.await(
-                id,
-                form,
-                proof -> onAwaited(() -> onCertified(index, proof)),
-                why -> onAwaited(() -> turnAway(index, why))));
-      }
-    }
-
-    private void onAwaited(Runnable noteAnswer) {
-      waiters--;
-      awaited--;
-      noteAnswer.run();
-      reportSoon();
-    }
-
-    private void onCertified(int index, CertifiedReceipt proof) {
-      Weight weight = Weights.of(proof);
-      if (unsentBytes > 0 && unsentBytes + weight.bytes() > UNSENT_BYTES_MAX) {
-        reject(index, TOO_HEAVY);
-      } else {
-        note(new Answer.Certified(index, proof), weight, exchange.hold(weight));
-      }
-    }
-
     private void turnAway(int index, Unavailable why) {
       reject(index, Replies.problemOf(why, ErrorCode.NOT_ADMITTED));
     }
 
     private void reject(int index, Problem problem) {
-      note(new Answer.Rejected(index, problem), Weight.NONE, () -> {});
+      note(new Answer.Rejected(index, problem), Weight.NONE);
     }
 
-    private void note(Answer answer, Weight weight, Runnable release) {
-      unsent.add(new Unsent(answer, weight, release));
+    private void note(Answer answer, Weight weight) {
+      unsent.add(new Unsent(answer, weight));
       unsentBytes += weight.bytes();
     }
 
     /** A cut's receipts come in one task, so a report that follows it carries them all. */
     private void reportSoon() {
+      if (!isTurnDue) {
+        isTurnDue = true;
+        loop.execute(this::reportOrHold);
+      }
+    }
+
+    private void reportOrHold() {
+      isTurnDue = false;
       if (atDoor == 0 && !isReporting) {
-        isReporting = true;
-        loop.execute(this::reportIfDue);
+        reportIfDue();
+      }
+      for (Unsent each : List.copyOf(unsent)) {
+        if (each.release == null && each.answer instanceof Answer.Certified) {
+          each.release = exchange.hold(each.weight);
+        }
       }
     }
 
@@ -221,8 +297,8 @@ final class Submissions {
         List<Unsent> taken = reports == Reports.AS_THEY_COME ? takeFrame() : takeLastOfEach();
         report.accept(
             new Progress(
-                taken.stream().map(Unsent::answer).toList(),
-                Weight.sum(taken.stream().map(Unsent::weight).toList()),
+                taken.stream().map(it -> it.answer).toList(),
+                Weight.sum(taken.stream().map(it -> it.weight).toList()),
                 ids,
                 awaited == 0 && unsent.isEmpty(),
                 this::reportIfDue));
@@ -242,7 +318,7 @@ final class Submissions {
       Map<Integer, Unsent> last = new TreeMap<>();
       while (!unsent.isEmpty()) {
         Unsent next = take();
-        last.put(next.answer().index(), next);
+        last.put(next.answer.index(), next);
       }
       return List.copyOf(last.values());
     }
@@ -250,8 +326,10 @@ final class Submissions {
     /** Its report's draft books it from here on. */
     private Unsent take() {
       Unsent next = unsent.remove();
-      unsentBytes -= next.weight().bytes();
-      next.release().run();
+      unsentBytes -= next.weight.bytes();
+      if (next.release != null) {
+        next.release.run();
+      }
       return next;
     }
   }

@@ -4,11 +4,10 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -16,11 +15,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import tollgate.api.http.Exchange;
 import tollgate.codec.Hash;
 import tollgate.crypto.Committee;
-import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
@@ -32,12 +31,13 @@ import tollgate.validator.answer.Asker;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
+import tollgate.validator.door.Arrival;
 import tollgate.validator.metrics.Metrics;
 
 /**
  * The validator as the API's thread sees it. Questions cross to the validator's loop, and answers
  * cross back in order, those of one turn together. Its status is a copy, so reading that waits for
- * nothing, and the copy is never older than an answer.
+ * nothing, and the copy is never older than a cut or the answer to a question.
  */
 final class ValidatorProxy {
   private static final long REFRESH_MS = 100;
@@ -52,7 +52,8 @@ final class ValidatorProxy {
 
   private static final int UNSHOWN_CUTS_MAX = 256;
 
-  private record Copy(ValidatorStatus status, long takenNanos) {}
+  private record Copy(
+      ValidatorStatus status, Optional<Unavailable> whyNoRetries, long takenNanos) {}
 
   private final Validator validator;
   private final EventLoop validatorLoop;
@@ -63,12 +64,12 @@ final class ValidatorProxy {
   private final Semaphore unshownCuts = new Semaphore(UNSHOWN_CUTS_MAX);
   private volatile Copy copy;
 
-  // Only the API's loop uses these. An exchange asks one question at a time.
+  // Only the API's loop uses this. An exchange asks one question at a time.
   private final Map<Exchange, Runnable> questions = new HashMap<>();
-  private final Map<Hash, Set<Wait>> waits = new HashMap<>();
 
   // Only the validator's loop uses these.
   private List<Runnable> outbox = new ArrayList<>();
+  private boolean isRefreshDue;
   private Subscription cuts = () -> {};
 
   /** Call this on the validator's loop. */
@@ -77,7 +78,7 @@ final class ValidatorProxy {
     this.validatorLoop = validatorLoop;
     this.apiLoop = apiLoop;
     this.crossing = new Crossing(validatorLoop);
-    this.copy = new Copy(validator.status(), nowNanos());
+    this.copy = new Copy(validator.status(), validator.whyNoRetries(), nowNanos());
     this.refresher =
         validatorLoop.scheduleWithFixedDelay(
             this::refresh, REFRESH_MS, REFRESH_MS, TimeUnit.MILLISECONDS);
@@ -126,40 +127,69 @@ final class ValidatorProxy {
         answer);
   }
 
-  /** See {@link Validator#submit}. Each answer comes with its deployment's position. */
-  void submit(long source, List<byte[]> deployments, ObjIntConsumer<Admission> answer) {
-    long bytes = deployments.stream().mapToLong(each -> each.length + SUBMISSION_BYTES).sum();
+  /** See {@link Validator#whyNoRetries}. It is as old as the status. */
+  Optional<Unavailable> whyNoRetries() {
+    return copy.whyNoRetries();
+  }
+
+  /** For one request, to be given to one of the three methods below. */
+  Waits newWaits(Waits.Recipient recipient) {
+    return new Waits(crossing::add, this::post, recipient);
+  }
+
+  /**
+   * See {@link Validator#submit}. Given a form, it waits for the receipts of those that are
+   * admitted. Each answer comes with its deployment's position, and before its receipt.
+   */
+  void submit(
+      long source,
+      List<Arrival> batch,
+      ObjIntConsumer<Admission> answer,
+      Optional<ReceiptForm> form,
+      Waits waits) {
+    long bytes = batch.stream().mapToLong(each -> each.bytes().length() + SUBMISSION_BYTES).sum();
     if (crossingBytes.get() > CROSSING_BYTES_MAX) {
-      for (int i = 0; i < deployments.size(); i++) {
+      for (int i = 0; i < batch.size(); i++) {
         answer.accept(new Admission.NotAdmitted(Unavailable.BUSY), i);
       }
       return;
     }
+    ObjIntConsumer<Admission> onAdmission =
+        (admission, index) -> {
+          post(() -> answer.accept(admission, index));
+          if (form.isPresent() && admission instanceof Admission.Admitted(Hash id, _)) {
+            waits.add(index, true, waiter -> validator.receipts().await(id, form.get(), waiter));
+          }
+        };
     crossingBytes.addAndGet(bytes);
     crossing.add(
         () -> {
           crossingBytes.addAndGet(-bytes);
-          for (int i = 0; i < deployments.size(); i++) {
-            int index = i;
-            submitNow(source, deployments.get(i), admission -> answer.accept(admission, index));
-          }
+          validator.submit(source, batch, onAdmission);
         });
   }
 
+  /** See {@link Receipts#await}. */
+  void await(Hash id, Waits waits) {
+    crossing.add(() -> waits.add(0, true, waiter -> validator.receipts().await(id, waiter)));
+  }
+
   /**
-   * See {@link Receipts#await}. {@code withdrawn} hears instead if this validator had admitted the
-   * deployment, and drops it.
+   * See {@link Receipts#awaitNew}. {@code onSearches} hears how many had to be looked up, if any.
    */
-  Subscription await(
-      Hash id,
-      ReceiptForm form,
-      Consumer<CertifiedReceipt> waiter,
-      Consumer<Unavailable> withdrawn) {
-    Wait wait = new Wait(id, waiter, withdrawn);
-    waits.computeIfAbsent(id, _ -> LinkedHashSet.newLinkedHashSet(1)).add(wait);
+  void awaitNew(List<Hash> ids, ReceiptForm form, Waits waits, IntConsumer onSearches) {
     crossing.add(
-        () -> wait.subscription = validator.receipts().await(id, form, onApiLoop(wait::deliver)));
-    return wait;
+        () -> {
+          Receipts receipts = validator.receipts();
+          int past = (int) ids.stream().filter(receipts::isRecent).count();
+          if (past > 0) {
+            post(() -> onSearches.accept(past));
+          }
+          for (int i = 0; i < ids.size(); i++) {
+            Hash id = ids.get(i);
+            waits.add(i, false, waiter -> receipts.awaitNew(id, form, waiter));
+          }
+        });
   }
 
   /**
@@ -191,97 +221,37 @@ final class ValidatorProxy {
     validatorLoop.execute(() -> cuts.cancel());
   }
 
-  /** What the door keeps for a withdrawal holds nothing of the request. */
-  private void submitNow(long source, byte[] deployment, Consumer<Admission> answer) {
-    Hash[] id = {Hash.ZERO};
-    Consumer<Admission> noting =
-        admission -> {
-          if (admission instanceof Admission.Admitted admitted) {
-            id[0] = admitted.id();
-          }
-          answer.accept(admission);
-        };
-    validator.submit(
-        source, deployment, onApiLoop(noting), onApiLoop(why -> onWithdrawn(id[0], why)));
-  }
-
-  private void onWithdrawn(Hash id, Unavailable why) {
-    for (Wait wait : List.copyOf(waits.getOrDefault(id, Set.of()))) {
-      wait.withdraw(why);
-    }
-  }
-
   private <T> Consumer<T> onApiLoop(Consumer<T> callback) {
     return value -> {
-      if (outbox.isEmpty()) {
-        validatorLoop.execute(this::flush);
-      }
-      outbox.add(() -> callback.accept(value));
+      isRefreshDue = true;
+      post(() -> callback.accept(value));
     };
+  }
+
+  private void post(Runnable answer) {
+    if (outbox.isEmpty()) {
+      validatorLoop.execute(this::flush);
+    }
+    outbox.add(answer);
   }
 
   private void flush() {
     List<Runnable> answers = outbox;
     outbox = new ArrayList<>();
-    refresh();
+    if (isRefreshDue) {
+      refresh();
+    }
     if (!refresher.isCancelled()) {
       apiLoop.execute(() -> answers.forEach(Runnable::run));
     }
   }
 
   private void refresh() {
-    copy = new Copy(validator.status(), nowNanos());
+    isRefreshDue = false;
+    copy = new Copy(validator.status(), validator.whyNoRetries(), nowNanos());
   }
 
   private long nowNanos() {
     return validatorLoop.ticker().nanoTime();
-  }
-
-  /** A wait for a receipt, which may already be crossing when it is cancelled. */
-  private final class Wait implements Subscription {
-    private final Hash id;
-    private final Consumer<CertifiedReceipt> waiter;
-    private final Consumer<Unavailable> withdrawn;
-
-    /** Only the validator's loop uses it. */
-    private Subscription subscription = () -> {};
-
-    Wait(Hash id, Consumer<CertifiedReceipt> waiter, Consumer<Unavailable> withdrawn) {
-      this.id = id;
-      this.waiter = waiter;
-      this.withdrawn = withdrawn;
-    }
-
-    void deliver(CertifiedReceipt proof) {
-      if (end()) {
-        waiter.accept(proof);
-      }
-    }
-
-    void withdraw(Unavailable why) {
-      if (end()) {
-        crossing.add(() -> subscription.cancel());
-        withdrawn.accept(why);
-      }
-    }
-
-    @Override
-    public void cancel() {
-      if (end()) {
-        crossing.add(() -> subscription.cancel());
-      }
-    }
-
-    /** Returns false if it had ended before. */
-    private boolean end() {
-      Set<Wait> peers = waits.get(id);
-      if (peers == null || !peers.remove(this)) {
-        return false;
-      }
-      if (peers.isEmpty()) {
-        waits.remove(id);
-      }
-      return true;
-    }
   }
 }

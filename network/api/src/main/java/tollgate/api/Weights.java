@@ -5,6 +5,7 @@ import tollgate.api.http.Weight;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Finality;
 import tollgate.protocol.Receipt;
 
 /** Estimates, from above, the heap that the ledger's types take, and that writing them takes. */
@@ -26,12 +27,16 @@ final class Weights {
 
   static Weight of(CertifiedReceipt proof) {
     long pathBytes = (long) STEP_BYTES * proof.path().steps().size();
-    Weight finality =
-        proof.finality() == null
-            ? Weight.NONE
-            : Weight.of(proof.finality(), proof.finality().cut().length(), 0);
-    return Weight.sum(
-        List.of(of(proof.receipt()), of(proof.certified()), Weight.of(pathBytes, 0), finality));
+    Weight receipt = of(proof.receipt());
+    Weight certified = of(proof.certified());
+    Finality finality = proof.finality();
+    long ownBytes = pathBytes + (finality == null ? 0 : finality.cut().length());
+    return new Weight(
+        List.of(
+            receipt.parts().getFirst(),
+            certified.parts().getFirst(),
+            new Weight.Part(proof, ownBytes)),
+        Math.max(receipt.scratchBytes(), certified.scratchBytes()));
   }
 
   static Weight of(List<CertifiedReceipt> proofs) {

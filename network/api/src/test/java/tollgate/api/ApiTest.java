@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,6 +42,7 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
+import tollgate.schema.Answer;
 import tollgate.schema.Batch;
 import tollgate.schema.Cuts;
 import tollgate.schema.HandoverList;
@@ -206,6 +208,28 @@ class ApiTest {
     Object json = Map.of("deployments", batch.stream().map(Shapes::base64).toList());
     assertThat(api.post(SUBMIT_MANY, json).json().get("answers").toString())
         .containsSubsequence("executed", "malformed", "executed");
+  }
+
+  @Test
+  void receiptsAreWaitedForByIdWhetherJustPastOrToCome() throws Exception {
+    Deployment past = call(3, PRINT, "past");
+    Deployment later = call(3, PRINT, "later");
+    api.post(SUBMIT, body(past));
+    byte[] ids = Batch.encodeIds(List.of(later.id(), past.id(), later.id()));
+    var waiting = new FutureTask<>(() -> api.postBinary("/v1/receipts?waitMs=60000", ids));
+    Thread.startVirtualThread(waiting);
+    api.postBinary(SUBMIT_MANY + "&retry=true", Batch.encodeRequest(List.of(later.toBytes())));
+
+    assertThat(answersIn(waiting.get()))
+        .map(Answer.Certified.class::cast)
+        .allMatch(answer -> answer.receipt().isValid(committee))
+        .map(answer -> answer.index() + " " + answer.receipt().receipt().id())
+        .containsExactlyInAnyOrder("0 " + later.id(), "1 " + past.id(), "2 " + later.id());
+    byte[] never = Batch.encodeIds(List.of(Hash.ZERO));
+    assertThat(answersIn(api.postBinary("/v1/receipts?waitMs=10", never))).isEmpty();
+    for (byte[] bad : List.of(Batch.encodeIds(List.of()), new byte[] {1, 1, 7})) {
+      assertThat(api.postBinary("/v1/receipts", bad).error()).isEqualTo("400 bad-request");
+    }
   }
 
   @Test

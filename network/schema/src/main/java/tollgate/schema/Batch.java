@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
@@ -44,6 +45,25 @@ public final class Batch {
           in.version(VERSION, "the batch");
           return in.list(DEPLOYMENTS_MAX, next -> next.bytes(body.length));
         });
+  }
+
+  /** A request that waits for receipts by id. Its response is a batch's, with receipts alone. */
+  public static byte[] encodeIds(List<Hash> ids) {
+    return Encoder.bytesOf(out -> out.u8(VERSION).list(ids, (id, next) -> next.hash(id)));
+  }
+
+  public static List<Hash> decodeIds(byte[] body) {
+    List<Hash> ids =
+        Decoder.whole(
+            body,
+            in -> {
+              in.version(VERSION, "the list of ids");
+              return in.list(DEPLOYMENTS_MAX, Decoder::hash);
+            });
+    if (ids.isEmpty()) {
+      throw new MalformedException("a list of ids has 1 to " + DEPLOYMENTS_MAX);
+    }
+    return ids;
   }
 
   /** A frame, with its length. */

@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tollgate.codec.Hash;
+import tollgate.codec.RecentRows;
 import tollgate.host.Loop;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -19,6 +20,7 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Subscription;
+import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executed;
@@ -37,7 +39,16 @@ public final class Receipts {
   private static final int SEARCHES_MAX = 64;
   private static final long SEARCH_AGAIN_MICROS = 100_000;
 
+  /** Four seconds at 8,000 a second. */
+  private static final int RECENT_IDS_MIN = 32_768;
+
   private record Held(long height, Runnable read) {}
+
+  /** One who waits for a final receipt, and also hears if none will come by this door. */
+  public interface Waiter extends Consumer<CertifiedReceipt> {
+    /** This validator had admitted it, and has dropped it. The wait goes on unless cancelled. */
+    void onWithdrawn(Unavailable why);
+  }
 
   private final Loop loop;
   private final History history;
@@ -48,6 +59,7 @@ public final class Receipts {
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> shortWaiters = new HashMap<>();
   private final SequencedSet<Held> held = new LinkedHashSet<>();
   private final SequencedSet<Hash> unsearched = new LinkedHashSet<>();
+  private final RecentRows recent = new RecentRows(RECENT_IDS_MIN, 0);
   private int searches;
 
   Receipts(
@@ -70,9 +82,27 @@ public final class Receipts {
 
   /** The same, for a caller who may take the short form. */
   public Subscription await(Hash id, ReceiptForm form, Consumer<CertifiedReceipt> waiter) {
+    return await(id, form, waiter, /* mayBePast= */ !isInMempool.test(id));
+  }
+
+  /**
+   * The same for a receipt that is to come, or is of the last second or so. It does not look for an
+   * older one, and so costs next to nothing.
+   */
+  public Subscription awaitNew(Hash id, ReceiptForm form, Consumer<CertifiedReceipt> waiter) {
+    return await(id, form, waiter, /* mayBePast= */ isRecent(id));
+  }
+
+  /** Whether it has lately had a receipt. */
+  public boolean isRecent(Hash id) {
+    return recent.find(id) != RecentRows.ABSENT;
+  }
+
+  private Subscription await(
+      Hash id, ReceiptForm form, Consumer<CertifiedReceipt> waiter, boolean mayBePast) {
     var waiters = form == ReceiptForm.SHORT ? shortWaiters : fullWaiters;
     waiters.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(waiter);
-    if (!isInMempool.test(id)) {
+    if (mayBePast) {
       searchHistoryFor(id);
     }
     return () -> {
@@ -121,9 +151,38 @@ public final class Receipts {
                 : admission);
   }
 
+  /** Tells of an id's withdrawal, unless its receipt comes first. */
+  void watch(Hash id, Consumer<Unavailable> withdrawn) {
+    Subscription[] wait = {() -> {}};
+    wait[0] =
+        await(
+            id,
+            new Waiter() {
+              @Override
+              public void accept(CertifiedReceipt proof) {}
+
+              @Override
+              public void onWithdrawn(Unavailable why) {
+                wait[0].cancel();
+                withdrawn.accept(why);
+              }
+            });
+  }
+
+  void onWithdrawn(Hash id, Unavailable why) {
+    List<Consumer<CertifiedReceipt>> all = new ArrayList<>(fullWaiters.getOrDefault(id, List.of()));
+    all.addAll(shortWaiters.getOrDefault(id, List.of()));
+    for (Consumer<CertifiedReceipt> each : all) {
+      if (each instanceof Waiter waiter) {
+        waiter.onWithdrawn(why);
+      }
+    }
+  }
+
   void onCertified(CertifiedCut cut) {
     List<Receipt> receipts = cut.record().receipts();
-    for (int i = 0; i < receipts.size() && (hasShortWaiters() || !fullWaiters.isEmpty()); i++) {
+    for (int i = 0; i < receipts.size(); i++) {
+      recent.open(receipts.get(i).id());
       if (isAwaited(receipts.get(i).id())) {
         deliverIfFinal(cut.receipt(i));
       }

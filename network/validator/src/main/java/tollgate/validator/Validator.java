@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -37,6 +38,7 @@ import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Subscription;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
+import tollgate.validator.door.Arrival;
 import tollgate.validator.door.Door;
 import tollgate.validator.door.Lane;
 import tollgate.validator.epoch.Succession;
@@ -339,20 +341,37 @@ public final class Validator implements Network.Receiver {
 
   /** {@code source} names the sender, among whom the door's queues are fair. */
   public void submit(long source, byte[] deployment, Consumer<Admission> answer) {
-    submit(source, deployment, answer, _ -> {});
+    submit(source, List.of(Arrival.of(deployment, false)), (it, _) -> answer.accept(it));
   }
 
-  /**
-   * {@code withdrawn} hears if a dear deployment is admitted, and its room goes before it enters.
-   */
+  /** {@code withdrawn} hears if it is admitted and then dropped. */
   public void submit(
       long source, byte[] deployment, Consumer<Admission> answer, Consumer<Unavailable> withdrawn) {
-    door.submit(
+    submit(
         source,
         deployment,
-        readiness.whyDoorIsClosed(),
-        role.before(receipts.unlessFilling(answer), deployment),
-        withdrawn);
+        answer.andThen(
+            admission -> {
+              if (admission instanceof Admission.Admitted(Hash id, _)) {
+                receipts.watch(id, withdrawn);
+              }
+            }));
+  }
+
+  /** The same for several. Each answer comes with its deployment's position. */
+  public void submit(long source, List<Arrival> batch, ObjIntConsumer<Admission> answer) {
+    Optional<Unavailable> closed = readiness.whyDoorIsClosed();
+    for (int i = 0; i < batch.size(); i++) {
+      int index = i;
+      Arrival arrival = batch.get(i);
+      Consumer<Admission> own = receipts.unlessFilling(it -> answer.accept(it, index));
+      door.submit(source, arrival, closed, role.before(own, arrival.bytes().array()));
+    }
+  }
+
+  /** See {@link Door#whyNoRetries}. */
+  public Optional<Unavailable> whyNoRetries() {
+    return door.whyNoRetries();
   }
 
   /** Any thread may ask. */
@@ -458,9 +477,7 @@ public final class Validator implements Network.Receiver {
     keeper.snapshots.tick();
     // Old receipts can wait while the core is needed to reach the present.
     keeper.history.tick(/* mayScrub= */ freshness.isNearPresent());
-    keeper.backfill.tick(
-        /* mayAsk= */ freshness.isNearPresent(),
-        /* mayHurry= */ executor.waitedMicros() < TICK_MICROS);
+    keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent(), /* mayHurry= */ lane.isEasy());
     if (ordering().isStarted() && keeper.snapshots.prunableHeight() > prunedHeight) {
       prunedHeight = keeper.snapshots.prunableHeight();
       ordering().pruneBelow(prunedHeight);
@@ -720,6 +737,11 @@ public final class Validator implements Network.Receiver {
     @Override
     public void onJudgedEarlier(Hash id) {
       receipts.searchHistoryFor(id);
+    }
+
+    @Override
+    public void onWithdrawn(Hash id, Unavailable why) {
+      receipts.onWithdrawn(id, why);
     }
   }
 }

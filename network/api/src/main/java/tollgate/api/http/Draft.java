@@ -18,6 +18,16 @@ public record Draft(String mediaType, Weight weight, long micros, Writer writer)
     void writeTo(OutputStream out) throws IOException;
   }
 
+  /** A writer that makes all its bytes at once, in an array that is then sent with no copy. */
+  public interface Whole extends Writer {
+    byte[] bytes();
+
+    @Override
+    default void writeTo(OutputStream out) throws IOException {
+      out.write(bytes());
+    }
+  }
+
   boolean isBrief() {
     return micros <= BRIEF_MICROS_MAX;
   }

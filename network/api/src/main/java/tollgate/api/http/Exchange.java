@@ -47,6 +47,9 @@ public final class Exchange {
 
   private static final long SCREENED_BYTES_PER_MICRO = 200;
 
+  /** Payments and bids are smaller, and so are short payouts. */
+  private static final int SMALL_BYTES_MAX = 3 << 10;
+
   private static final Problem NO_ROOM =
       new Problem(ErrorCode.BUSY, "this validator has no room for this request now; try another");
 
@@ -118,15 +121,17 @@ public final class Exchange {
   }
 
   /**
-   * Books a submission that came while the door was shut to all. A small request has only asked
-   * whether it is open, so it is paid for as a read, of which a flood could have as many anyway. A
-   * large one stays waste, since only that budget keeps bodies from being read.
+   * Books a submission that came while the door was shut to all. A small one has only asked whether
+   * it is open, so it is paid for as a read, of which a flood could have as many anyway. A large
+   * one stays waste, since only that budget keeps bodies from being read.
    */
   public void bookShutOut(int bytes) {
-    if (finished || bodyBytes > ConnectionScore.TRUSTED_BYTES) {
+    if (finished || (bytes > SMALL_BYTES_MAX && bodyBytes > ConnectionScore.TRUSTED_BYTES)) {
       book(bytes, false);
     } else {
-      shutOutMicros += ConnectionScore.costMicros(bytes);
+      long requestMicros = ConnectionScore.costMicros(0);
+      long ownMicros = 1 + ConnectionScore.costMicros(bytes) - requestMicros;
+      shutOutMicros = Math.max(shutOutMicros, requestMicros - 1) + ownMicros;
     }
   }
 

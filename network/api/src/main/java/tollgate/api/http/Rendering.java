@@ -105,16 +105,21 @@ final class Rendering implements Workshop.Job {
 
   private void makeAtOnce() {
     long begunMicros = crowd().nowMicros();
+    byte[] bytes = draft.writer() instanceof Draft.Whole whole ? whole.bytes() : gather();
+    stop();
+    onLastPiece.accept(bytes);
+    long tookMicros = crowd().nowMicros() - begunMicros;
+    budget.take(Math.clamp(tookMicros - draft.micros(), 0, OVERRUN_MAX * draft.micros()));
+  }
+
+  private byte[] gather() {
     ByteArrayOutputStream out = new ByteArrayOutputStream(1024);
     try {
       draft.writer().writeTo(out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    stop();
-    onLastPiece.accept(out.toByteArray());
-    long tookMicros = crowd().nowMicros() - begunMicros;
-    budget.take(Math.clamp(tookMicros - draft.micros(), 0, OVERRUN_MAX * draft.micros()));
+    return out.toByteArray();
   }
 
   private void payForNextPiece() {

@@ -1,6 +1,5 @@
 package tollgate.validator.door;
 
-import java.util.Arrays;
 import tollgate.host.Loop;
 import tollgate.validator.pace.DecayingSum;
 
@@ -15,24 +14,25 @@ final class Backlog {
   /** Clients send a copy to a second validator after about this long. */
   static final long WAIT_MICROS = 1_200_000;
 
-  /** So that a burst can begin, there is room for about 2,400 deployments, unless that is slow. */
-  static final long COST_MIN = 400_000;
+  static final long COST_MIN = Load.COST_MIN;
 
   /** Of an even part. */
   private static final double OWN_PART = 0.125;
 
+  final Load load;
   private final Loop loop;
   private final int lanes;
   private final long[] inAllLanes = new long[Shares.RANKS];
   private final long[] inOurLane = new long[Shares.RANKS];
-  private final DecayingSum lastWait = new DecayingSum(WAIT_MICROS);
   private final DecayingSum ourLastWait = new DecayingSum(WAIT_MICROS);
   private final RankedSum ourLastJourney = new RankedSum(Pauses.JOURNEY_MICROS);
-  private final DecayingSum slow = new DecayingSum(10 * WAIT_MICROS);
+  private final DecayingSum ourRetries = new DecayingSum(WAIT_MICROS);
+  private long rationedUntilMicros = Long.MIN_VALUE;
 
   Backlog(Loop loop, int lanes) {
     this.loop = loop;
     this.lanes = lanes;
+    this.load = new Load(loop, WAIT_MICROS);
   }
 
   /**
@@ -42,12 +42,33 @@ final class Backlog {
    *     counted, so that much of the wait is gone already
    */
   boolean hasRoomFor(int rank, long lateMicros) {
-    double least = COST_MIN * COST_MIN / (COST_MIN + 4 * slow.get(loop.nowMicros()));
-    double room = Math.max(least, lastWait.get(loop.nowMicros()));
+    double room = load.room();
     long heard = upTo(rank, inAllLanes);
     double underWay = heard + (heard < room / 2 ? 0 : unheardUpTo(rank));
     return underWay < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
         || upTo(rank, inOurLane) < room * OWN_PART / lanes;
+  }
+
+  /**
+   * Once a queue has formed, retries enter only while those within their share leave none, until
+   * that has been so for a while. So they cannot keep an overload alive. They have a part of their
+   * own, so they never starve.
+   */
+  boolean hasRoomForRetries() {
+    long now = loop.nowMicros();
+    int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
+    long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
+    long unqueuedMicros = unheardMicros + load.usualWaitMicros();
+    boolean isFull = upTo(rank, inAllLanes) + unheardUpTo(rank) > load.doneIn(unqueuedMicros);
+    if (isFull && (load.isQueuing() || now < rationedUntilMicros)) {
+      rationedUntilMicros = now + WAIT_MICROS;
+      return ourRetries.get(now) < load.room() * OWN_PART / lanes;
+    }
+    return true;
+  }
+
+  void onRetry(long cost) {
+    ourRetries.add(cost, loop.nowMicros());
   }
 
   void add(int rank, long cost, boolean isOurs) {
@@ -59,8 +80,7 @@ final class Backlog {
   }
 
   void onCertified(long cost, boolean isOurs, long waitedMicros) {
-    slow.add(waitedMicros > 2 * WAIT_MICROS ? cost : 0, loop.nowMicros());
-    lastWait.add(cost, loop.nowMicros());
+    load.onCertified(cost, waitedMicros);
     ourLastWait.add(isOurs ? cost : 0, loop.nowMicros());
   }
 
@@ -71,10 +91,14 @@ final class Backlog {
   private double unheardUpTo(int rank) {
     long now = loop.nowMicros();
     double ours = ourLastJourney.upTo(rank, now);
-    return ours * (Math.clamp(lastWait.get(now) / (1 + ourLastWait.get(now)), 1, lanes) - 1);
+    return ours * (Math.clamp(load.doneIn(WAIT_MICROS) / (1 + ourLastWait.get(now)), 1, lanes) - 1);
   }
 
   private static long upTo(int rank, long[] costs) {
-    return Arrays.stream(costs, 0, rank + 1).sum();
+    long sum = 0;
+    for (int better = 0; better <= rank; better++) {
+      sum += costs[better];
+    }
+    return sum;
   }
 }

@@ -2,15 +2,16 @@ package tollgate.validator.door;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Amount;
-import tollgate.protocol.Authorized;
+import tollgate.protocol.Deployment;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 import tollgate.state.Dropped;
@@ -53,48 +54,52 @@ final class Bookkeeper {
   void onExecuted(Executed cut) {
     Shares shares = gate.shares;
     shares.setAverageBalance((double) cut.checkpoint().supply().genesis() / genesisPurses);
-    Map<Hash, Receipt> ran = new HashMap<>();
+    gate.onRun(cut.height(), cut.times().finalMicros());
+    Map<Hash, Receipt> ran = HashMap.newHashMap(cut.applied().receipts().size());
     Set<Hash> overdrawn = new HashSet<>();
     for (Receipt receipt : cut.applied().receipts()) {
       if (receipt.refusal() == null) {
         ran.putIfAbsent(receipt.id(), receipt);
-        Optional.ofNullable(notRun.remove(receipt.id())).ifPresent(shares::onRun);
       } else if (receipt.refusal() instanceof Refusal.ShortOfFunds) {
         overdrawn.add(receipt.id());
       }
-      receipt.movements().credits().forEach(sum -> shares.onReceived(sum.purse(), sum.tokens()));
+      for (Amount credit : receipt.movements().credits()) {
+        shares.onReceived(credit.purse(), credit.tokens());
+      }
     }
     Map<Hash, Integer> unjudged = unjudgedIn(cut);
-    long finalMicros = cut.times().finalMicros();
-    Map<Hash, Claim> claims = new HashMap<>();
+    Set<Hash> loaded = new LinkedHashSet<>();
     for (CheckedBlock block : cut.blocks()) {
       for (Entry entry : block.entries()) {
-        Claim claim =
-            claims.computeIfAbsent(
-                entry.id(),
-                id ->
-                    gate.onExecuted(id, cut.height(), finalMicros).orElseGet(() -> claimOf(entry)));
-        if (unjudged.merge(entry.id(), -1, Integer::sum) < 0) {
-          Receipt run = ran.get(entry.id());
-          shares.onJudged(claim, run != null);
-          if (run != null) {
-            gate.onWoke(claim, Cost.ofWaking(run));
-          } else {
-            notRun.put(entry.id(), claim.payer());
-          }
-          if (overdrawn.contains(entry.id()) && !shares.hasRunLately(claim.payer())) {
-            gate.overdrafts.onRefused();
+        Hash id = entry.id();
+        Optional<Claim> flown = gate.onExecuted(id, cut.height(), cut.times().finalMicros());
+        if (!unjudged.containsKey(id) || unjudged.merge(id, -1, Integer::sum) < 0) {
+          Claim claim = flown.isPresent() ? flown.get() : claimOf(entry);
+          Receipt run = ran.remove(id);
+          onJudged(claim, run, overdrawn.contains(id));
+          if (run == null || claim.isDear()) {
+            loaded.add(claim.payer());
           }
         }
       }
     }
-    weigh(
-        claims.values().stream()
-            .filter(claim -> unjudged.getOrDefault(claim.id(), 0) < 0)
-            .filter(claim -> claim.isDear() || !ran.containsKey(claim.id()))
-            .map(Claim::payer)
-            .distinct()
-            .toList());
+    // What is left ran later than its own cut.
+    for (Hash id : ran.keySet()) {
+      Optional.ofNullable(notRun.remove(id)).ifPresent(shares::onRun);
+    }
+    weigh(List.copyOf(loaded));
+  }
+
+  private void onJudged(Claim claim, @Nullable Receipt run, boolean isOverdrawn) {
+    gate.shares.onJudged(claim, run != null);
+    if (run != null) {
+      gate.onWoke(claim, Cost.ofWaking(run));
+      return;
+    }
+    notRun.put(claim.id(), claim.payer());
+    if (isOverdrawn && !gate.shares.hasRunLately(claim.payer())) {
+      gate.overdrafts.onRefused();
+    }
   }
 
   /** All doors must rank a payer with a load alike, or none would count it against spare room. */
@@ -128,16 +133,11 @@ final class Bookkeeper {
 
   /** Any lane can attach a program that the ledger has, so its payer is not charged for that. */
   private Claim claimOf(Entry entry) {
-    Authorized call = entry.authorized();
-    Optional<VerifiedProgram> known =
-        executor.ledger().flatMap(ledger -> ledger.program(call.deployment().programHash()));
-    long bound =
-        known
-            .or(() -> Optional.ofNullable(entry.attached()))
-            .map(program -> Cost.boundOf(call, program))
-            .orElse(0L);
-    boolean isNew = known.isEmpty() && entry.attached() != null;
-    return new Claim(
-        entry.id(), call.payer(), Cost.of(call.deployment(), entry.bytes(), bound, isNew));
+    Deployment deployment = entry.authorized().deployment();
+    boolean isNew =
+        entry.attached() != null
+            && executor.ledger().flatMap(it -> it.program(deployment.programHash())).isEmpty();
+    long cost = Cost.of(deployment, entry.bytes(), entry.bound(), isNew);
+    return new Claim(entry.id(), entry.authorized().payer(), cost);
   }
 }

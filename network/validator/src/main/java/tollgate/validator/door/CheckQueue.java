@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import tollgate.crypto.Signatures;
 import tollgate.host.Loop;
 import tollgate.validator.pace.FairQueue;
 import tollgate.validator.pace.TokenBucket;
@@ -25,12 +26,21 @@ final class CheckQueue {
     void check(List<Submission> batch, LongConsumer done);
   }
 
+  /**
+   * A batch passes through three threads, and its signatures share vectors. So a few submissions
+   * wait until this long after the batch before them, and at a quiet door not at all.
+   */
+  private static final long GAP_MICROS = 4_000;
+
+  private static final int FEW = 2 * Signatures.GROUP;
+
   private final Loop loop;
   private final Limits limits;
   private final Checker checker;
   private final Consumer<Submission> evict;
   private final FairQueue<Long, Submission> queue;
   private final TokenBucket waste;
+  private long nextMicros;
   private int batches;
   private boolean isBatchDue;
 
@@ -57,12 +67,22 @@ final class CheckQueue {
   private void scheduleBatch() {
     if (!isBatchDue && !queue.isEmpty() && batches < limits.batchesMax()) {
       isBatchDue = true;
-      loop.after(waste.waitMicros(0, loop.nowMicros()), this::checkBatch);
+      loop.after(waste.waitMicros(0, loop.nowMicros()), this::gather);
+    }
+  }
+
+  private void gather() {
+    long leftMicros = nextMicros - loop.nowMicros();
+    if (queue.size() < FEW && leftMicros > 0) {
+      loop.after(leftMicros, this::checkBatch);
+    } else {
+      checkBatch();
     }
   }
 
   private void checkBatch() {
     isBatchDue = false;
+    nextMicros = loop.nowMicros() + GAP_MICROS;
     List<Submission> batch = new ArrayList<>();
     long cost = 0;
     while (!queue.isEmpty() && cost < limits.batchCost()) {

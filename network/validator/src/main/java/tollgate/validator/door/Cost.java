@@ -1,15 +1,13 @@
 package tollgate.validator.door;
 
 import tollgate.codec.Bytes;
-import tollgate.kernel.Linear;
-import tollgate.kernel.check.VerifiedProgram;
-import tollgate.protocol.Admitted;
-import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Receipt;
-import tollgate.protocol.Verdict;
 
-/** Roughly what a deployment costs each validator, in microseconds of a slow core. */
+/**
+ * What a deployment weighs against others. A payment is about 125, and the {@link Load} measures
+ * how much the network gets through.
+ */
 final class Cost {
   /** Payments, bids and short payouts cost less than this. A deployment above it is dear. */
   static final long ORDINARY = 400;
@@ -20,12 +18,12 @@ final class Cost {
   /** The bytes past these cost more, so that a flood of large programs stays under 0.5 MB/s. */
   private static final long PROGRAM_BYTES_INCLUDED = 8 << 10;
 
-  private static final long PROGRAM_BYTES_PER_MICRO = 2;
+  private static final long PROGRAM_BYTES_PER_UNIT = 2;
 
   private static final long BASE = 50;
   private static final long PER_SIGNATURE = 50;
-  private static final long BYTES_PER_MICRO = 12;
-  private static final long STEPS_PER_MICRO = 3;
+  private static final long BYTES_PER_UNIT = 12;
+  private static final long STEPS_PER_UNIT = 3;
 
   /** The base covers so many, which is a payout of 50 rows. */
   private static final long STEPS_INCLUDED = 600;
@@ -44,7 +42,7 @@ final class Cost {
     int programBytes = programBytes(deployment);
     return BASE
         + PER_SIGNATURE * deployment.intent().signers().size()
-        + (bytes - programBytes) / BYTES_PER_MICRO
+        + (bytes - programBytes) / BYTES_PER_UNIT
         + ofSteps(bound)
         + (isNew ? ofProgram(programBytes) : 0);
   }
@@ -52,7 +50,7 @@ final class Cost {
   /** The part of that which a door pays whether or not it admits it. */
   static long ofChecking(Deployment deployment, int bytes, boolean isNew) {
     return of(deployment, bytes, 0, false)
-        + (isNew ? NEW_PROGRAM + programBytes(deployment) / BYTES_PER_MICRO : 0);
+        + (isNew ? NEW_PROGRAM + programBytes(deployment) / BYTES_PER_UNIT : 0);
   }
 
   private static int programBytes(Deployment deployment) {
@@ -61,8 +59,8 @@ final class Cost {
 
   static long ofProgram(int bytes) {
     return NEW_PROGRAM
-        + bytes / BYTES_PER_MICRO
-        + Math.max(0, bytes - PROGRAM_BYTES_INCLUDED) / PROGRAM_BYTES_PER_MICRO;
+        + bytes / BYTES_PER_UNIT
+        + Math.max(0, bytes - PROGRAM_BYTES_INCLUDED) / PROGRAM_BYTES_PER_UNIT;
   }
 
   /** The steps that a run set off beyond its own fuel. One that is carried has more to come. */
@@ -72,17 +70,6 @@ final class Cost {
   }
 
   static long ofSteps(long steps) {
-    return Math.clamp(steps - STEPS_INCLUDED, 0, STEPS_MAX) / STEPS_PER_MICRO;
-  }
-
-  /** The fuel that a call reserves, or 0 if it does not fit. Most programs' is a constant. */
-  static long boundOf(Authorized call, VerifiedProgram program) {
-    Linear fuel = program.program().fuel();
-    if (fuel.terms().isEmpty()) {
-      return fuel.constant();
-    }
-    return Admitted.check(call, program) instanceof Verdict.Valid<Admitted>(Admitted admitted)
-        ? admitted.bound()
-        : 0;
+    return Math.clamp(steps - STEPS_INCLUDED, 0, STEPS_MAX) / STEPS_PER_UNIT;
   }
 }

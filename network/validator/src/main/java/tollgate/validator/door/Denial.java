@@ -7,6 +7,14 @@ import tollgate.validator.metrics.Count;
 /** Why a deployment that may be good gets no room here now. */
 enum Denial {
   BACKLOG(Count.DENIED_BACKLOG, Reason.BUSY, "the network has a backlog; try again shortly"),
+  RETRY(
+      Count.DENIED_BACKLOG,
+      Reason.BUSY,
+      "the network is busy, and new deployments go first; try again shortly"),
+  UNHEARD(
+      Count.DENIED_LAGGING,
+      Reason.BUSY,
+      "this validator's blocks are staying out of the cuts; try another"),
   LAGGING(
       Count.DENIED_LAGGING,
       Reason.BUSY,

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.host.Loop;
 import tollgate.protocol.Deployment;
@@ -78,35 +77,37 @@ public final class Door {
     this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict);
   }
 
-  /**
-   * With {@code closed}, only bytes that are no deployment at all get another answer. {@code
-   * withdrawn} hears if an admitted deployment is dropped, and gets no receipt by this door.
-   */
+  /** With {@code closed}, only bytes that are no deployment at all get another answer. */
   public void submit(
-      long source,
-      byte[] bytes,
-      Optional<Unavailable> closed,
-      Consumer<Admission> answer,
-      Consumer<Unavailable> withdrawn) {
+      long source, Arrival arrival, Optional<Unavailable> closed, Consumer<Admission> answer) {
     metrics.count(Count.SUBMITTED);
     Consumer<Admission> counted = answer.andThen(admission -> note(source, admission));
-    switch (Deployment.read(bytes).then(verdicts::checkNetwork)) {
+    switch (arrival.read().then(verdicts::checkNetwork)) {
       case Verdict.Rejected<Deployment>(Invalid reason) ->
           counted.accept(new Admission.Rejected(reason));
       case Verdict.Valid<Deployment>(Deployment read) -> {
         Submission submission =
             new Submission(
                 source,
-                Bytes.wrap(bytes),
+                arrival.bytes(),
                 read,
-                read.payer(),
+                arrival.payer(),
                 lane.ledgerHasProgram(read.programHash()),
+                arrival.isRetry(),
                 loop.nowMicros(),
-                counted,
-                withdrawn);
-        closed.ifPresentOrElse(why -> submission.turnAway(why), () -> screen(submission));
+                counted);
+        if (closed.isPresent()) {
+          submission.turnAway(closed.get());
+        } else {
+          screen(submission);
+        }
       }
     }
+  }
+
+  /** What any retry would now be told, so that a batch of them need not even be decoded. */
+  public Optional<Unavailable> whyNoRetries() {
+    return Optional.of(Denial.RETRY.answer).filter(_ -> !lane.gate().backlog.hasRoomForRetries());
   }
 
   /**
@@ -118,6 +119,8 @@ public final class Door {
       case STALE, BEHIND -> !why.equals(UNDECIDED);
       default ->
           why.equals(Denial.BACKLOG.answer)
+              || why.equals(Denial.RETRY.answer)
+              || why.equals(Denial.UNHEARD.answer)
               || why.equals(Denial.CROWDED.answer)
               || why.equals(Denial.DISK.answer);
     };
@@ -149,6 +152,9 @@ public final class Door {
     }
     if (lag.isLong(executor.executedHeight(), loop.nowMicros())) {
       return Optional.of(Denial.LAGGING);
+    }
+    if (lane.isUnheard()) {
+      return Optional.of(Denial.UNHEARD);
     }
     if (!hasDiskFor(submission, 0)) {
       return Optional.of(Denial.DISK);
@@ -197,7 +203,7 @@ public final class Door {
             .collect(Collectors.toSet());
     loop.work(
         Loop.Worker.DOOR,
-        () -> Inspection.withProofs(batch, verdicts, active::contains),
+        () -> Inspection.withProofs(batch, verdicts, active::contains, loop.assistants()),
         results -> {
           long admittedCost = 0;
           for (Inspection result : results) {
@@ -228,9 +234,7 @@ public final class Door {
 
   /** A draw that is short is for the merge to refuse: only that refusal is final and certified. */
   private Admission admit(Submission submission, long balance, Pending pending) {
-    Pending earlier = lane.mempool().get(pending.id());
-    if (earlier != null) {
-      earlier.watch(submission.withdrawn());
+    if (lane.isPending(pending.id())) {
       return new Admission.Admitted(pending.id(), false);
     }
     lane.gate().shares.onBalance(submission.payer(), balance);

@@ -8,7 +8,7 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import tollgate.codec.Hash;
-import tollgate.codec.Recent;
+import tollgate.codec.RecentRows;
 import tollgate.host.Host;
 import tollgate.validator.door.Connections.Turn;
 import tollgate.validator.metrics.Count;
@@ -20,7 +20,7 @@ import tollgate.validator.metrics.Stage;
  * and says whether there is room for one more of a given rank.
  */
 final class Gate {
-  private static final int EXECUTED_IDS_MAX = 32_768;
+  private static final int EXECUTED_IDS_MIN = 32_768;
 
   /** A block that is not final after this long was a liar's, or went to a leader that failed. */
   static final long LOST_MICROS = 10_000_000;
@@ -30,6 +30,7 @@ final class Gate {
   private record Landed(Flight flight, long height) {}
 
   final Shares shares;
+  final Backlog backlog;
   final Connections connections;
   final Overdrafts overdrafts;
   private final Host host;
@@ -37,12 +38,12 @@ final class Gate {
   private final int lanes;
   private final LongSupplier lateMicros;
   private final Metrics metrics;
-  private final Backlog backlog;
   private final SpareRoom spare;
   private final Pauses pauses;
   private final SequencedMap<Hash, Flight> unexecuted = new LinkedHashMap<>();
-  private final Recent<Hash, Boolean> executed = new Recent<>(EXECUTED_IDS_MAX);
+  private final RecentRows executed = new RecentRows(EXECUTED_IDS_MIN, 0);
   private final Queue<Landed> uncertified = new ArrayDeque<>();
+  private long ranHeight;
 
   /** {@code lateMicros} tells how long the oldest final cut has waited to run here. */
   Gate(Host host, int self, int lanes, LongSupplier lateMicros, Metrics metrics) {
@@ -55,7 +56,7 @@ final class Gate {
     this.connections = new Connections(host.loop(), lanes);
     this.overdrafts = new Overdrafts(host.loop());
     this.backlog = new Backlog(host.loop(), lanes);
-    this.spare = new SpareRoom(host.loop());
+    this.spare = new SpareRoom(host.loop(), this::isEasy);
     this.pauses = new Pauses(host, lanes);
   }
 
@@ -74,7 +75,7 @@ final class Gate {
     }
     int rank = shares.rankOf(claim);
     boolean isCrowded = pausedMicros == 0 && pauses.isFullFor(claim, rank);
-    if (isCrowded || (needsSpareRoom(claim, rank) && !spare.of(rank).hasHadRoomSince(since))) {
+    if (isCrowded || (needsSpareRoom(claim, rank) && !spare.hasRoomFor(rank, claim.cost(), since))) {
       return Optional.of(Denial.NO_SPARE_ROOM);
     }
     return backlog.hasRoomFor(rank, lateMicros.getAsLong())
@@ -105,7 +106,7 @@ final class Gate {
     Flight earlier = unexecuted.get(claim.id());
     if (earlier != null) {
       onCopy(earlier, lane);
-    } else if (executed.get(claim.id()) == null) {
+    } else if (executed.find(claim.id()) == RecentRows.ABSENT) {
       int rank = shares.rankOf(claim);
       unexecuted.put(claim.id(), new Flight(claim, rank, lane == self, now(), new BitSet(0)));
       shares.countPending(claim, 1);
@@ -119,11 +120,28 @@ final class Gate {
 
   /** A cut has held the deployment. Returns what it had claimed, unless this is a later copy. */
   Optional<Claim> onExecuted(Hash id, long height, long finalMicros) {
-    executed.put(id, true);
+    executed.open(id);
     Optional<Flight> flight = take(id);
-    flight.ifPresent(it -> uncertified.add(new Landed(it, height)));
-    spare.onWait(now() - finalMicros);
-    return flight.map(Flight::claim);
+    onRun(height, finalMicros);
+    if (flight.isEmpty()) {
+      return Optional.empty();
+    }
+    uncertified.add(new Landed(flight.get(), height));
+    return Optional.of(flight.get().claim());
+  }
+
+  /** A cut that became final then has run. Only the first word of each counts. */
+  void onRun(long height, long finalMicros) {
+    if (height != ranHeight) {
+      ranHeight = height;
+      backlog.load.onRun(finalMicros);
+      spare.adjust();
+    }
+  }
+
+  /** Whether cuts leave this validator time for what can wait. */
+  boolean isEasy() {
+    return backlog.load.isEasy(lateMicros.getAsLong());
   }
 
   /** Its run has set off work that others had parked, which no door could foresee. */

@@ -1,5 +1,6 @@
 package tollgate.validator.door;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.merge.Merge;
 import tollgate.protocol.Admitted;
@@ -85,25 +87,22 @@ sealed interface Inspection {
    * {@code hasRunLately}. Then others have just emptied it, and it is owed a certified refusal.
    */
   static List<Inspection> withProofs(
-      List<Inspection> batch, Verdicts verdicts, Predicate<Hash> hasRunLately) {
-    List<Inspection> screened =
-        batch.stream()
-            .map(each -> each instanceof Fresh fresh ? screen(fresh, hasRunLately) : each)
-            .toList();
-    List<Submission> unanswered =
-        screened.stream()
-            .filter(each -> each instanceof Fresh)
-            .map(Inspection::submission)
-            .toList();
-    List<byte[]> encoded = unanswered.stream().map(each -> each.bytes().array()).toList();
+      List<Inspection> batch, Verdicts verdicts, Predicate<Hash> hasRunLately, Workers workers) {
+    List<Inspection> results = new ArrayList<>(batch.size());
+    List<Deployment> unanswered = new ArrayList<>(batch.size());
+    List<byte[]> encoded = new ArrayList<>(batch.size());
+    for (Inspection each : batch) {
+      results.add(each instanceof Fresh fresh ? screen(fresh, hasRunLately) : each);
+      if (results.getLast() instanceof Fresh) {
+        unanswered.add(each.submission().deployment());
+        encoded.add(each.submission().bytes().array());
+      }
+    }
     Iterator<Verdict<Entry>> checked =
-        verdicts
-            .checkAll(encoded, i -> new Verdict.Valid<>(unanswered.get(i).deployment()))
-            .iterator();
-    return screened.stream()
-        .map(
-            each -> each instanceof Fresh fresh ? judge(fresh, checked.next(), hasRunLately) : each)
-        .toList();
+        verdicts.checkAll(encoded, i -> new Verdict.Valid<>(unanswered.get(i)), workers).iterator();
+    results.replaceAll(
+        each -> each instanceof Fresh fresh ? judge(fresh, checked.next(), hasRunLately) : each);
+    return results;
   }
 
   /** Answers what needs no signature checked. */
@@ -127,23 +126,20 @@ sealed interface Inspection {
 
   private static Inspection judge(
       Fresh fresh, Verdict<Entry> checked, Predicate<Hash> hasRunLately) {
-    Submission submission = fresh.submission();
-    return switch (checked.then(entry -> price(submission, entry, fresh.known(), fresh.rules()))) {
-      case Verdict.Rejected<Pending>(var reason) ->
-          new Answered(submission, new Admission.Rejected(reason));
-      case Verdict.Valid<Pending>(Pending pending) ->
-          lackOf(fresh, pending)
-              .filter(_ -> !hasRunLately.test(submission.payer()))
-              .orElseGet(() -> new Passed(submission, fresh.balance(), pending));
+    Verdict<Inspection> verdict = checked.then(entry -> price(fresh, entry, hasRunLately));
+    return switch (verdict) {
+      case Verdict.Rejected<Inspection>(var reason) ->
+          new Answered(fresh.submission(), new Admission.Rejected(reason));
+      case Verdict.Valid<Inspection>(Inspection priced) -> priced;
     };
   }
 
-  private static Optional<Inspection> lackOf(Fresh fresh, Pending pending) {
+  private static Optional<Inspection> lackOf(Fresh fresh, Admitted call) {
     Submission submission = fresh.submission();
-    if (pending.fuel > fresh.balance()) {
+    if (call.bound() > fresh.balance()) {
       return Optional.of(shortOfFunds(submission, fresh.balance(), "the fuel"));
     }
-    for (Amount demand : pending.demand) {
+    for (Amount demand : fresh.drawn().isEmpty() ? List.<Amount>of() : call.demand()) {
       long balance = fresh.drawn().getOrDefault(demand.purse(), Long.MAX_VALUE);
       if (demand.tokens() > balance) {
         return Optional.of(shortOfFunds(submission, demand.purse(), balance, "what is drawn"));
@@ -164,15 +160,23 @@ sealed interface Inspection {
         .anyMatch(it -> !ledger.isPublished(it.name()) && !ledger.isJudged(it.pin()));
   }
 
-  private static Verdict<Pending> price(
-      Submission submission, Entry entry, Optional<VerifiedProgram> known, Rules rules) {
-    VerifiedProgram program = entry.attached() != null ? entry.attached() : known.orElseThrow();
-    return rules
+  private static Verdict<Inspection> price(Fresh fresh, Entry entry, Predicate<Hash> hasRunLately) {
+    Submission submission = fresh.submission();
+    VerifiedProgram program =
+        entry.attached() != null ? entry.attached() : fresh.known().orElseThrow();
+    return fresh
+        .rules()
         .admit(program)
         .then(_ -> Admitted.check(entry.authorized(), program))
         .then(
-            admitted ->
-                new Verdict.Valid<>(new Pending(admitted, program, submission.submittedMicros())));
+            call -> {
+              Optional<Inspection> lack = lackOf(fresh, call);
+              if (lack.isPresent() && !hasRunLately.test(submission.payer())) {
+                return new Verdict.Valid<>(lack.get());
+              }
+              Pending pending = new Pending(entry.with(call), program, submission);
+              return new Verdict.Valid<>(new Passed(submission, fresh.balance(), pending));
+            });
   }
 
   private static Inspection shortOfFunds(Submission submission, long balance, String purpose) {

@@ -54,6 +54,9 @@ public final class Lane {
 
     /** The deployment was judged before it got here, so its receipt may be in history already. */
     void onJudgedEarlier(Hash id);
+
+    /** The deployment was admitted and is now dropped, so it gets no receipt by this door. */
+    default void onWithdrawn(Hash id, Unavailable why) {}
   }
 
   /** Which lane this is, in a network of how many lanes, that began with how many purses. */
@@ -70,6 +73,7 @@ public final class Lane {
   private final LaneConduct conduct;
   private final Gate gate;
   private final Bookkeeper bookkeeper;
+  private final PassedOver passedOver = new PassedOver();
   private final Queue<Awaited> awaitingCertificate = new ArrayDeque<>();
 
   public Lane(Host host, Place place, Executor executor, Metrics metrics, Listener listener) {
@@ -78,7 +82,7 @@ public final class Lane {
     this.executor = executor;
     this.metrics = metrics;
     this.listener = listener;
-    this.mempool = new Mempool(loop, metrics);
+    this.mempool = new Mempool(loop, metrics, (id, why) -> listener.onWithdrawn(id, why));
     this.conduct = new LaneConduct(loop, place.lanes(), metrics);
     this.gate = new Gate(host, self, place.lanes(), executor::waitedMicros, metrics);
     this.bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor);
@@ -86,6 +90,11 @@ public final class Lane {
 
   public LaneConduct conduct() {
     return conduct;
+  }
+
+  /** Whether cuts leave this validator time for what can wait. */
+  public boolean isEasy() {
+    return gate.isEasy();
   }
 
   public int pendingCount() {
@@ -103,6 +112,7 @@ public final class Lane {
       return Optional.empty();
     }
     byte[] payload = Payload.of(proposal.encoded());
+    passedOver.onProposed();
     vouch.accept(payload, proposal.entries());
     return Optional.of(payload);
   }
@@ -116,6 +126,7 @@ public final class Lane {
 
   public void onExecuted(Executed cut) {
     bookkeeper.onExecuted(cut);
+    passedOver.onCut(mempool.size() == 0 || cut.hasBlockOf(self), cut.times().finalMicros());
     for (Receipt receipt : cut.applied().receipts()) {
       ifPending(receipt.id(), pending -> onJudged(pending, cut));
     }
@@ -166,6 +177,11 @@ public final class Lane {
     mempool.select(_ -> true).forEach(pending -> mempool.withdraw(pending, why));
   }
 
+  /** Whether cuts have long gone by without our blocks, so that what we admit could only wait. */
+  boolean isUnheard() {
+    return mempool.size() > 0 && passedOver.isLong();
+  }
+
   Mempool mempool() {
     return mempool;
   }
@@ -180,8 +196,11 @@ public final class Lane {
 
   /** Why there is no room for it now. A copy of what is under way takes none. */
   Optional<Denial> denialOf(Submission submission, long bound, long pausedMicros) {
-    return gate.isUnderWay(submission.deployment().id())
-        ? Optional.empty()
+    if (gate.isUnderWay(submission.deployment().id())) {
+      return Optional.empty();
+    }
+    return submission.isRetry() && pausedMicros == 0 && !gate.backlog.hasRoomForRetries()
+        ? Optional.of(Denial.RETRY)
         : gate.denialOf(claimOf(submission, bound), submission.source(), pausedMicros);
   }
 
@@ -194,7 +213,9 @@ public final class Lane {
     }
     gate.connections.onPassed(submission.source(), claim.cost());
     mempool.add(pending);
-    pending.watch(submission.withdrawn());
+    if (submission.isRetry()) {
+      gate.backlog.onRetry(claim.cost());
+    }
     gate.pause(
         claim,
         submission.source(),

@@ -20,6 +20,11 @@ final class LeakyBucket {
     return level < size && swampedMicros <= micros;
   }
 
+  /** Whether a lump would not overfill it, or else it is empty. */
+  boolean fits(long amount) {
+    return level == 0 || level + amount <= size;
+  }
+
   void fill(long amount) {
     level = Math.min(level + amount, brim);
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -45,6 +46,7 @@ final class Mempool {
 
   private final Loop loop;
   private final Metrics metrics;
+  private final BiConsumer<Hash, Unavailable> onWithdrawn;
   private final Map<Hash, Pending> byId = new LinkedHashMap<>();
   private final FairQueue<Hash, Pending> waiting = new FairQueue<>(Long.MAX_VALUE);
   private final Queue<Deferred> deferred = new ArrayDeque<>();
@@ -57,7 +59,8 @@ final class Mempool {
 
   private long bytes;
 
-  Mempool(Loop loop, Metrics metrics) {
+  Mempool(Loop loop, Metrics metrics, BiConsumer<Hash, Unavailable> onWithdrawn) {
+    this.onWithdrawn = onWithdrawn;
     this.loop = loop;
     this.metrics = metrics;
   }
@@ -139,7 +142,7 @@ final class Mempool {
   void withdraw(Pending pending, Unavailable why) {
     if (holds(pending)) {
       removeJudged(pending);
-      pending.withdraw(why);
+      onWithdrawn.accept(pending.id(), why);
     }
   }
 

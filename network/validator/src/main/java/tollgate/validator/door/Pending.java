@@ -1,28 +1,18 @@
 package tollgate.validator.door;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.protocol.Admitted;
-import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
-import tollgate.validator.answer.Unavailable;
 import tollgate.validator.execution.Entry;
 
 /** An admitted deployment that has no receipt yet. */
 final class Pending {
-  /** Copies are free, so only the first few senders are told. The API tells all who wait. */
-  private static final int WATCHERS_MAX = 8;
-
   final Authorized byHash;
   final VerifiedProgram program;
   final long fuel;
-  final List<Amount> demand;
   final long submittedMicros;
   long admittedMicros;
   long proposedMicros;
@@ -35,16 +25,21 @@ final class Pending {
   /** Whether a cut has taken it in, and delayed it. */
   boolean isWithLedger;
 
-  private final byte[] bytesByHash;
-  private final List<Consumer<Unavailable>> watchers = new ArrayList<>(1);
+  private final Form withoutProgram;
 
-  Pending(Admitted admitted, VerifiedProgram program, long submittedMicros) {
-    this.byHash = admitted.authorized().withoutProgram();
+  /** {@code entry} is that of the bytes that were submitted, with its call made. */
+  Pending(Entry entry, VerifiedProgram program, Submission submission) {
     this.program = program;
-    this.fuel = admitted.bound();
-    this.demand = admitted.demand();
-    this.submittedMicros = submittedMicros;
-    this.bytesByHash = byHash.deployment().toBytes();
+    this.fuel = entry.bound();
+    this.submittedMicros = submission.submittedMicros();
+    if (entry.attached() == null) {
+      this.byHash = entry.authorized();
+      this.withoutProgram = new Form(entry, submission.bytes());
+    } else {
+      this.byHash = entry.authorized().withoutProgram();
+      Bytes bytes = Bytes.wrap(byHash.deployment().toBytes());
+      this.withoutProgram = new Form(new Entry(byHash, null, bytes.length(), fuel, null), bytes);
+    }
   }
 
   /** An entry, and its encoding. */
@@ -54,22 +49,12 @@ final class Pending {
     return byHash.id();
   }
 
-  void watch(Consumer<Unavailable> onWithdrawn) {
-    if (watchers.size() < WATCHERS_MAX) {
-      watchers.add(onWithdrawn);
-    }
-  }
-
-  void withdraw(Unavailable why) {
-    watchers.forEach(watcher -> watcher.accept(why));
-  }
-
   int sizeBytes() {
-    return bytesByHash.length;
+    return withoutProgram.bytes().length();
   }
 
   Form withoutProgram() {
-    return new Form(new Entry(byHash, null, bytesByHash.length), Bytes.wrap(bytesByHash));
+    return withoutProgram;
   }
 
   /** Empty if the two are too large together, which can be when it was submitted by hash. */
@@ -78,6 +63,7 @@ final class Pending {
     byte[] bytes = whole.deployment().toBytes();
     return bytes.length > Deployment.BYTES_MAX
         ? Optional.empty()
-        : Optional.of(new Form(new Entry(whole, program, bytes.length), Bytes.wrap(bytes)));
+        : Optional.of(
+            new Form(new Entry(whole, program, bytes.length, fuel, null), Bytes.wrap(bytes)));
   }
 }

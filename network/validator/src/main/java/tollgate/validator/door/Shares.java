@@ -2,6 +2,7 @@ package tollgate.validator.door;
 
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
+import tollgate.codec.RecentRows;
 import tollgate.host.Loop;
 import tollgate.validator.pace.DecayingSum;
 
@@ -24,6 +25,9 @@ final class Shares {
   static final long MEMORY_MICROS = 20_000_000;
   private static final long SECOND_MICROS = 1_000_000;
 
+  /** A payer's sums fade in steps of this long, so that a burst of uses costs one. */
+  private static final long STEP_MICROS = 250;
+
   /** A run makes up for this much waste, which is eight refused payments. */
   private static final long RUN_CREDIT = 1_000;
 
@@ -32,25 +36,25 @@ final class Shares {
 
   private static final int PAYERS_MAX = 32_768;
 
-  private static final class Payer {
-    final DecayingSum lastSecond = new DecayingSum(SECOND_MICROS);
-    final DecayingSum excess = new DecayingSum(MEMORY_MICROS);
-    final DecayingSum waste = new DecayingSum(MEMORY_MICROS);
-    final DecayingSum runs = new DecayingSum(MEMORY_MICROS);
+  // The fields of a payer's row. The first four fade, and the first of them within a second.
+  private static final int LAST_SECOND = 0;
+  private static final int EXCESS = 1;
+  private static final int WASTE = 2;
+  private static final int RUNS = 3;
+  private static final int FADED_MICROS = 4;
 
-    /** Of what is in some lane, and in no final cut yet. */
-    long pendingExcess;
+  /** Of what is in some lane, and in no final cut yet. */
+  private static final int PENDING_EXCESS = 5;
 
-    /** In average balances. It is read when a payer comes to this door, or has a load. */
-    double stake = 1;
+  /** In average balances, less one. It is read when a payer comes to this door, or has a load. */
+  private static final int STAKE_PAST_AVERAGE = 6;
 
-    long copiedUntilMicros = Long.MIN_VALUE;
-  }
+  private static final int COPIED_UNTIL_MICROS = 7;
+  private static final int FIELDS = 8;
 
   private final Loop loop;
-  private final Recent<Hash, Payer> payers = new Recent<>(PAYERS_MAX);
+  private final RecentRows payers = new RecentRows(PAYERS_MAX, FIELDS);
   private final Recent<Hash, DecayingSum> received = new Recent<>(PAYERS_MAX);
-  private final Payer stranger = new Payer();
   private double averageBalance = 1;
 
   Shares(Loop loop) {
@@ -58,25 +62,25 @@ final class Shares {
   }
 
   int rankOf(Claim claim) {
-    Payer payer = find(claim.payer());
-    long now = loop.nowMicros();
-    double rate = payer.lastSecond.get(now) + claim.cost();
-    double load = Math.max(PAID_FRACTION * rate, payer.waste.get(now));
+    int payer = find(claim.payer());
+    double rate = read(payer, LAST_SECOND) + claim.cost();
+    double load = Math.max(PAID_FRACTION * rate, read(payer, WASTE));
     if (claim.isDear()) {
-      load += payer.excess.get(now) + payer.pendingExcess + claim.excess();
+      load += read(payer, EXCESS) + read(payer, PENDING_EXCESS) + claim.excess();
     }
-    double weight = payer.stake + Math.min(1, (1 + payer.runs.get(now)) / RUNS_PER_WEIGHT);
+    double stake = 1 + read(payer, STAKE_PAST_AVERAGE);
+    double weight = stake + Math.min(1, (1 + read(payer, RUNS)) / RUNS_PER_WEIGHT);
     return Math.clamp(Math.getExponent(load / weight) + 1, 0, RANKS - 1);
   }
 
   /** Whether it has paid for a run in about the last span of memory. */
   boolean hasRunLately(Hash payer) {
-    return find(payer).runs.get(loop.nowMicros()) > 1 / Math.E;
+    return read(find(payer), RUNS) > 1 / Math.E;
   }
 
   /** Whether it has lately sent one deployment to many doors at once. */
   boolean sendsCopies(Hash payer) {
-    return loop.nowMicros() < find(payer).copiedUntilMicros;
+    return loop.nowMicros() < read(find(payer), COPIED_UNTIL_MICROS);
   }
 
   void setAverageBalance(double tokens) {
@@ -87,7 +91,7 @@ final class Shares {
   void onBalance(Hash payer, long balance) {
     DecayingSum lately = received.get(payer);
     double settled = balance - (lately == null ? 0 : Math.E * lately.get(loop.nowMicros()));
-    open(payer).stake = Math.max(0, settled) / averageBalance;
+    payers.setDouble(open(payer), STAKE_PAST_AVERAGE, Math.max(0, settled) / averageBalance - 1);
   }
 
   void onReceived(Hash purse, long tokens) {
@@ -98,43 +102,74 @@ final class Shares {
 
   /** A claim has entered a lane ({@code sign} 1), or has left it (-1). */
   void countPending(Claim claim, int sign) {
-    Payer payer = open(claim.payer());
-    payer.lastSecond.add(Math.max(0, sign * claim.cost()), loop.nowMicros());
-    payer.pendingExcess = Math.max(0, payer.pendingExcess + sign * claim.excess());
-  }
-
-  void onJudged(Claim claim, boolean hasRun) {
-    Payer payer = open(claim.payer());
-    long now = loop.nowMicros();
-    payer.excess.add(claim.excess(), now);
-    if (hasRun) {
-      onRun(claim.payer());
-    } else {
-      payer.waste.add(claim.cost(), now);
+    if (sign > 0 || claim.isDear()) {
+      int payer = open(claim.payer());
+      add(payer, LAST_SECOND, Math.max(0, sign * claim.cost()));
+      add(payer, PENDING_EXCESS, Math.max(-read(payer, PENDING_EXCESS), sign * claim.excess()));
     }
   }
 
-  void onRun(Hash address) {
-    Payer payer = open(address);
-    payer.waste.add(-RUN_CREDIT, loop.nowMicros());
-    payer.runs.add(1, loop.nowMicros());
+  void onJudged(Claim claim, boolean hasRun) {
+    int payer = open(claim.payer());
+    add(payer, EXCESS, claim.excess());
+    if (hasRun) {
+      creditRun(payer);
+    } else {
+      add(payer, WASTE, claim.cost());
+    }
+  }
+
+  void onRun(Hash payer) {
+    creditRun(open(payer));
   }
 
   void onWoke(Hash payer, long cost) {
-    open(payer).waste.add(cost, loop.nowMicros());
+    add(open(payer), WASTE, cost);
   }
 
   /** Anyone can copy a deployment, so copies add nothing to its payer's load. */
   void onCopied(Hash payer) {
-    open(payer).copiedUntilMicros = loop.nowMicros() + MEMORY_MICROS;
+    payers.setDouble(open(payer), COPIED_UNTIL_MICROS, loop.nowMicros() + MEMORY_MICROS);
   }
 
-  private Payer find(Hash address) {
-    Payer known = payers.get(address);
-    return known == null ? stranger : known;
+  private void creditRun(int payer) {
+    add(payer, WASTE, -RUN_CREDIT);
+    add(payer, RUNS, 1);
   }
 
-  private Payer open(Hash address) {
-    return payers.getOrAdd(address, Payer::new);
+  private int find(Hash address) {
+    int payer = payers.find(address);
+    return payer == RecentRows.ABSENT ? payer : faded(payer);
+  }
+
+  private int open(Hash address) {
+    return faded(payers.open(address));
+  }
+
+  private int faded(int payer) {
+    long elapsedMicros = loop.nowMicros() - payers.get(payer, FADED_MICROS);
+    if (elapsedMicros >= STEP_MICROS) {
+      payers.set(payer, FADED_MICROS, payers.get(payer, FADED_MICROS) + elapsedMicros);
+      // StrictMath gives the same bits before and after compilation, so simulations replay.
+      scale(payer, LAST_SECOND, StrictMath.exp((double) -elapsedMicros / SECOND_MICROS));
+      double kept = StrictMath.exp((double) -elapsedMicros / MEMORY_MICROS);
+      for (int field = EXCESS; field <= RUNS; field++) {
+        scale(payer, field, kept);
+      }
+    }
+    return payer;
+  }
+
+  /** A stranger's fields are all zero. */
+  private double read(int payer, int field) {
+    return payer == RecentRows.ABSENT ? 0 : payers.getDouble(payer, field);
+  }
+
+  private void add(int payer, int field, double amount) {
+    payers.setDouble(payer, field, payers.getDouble(payer, field) + amount);
+  }
+
+  private void scale(int payer, int field, double factor) {
+    payers.setDouble(payer, field, payers.getDouble(payer, field) * factor);
   }
 }

@@ -1,6 +1,7 @@
 package tollgate.validator.door;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import tollgate.host.Loop;
 
@@ -8,9 +9,9 @@ import tollgate.host.Loop;
  * The rate at which all doors together take dear deployments and payers past their share.
  *
  * <p>Each rank has a leaky bucket, which fills with what is ranked as well or better in any lane.
- * The rate passes the usual one only while it is used up and final cuts are checked and run
- * promptly. It is never saved up, so a flood always starts from what honest traffic was using. Nor
- * does it fall below the usual one: when validators cannot keep up, the {@link Backlog} says so.
+ * The rate passes the usual one only while it is used up and the {@link Load} is easy. It is never
+ * saved up, so a flood always starts from what honest traffic was using. Nor does it fall below the
+ * usual one: when validators cannot keep up, the {@link Backlog} says so.
  */
 final class SpareRoom {
   static final long COST_PER_SECOND_USUAL = 200_000;
@@ -25,8 +26,6 @@ final class SpareRoom {
   /** Doors overshoot before they hear of each other. They repay that, up to this much. */
   private static final long DEBT_MAX = 1_000_000;
 
-  static final long PROMPT_MICROS = 15_000;
-
   private static final long SECOND_MICROS = 1_000_000;
 
   /** Slow, since what uses the room up is more often a flood than not. */
@@ -35,6 +34,7 @@ final class SpareRoom {
   private static final double SHRINKING = 0.7;
 
   private final Loop loop;
+  private final BooleanSupplier isEasy;
   private final List<LeakyBucket> buckets =
       IntStream.range(0, Shares.RANKS)
           .mapToObj(rank -> new LeakyBucket(rank < FIRST_GREEDY_RANK ? BURST : BURST / 2, DEBT_MAX))
@@ -46,16 +46,22 @@ final class SpareRoom {
   // The second that is being measured.
   private long beganMicros;
   private long taken;
-  private long waitedMicros;
-  private long waits;
 
-  SpareRoom(Loop loop) {
+  SpareRoom(Loop loop, BooleanSupplier isEasy) {
     this.loop = loop;
+    this.isEasy = isEasy;
+    this.beganMicros = loop.nowMicros();
   }
 
   LeakyBucket of(int rank) {
     drain();
     return buckets.get(rank);
+  }
+
+  /** A greedy payer's lump must also fit, or each time that room came free it would overshoot. */
+  boolean hasRoomFor(int rank, long cost, long sinceMicros) {
+    LeakyBucket bucket = of(rank);
+    return bucket.hasHadRoomSince(sinceMicros) && (rank < FIRST_GREEDY_RANK || bucket.fits(cost));
   }
 
   /** For those who come after every rank. It fills with all of them, and leaks slowly. */
@@ -71,23 +77,17 @@ final class SpareRoom {
     buckets.subList(rank, Shares.RANKS).forEach(bucket -> bucket.fill(cost));
   }
 
-  /** Hears how long a final deployment took to be checked and run. */
-  void onWait(long micros) {
-    waitedMicros += micros;
-    waits++;
+  /** Call this as cuts run. */
+  void adjust() {
     long elapsedMicros = loop.nowMicros() - beganMicros;
-    if (elapsedMicros >= SECOND_MICROS) {
-      drain();
-      adjust((double) waitedMicros / waits, (double) taken * SECOND_MICROS / elapsedMicros);
-      beganMicros += elapsedMicros;
-      taken = 0;
-      waitedMicros = 0;
-      waits = 0;
+    if (elapsedMicros < SECOND_MICROS) {
+      return;
     }
-  }
-
-  private void adjust(double waitMicros, double takenPerSecond) {
-    double wanted = waitMicros > PROMPT_MICROS ? 0 : takenPerSecond / SHRINKING;
+    drain();
+    double takenPerSecond = (double) taken * SECOND_MICROS / elapsedMicros;
+    double wanted = isEasy.getAsBoolean() ? takenPerSecond / SHRINKING : 0;
+    beganMicros += elapsedMicros;
+    taken = 0;
     costPerSecond =
         Math.max(
             (double) COST_PER_SECOND_USUAL,

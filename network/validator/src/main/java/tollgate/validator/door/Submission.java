@@ -17,9 +17,9 @@ record Submission(
     Deployment deployment,
     Hash payer,
     boolean isProgramKnown,
+    boolean isRetry,
     long submittedMicros,
-    Consumer<Admission> answer,
-    Consumer<Unavailable> withdrawn) {
+    Consumer<Admission> answer) {
 
   long checkCost() {
     return Cost.ofChecking(deployment, bytes.length(), !isProgramKnown && isProgramAttached());

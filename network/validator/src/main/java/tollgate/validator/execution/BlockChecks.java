@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -20,14 +21,15 @@ import tollgate.crypto.Committee;
 import tollgate.crypto.Signatures;
 import tollgate.host.Loop;
 import tollgate.protocol.CommitteeChange;
+import tollgate.state.Ledger;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
 import tollgate.validator.rules.SwitchCertificate;
 
 /** Checks blocks from their arrival, so that a cut finds them done. Final blocks go first. */
 public final class BlockChecks {
-  private static final int BATCH_BYTES = 32 << 10;
-  private static final int OWN_ENTRIES_MAX = 2048;
+  private static final int BATCH_BYTES = 128 << 10;
+  private static final int OWN_ENTRIES_MAX = 16_384;
 
   // A block that is not final waits this long for others, unless there are enough to fill the
   // vectors' lanes twice. See journal/key-tables.md.
@@ -82,6 +84,11 @@ public final class BlockChecks {
   /** Spares a second check of a payload whose entries our own door has checked. */
   public void vouchFor(byte[] payload, List<Entry> entries) {
     own.put(Hash.of(payload), entries);
+  }
+
+  /** Entries that name one of this ledger's programs get their calls made as they are checked. */
+  public void useProgramsOf(Optional<Ledger> ledger) {
+    verdicts.findProgramsWith(hash -> ledger.flatMap(it -> it.program(hash)));
   }
 
   public void onBlock(Block block) {
@@ -174,7 +181,9 @@ public final class BlockChecks {
             SwitchCertificate.isPayload(block.payload())
                 || CommitteeChange.isPayload(block.payload());
     Iterator<CheckedBlock> others =
-        verdicts.checkBlocks(blocks.stream().filter(isCertificate.negate()).toList()).iterator();
+        verdicts
+            .checkBlocks(blocks.stream().filter(isCertificate.negate()).toList(), loop.assistants())
+            .iterator();
     return blocks.stream()
         .map(block -> isCertificate.test(block) ? checkCertificate(block, pastMs) : others.next())
         .toList();

@@ -89,6 +89,7 @@ public final class Executor {
   public void install(Ledger ledger, Function<Ledger, Optional<Pin>> pinner) {
     run = new Run(new GuardedLedger(ledger, this::reportLater), pinner);
     executedRules = ledger.checkpoint().rules();
+    checks.useProgramsOf(ledger());
     runChecked();
   }
 
@@ -97,6 +98,7 @@ public final class Executor {
       run.guarded().drop();
     }
     run = null;
+    checks.useProgramsOf(ledger());
   }
 
   /** The ledger, of which the loop may ask only what is safe on any thread. */
@@ -264,7 +266,7 @@ public final class Executor {
       for (Entry entry : block.entries()) {
         byLane
             .computeIfAbsent(block.lane(), _ -> new ArrayList<>())
-            .add(new CheckedCut.Entry(entry.authorized(), entry.attached()));
+            .add(new CheckedCut.Entry(entry.authorized(), entry.attached(), entry.admitted()));
       }
     }
     return byLane.entrySet().stream()

@@ -1,21 +1,22 @@
 package tollgate.validator.execution;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
+import tollgate.codec.Workers;
 import tollgate.consensus.Block;
 import tollgate.crypto.Domain;
+import tollgate.crypto.SignatureMemo;
+import tollgate.crypto.Signatures;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
@@ -25,8 +26,11 @@ import tollgate.protocol.Verdict;
 
 /** Checks signatures and proofs, and remembers recent verdicts. Any thread may use it. */
 public final class Verdicts {
-  /** Over half a second of the peak. Copies come together, and more would only burden the GC. */
-  private static final int VERDICT_BYTES_MAX = 256 << 10;
+  /** Four seconds at 8,000 a second. Copies and second proposals come sooner. */
+  private static final int SIGNATURES_MIN = 32_768;
+
+  /** About a millisecond of work, which is worth waking another thread for. */
+  private static final int SHARE_ENTRIES = 8 * Signatures.GROUP;
 
   /** Counted as encoded. A checked program takes several times as much. */
   private static final int PROGRAM_BYTES_MAX = 1 << 20;
@@ -41,12 +45,11 @@ public final class Verdicts {
 
   private final Domain domain;
 
-  /** By the hash of all the bytes, since a badly signed copy has the same id as a good one. */
-  private final Recent<Hash, Remembered<Entry>> entries =
-      new Recent<>(VERDICT_BYTES_MAX, Remembered::weight);
-
+  private final SignatureMemo signatures = new SignatureMemo(SIGNATURES_MIN);
   private final Recent<Hash, Remembered<VerifiedProgram>> programs =
       new Recent<>(PROGRAM_BYTES_MAX, Remembered::weight);
+
+  private volatile Function<Hash, Optional<VerifiedProgram>> kept = _ -> Optional.empty();
 
   public Verdicts(Domain domain) {
     this.domain = domain;
@@ -60,45 +63,64 @@ public final class Verdicts {
         : new Invalid.WrongNetwork(named, domain).verdict();
   }
 
+  /** Says where the programs are that entries name by hash. It must serve any thread. */
+  public void findProgramsWith(Function<Hash, Optional<VerifiedProgram>> finder) {
+    kept = finder;
+  }
+
+  /** How many signatures have been verified, as opposed to remembered. */
+  public long signaturesVerified() {
+    return signatures.verified();
+  }
+
   public Verdict<Entry> check(byte[] bytes) {
-    return checkAll(List.of(bytes)).getFirst();
+    return checkAll(List.of(bytes), _ -> Deployment.read(bytes), Workers.NONE).getFirst();
   }
 
-  /** A verdict for each, in order. Together their signatures cost less. */
-  public List<Verdict<Entry>> checkAll(List<byte[]> encoded) {
-    return checkAll(encoded, i -> Deployment.read(encoded.get(i)));
-  }
-
-  /** The same for a caller that has what {@link Deployment#read} gave for each, by its index. */
+  /**
+   * A verdict for each, in order, with no call made yet. Together their signatures cost less.
+   *
+   * @param read gives what {@link Deployment#read} does, by index
+   */
   public List<Verdict<Entry>> checkAll(
-      List<byte[]> encoded, IntFunction<Verdict<Deployment>> read) {
-    List<Hash> keys = encoded.stream().map(Hash::of).toList();
-    Map<Hash, Verdict<Entry>> verdicts = HashMap.newHashMap(keys.size());
-    SequencedMap<Hash, Integer> unknown = LinkedHashMap.newLinkedHashMap(keys.size());
-    for (int i = 0; i < keys.size(); i++) {
-      Remembered<Entry> known = entries.get(keys.get(i));
-      if (known == null) {
-        unknown.put(keys.get(i), i);
-      } else {
-        verdicts.put(keys.get(i), known.verdict());
-      }
-    }
-    Iterator<Verdict<Authorized>> checked =
-        Authorized.checkAll(unknown.values().stream().map(read::apply).toList(), domain).iterator();
-    unknown.forEach(
-        (key, index) -> {
-          byte[] bytes = encoded.get(index);
-          Verdict<Entry> verdict = checked.next().then(good -> withProgram(good, bytes.length));
-          entries.put(key, new Remembered<>(verdict, bytes.length));
-          verdicts.put(key, verdict);
-        });
-    return keys.stream().map(verdicts::get).toList();
+      List<byte[]> encoded, IntFunction<Verdict<Deployment>> read, Workers workers) {
+    return checkAll(encoded, read, workers, Function.identity());
   }
 
-  List<CheckedBlock> checkBlocks(List<Block> blocks) {
+  private List<Verdict<Entry>> checkAll(
+      List<byte[]> encoded,
+      IntFunction<Verdict<Deployment>> read,
+      Workers workers,
+      Function<Entry, Entry> complete) {
+    int shares = Math.max(1, encoded.size() / SHARE_ENTRIES);
+    List<List<Verdict<Entry>>> results = new ArrayList<>(Collections.nCopies(shares, List.of()));
+    workers.forEach(
+        shares,
+        share -> {
+          int from = share * SHARE_ENTRIES;
+          int to = share == shares - 1 ? encoded.size() : from + SHARE_ENTRIES;
+          List<Verdict<Deployment>> deployments = new ArrayList<>(to - from);
+          for (int i = from; i < to; i++) {
+            deployments.add(read.apply(i));
+          }
+          List<Verdict<Entry>> verdicts = new ArrayList<>(to - from);
+          for (Verdict<Authorized> signed : Authorized.checkAll(deployments, domain, signatures)) {
+            int bytes = encoded.get(from + verdicts.size()).length;
+            verdicts.add(signed.then(good -> withProgram(good, bytes, complete)));
+          }
+          results.set(share, verdicts);
+        });
+    List<Verdict<Entry>> all = new ArrayList<>(encoded.size());
+    results.forEach(all::addAll);
+    return all;
+  }
+
+  List<CheckedBlock> checkBlocks(List<Block> blocks, Workers workers) {
     List<List<byte[]>> contents = blocks.stream().map(Verdicts::entriesOf).toList();
+    List<byte[]> encoded = new ArrayList<>();
+    contents.forEach(encoded::addAll);
     Iterator<Verdict<Entry>> verdicts =
-        checkAll(contents.stream().flatMap(List::stream).toList()).iterator();
+        checkAll(encoded, i -> Deployment.read(encoded.get(i)), workers, this::withCall).iterator();
     List<CheckedBlock> checked = new ArrayList<>(blocks.size());
     for (int i = 0; i < blocks.size(); i++) {
       int count = contents.get(i).size();
@@ -122,11 +144,25 @@ public final class Verdicts {
     }
   }
 
-  private Verdict<Entry> withProgram(Authorized authorized, int bytes) {
+  /** Whether its program is at hand, or fits it, is for the ledger to say in its cut. */
+  private Entry withCall(Entry entry) {
+    Authorized authorized = entry.authorized();
+    VerifiedProgram program =
+        entry.attached() != null
+            ? entry.attached()
+            : kept.apply(authorized.deployment().programHash()).orElse(null);
+    return program != null
+            && Admitted.check(authorized, program) instanceof Verdict.Valid<Admitted>(Admitted call)
+        ? entry.with(call)
+        : entry;
+  }
+
+  private Verdict<Entry> withProgram(
+      Authorized authorized, int bytes, Function<Entry, Entry> complete) {
     Deployment deployment = authorized.deployment();
     Optional<Bytes> attached = deployment.programBytes();
     if (attached.isEmpty()) {
-      return new Verdict.Valid<>(new Entry(authorized, null, bytes));
+      return new Verdict.Valid<>(complete.apply(new Entry(authorized, null, bytes)));
     }
     Hash hash = Hash.of(attached.get().array());
     if (!hash.equals(deployment.programHash())) {
@@ -137,6 +173,8 @@ public final class Verdicts {
       program = new Remembered<>(Admitted.program(deployment), attached.get().length());
       programs.put(hash, program);
     }
-    return program.verdict().then(good -> new Verdict.Valid<>(new Entry(authorized, good, bytes)));
+    return program
+        .verdict()
+        .then(good -> new Verdict.Valid<>(complete.apply(new Entry(authorized, good, bytes))));
   }
 }

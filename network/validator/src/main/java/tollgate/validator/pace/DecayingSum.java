@@ -2,6 +2,9 @@ package tollgate.validator.pace;
 
 /** A sum that forgets. Fed at a steady rate, it holds what came in one span of its memory. */
 public final class DecayingSum {
+  /** It forgets in steps of this part of its memory, so that a burst of uses costs one. */
+  private static final long STEPS = 4096;
+
   private final long memoryMicros;
   private double sum;
   private long updatedMicros;
@@ -11,11 +14,13 @@ public final class DecayingSum {
   }
 
   public double get(long nowMicros) {
-    if (sum != 0 && nowMicros != updatedMicros) {
+    if (sum == 0) {
+      updatedMicros = nowMicros;
+    } else if (nowMicros - updatedMicros > memoryMicros / STEPS) {
       // StrictMath gives the same bits before and after compilation, so simulations replay.
       sum *= StrictMath.exp((double) (updatedMicros - nowMicros) / memoryMicros);
+      updatedMicros = nowMicros;
     }
-    updatedMicros = nowMicros;
     return sum;
   }
 

@@ -87,9 +87,6 @@ class CommitteeTest {
 
   /** The burst asks twice what the validators can do. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/waits-near-the-limit.md",
-      withExceptions = AssertionError.class)
   void waitsAreAsUsualFiveSecondsAfterABurst() {
     Traffic traffic = new Traffic(1, 16, CORE / 3);
     Flow burst = traffic.freight(5 * PEAK);

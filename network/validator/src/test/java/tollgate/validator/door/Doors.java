@@ -108,6 +108,14 @@ final class Doors {
     gate.pause(claim, source, enter, enter);
   }
 
+  /** Whether a door takes one that says it is a retry. */
+  boolean takesRetry(int door, Claim claim) {
+    Backlog backlog = gates.get(door).backlog;
+    boolean hasRoom = backlog.hasRoomForRetries();
+    backlog.onRetry(hasRoom ? claim.cost() : 0);
+    return hasRoom;
+  }
+
   /** Whether a valid deployment is checked. No more follows from this alone. */
   boolean passes(int door, long source, Claim claim) {
     boolean isChecked = getsChecked(gates.get(door), source, claim);

@@ -9,14 +9,13 @@ import tollgate.host.fake.World;
 
 class SpareRoomTest {
   private final World world = new World(1);
-  private final SpareRoom room = new SpareRoom(new FakeLoop(world));
+  private final Load load = new Load(new FakeLoop(world), Backlog.WAIT_MICROS);
+  private final SpareRoom room = new SpareRoom(new FakeLoop(world), () -> load.isEasy(0));
 
   @Test
-  void itGrowsOnlyWhileCutsArePromptAndNeverFallsBelowTheUsualRate() {
-    assertThat(settledRate(SpareRoom.PROMPT_MICROS))
-        .isGreaterThan(SpareRoom.COST_PER_SECOND_USUAL * 5 / 4);
-    assertThat(settledRate(SpareRoom.PROMPT_MICROS + 1))
-        .isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
+  void itGrowsOnlyWhileCutsLeaveHalfTheTimeAndNeverFallsBelowTheUsualRate() {
+    assertThat(settledRate(40_000)).isGreaterThan(SpareRoom.COST_PER_SECOND_USUAL * 5 / 4);
+    assertThat(settledRate(60_000)).isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
     assertThat(settledRate(Backlog.WAIT_MICROS))
         .isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
   }
@@ -29,7 +28,7 @@ class SpareRoomTest {
     assertThat(room.ofTheLast().hasHadRoomSince(0)).isFalse();
   }
 
-  /** What a flood gets in the tenth second of such waits. */
+  /** What a flood gets in the tenth second of ten cuts a second, which each take so long. */
   private long settledRate(long waitMicros) {
     long taken = 0;
     for (int ms = 0; ms < 10_000; ms++) {
@@ -37,7 +36,10 @@ class SpareRoomTest {
         room.take(12, 500);
         taken += ms >= 9_000 ? 500 : 0;
       }
-      room.onWait(waitMicros);
+      if (ms % 100 == 0) {
+        load.onRun(world.nowMicros() - waitMicros);
+        room.adjust();
+      }
       world.runFor(1_000);
     }
     return taken;

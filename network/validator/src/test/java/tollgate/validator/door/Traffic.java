@@ -18,6 +18,9 @@ final class Traffic {
   /** No check fails here, so connections make no difference. */
   private static final long SOURCE = 0;
 
+  /** From then on a client says that it is retrying. */
+  private static final int SETBACKS_OF_A_RETRY = 2;
+
   private static final int USERS = 40_000;
   private static final int COMPANIES = 64;
   private static final long PATIENCE_MICROS = 30 * SECOND;
@@ -192,12 +195,7 @@ final class Traffic {
   }
 
   private void deliver(Flow flow, Order order, int door, long sentMicros, int setbacks) {
-    doors.submit(
-        door,
-        SOURCE,
-        order,
-        cost -> count(flow, cost),
-        () -> flow.waitsMicros.add(elapsedMicros() - sentMicros),
+    Runnable onDenied =
         () -> {
           if (elapsedMicros() - sentMicros < PATIENCE_MICROS) {
             long pauseMicros = Math.min(SECOND, 25_000L << Math.min(setbacks, 10));
@@ -205,7 +203,18 @@ final class Traffic {
                 doors.random.nextLong(pauseMicros / 2, 3 * pauseMicros / 2),
                 () -> deliver(flow, order, anyDoor(), sentMicros, setbacks + 1));
           }
-        });
+        };
+    if (setbacks >= SETBACKS_OF_A_RETRY && !doors.takesRetry(door, order.claim())) {
+      onDenied.run();
+      return;
+    }
+    doors.submit(
+        door,
+        SOURCE,
+        order,
+        cost -> count(flow, cost),
+        () -> flow.waitsMicros.add(elapsedMicros() - sentMicros),
+        onDenied);
   }
 
   private Flow hostile(int perSecond, Supplier<Order> next) {

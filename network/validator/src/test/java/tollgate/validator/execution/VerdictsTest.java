@@ -2,11 +2,16 @@ package tollgate.validator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.Optional;
+import tollgate.kernel.check.VerifiedProgram;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.consensus.Block;
 import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
@@ -62,6 +67,41 @@ class VerdictsTest {
     assertThat(check(later)).isEqualTo(new CheckedBlock(0, List.of(), 1));
   }
 
+  @Test
+  void aSignatureIsVerifiedOnceInWhateverFormOrBlockItComes() {
+    List<byte[]> copies = List.of(good.toBytes(), good.withoutProgram().toBytes(), good.toBytes());
+    assertThat(check(Payload.of(copies)).entries()).hasSize(3);
+    verdicts.check(good.withoutProgram().toBytes());
+
+    assertThat(verdicts.signaturesVerified()).isOne();
+  }
+
+  @Test
+  void aCallIsMadeOnlyIfItsProgramIsAtHand() {
+    byte[] byHash = Payload.of(List.of(good.withoutProgram().toBytes()));
+    assertThat(check(byHash).entries().getFirst().admitted()).isNull();
+
+    Entry whole = check(Payload.of(List.of(good.toBytes()))).entries().getFirst();
+    verdicts.findProgramsWith(_ -> Optional.of(whole.attached()));
+    Entry named = check(byHash).entries().getFirst();
+    assertThat(named.attached()).isNull();
+    assertThat(named.admitted().demand()).isEqualTo(whole.admitted().demand());
+    assertThat(named.bound()).isEqualTo(named.admitted().bound()).isPositive();
+  }
+
+  @Test
+  void sharesOfABlockKeepTheirOrderWhicheverIsCheckedFirst() {
+    List<Deployment> all =
+        IntStream.range(0, 200).mapToObj(i -> signed(new byte[] {(byte) i}).withoutProgram()).toList();
+    byte[] payload = Payload.of(all.stream().map(Deployment::toBytes).toList());
+    Block block = Block.sign(0, 1, payload, DOMAIN, FakeSignatures.signer(0));
+    Workers backwards = (count, job) -> IntStream.range(0, count).forEach(i -> job.accept(count - 1 - i));
+
+    assertThat(verdicts.checkBlocks(List.of(block), backwards).getFirst().entries())
+        .extracting(Entry::id)
+        .isEqualTo(all.stream().map(Deployment::id).toList());
+  }
+
   private static Deployment signed(byte[] program) {
     Intent intent =
         Intent.builder(DOMAIN, Hash.of(program), new Window(0, 1000), 0)
@@ -73,6 +113,6 @@ class VerdictsTest {
 
   private CheckedBlock check(byte[] payload) {
     Block block = Block.sign(0, 1, payload, DOMAIN, FakeSignatures.signer(0));
-    return verdicts.checkBlocks(List.of(block)).getFirst();
+    return verdicts.checkBlocks(List.of(block), Workers.NONE).getFirst();
   }
 }

@@ -87,9 +87,6 @@ class BoundsUnderFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unheard-door-admits.md",
-      withExceptions = AssertionError.class)
   void oneThatHearsButIsNotHeardAdmitsNothingAfterFiveSeconds() {
     Rig rig = Rig.worldwide(1, 4);
     int mute = (rig.leader() + 1) % 4;
