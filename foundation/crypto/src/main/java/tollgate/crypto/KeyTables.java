@@ -1,9 +1,9 @@
 package tollgate.crypto;
 
-import tollgate.codec.Hash;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 
 /**

@@ -27,7 +27,7 @@ final class Scalar {
   private final long[] digits = new long[2 * TOP + 1];
 
   int bit(int place) {
-    return (int) bitsFrom(place) & 1;
+    return (int) (words[place >> 6] >>> place) & 1;
   }
 
   /** The 64 from a place up to 255. */

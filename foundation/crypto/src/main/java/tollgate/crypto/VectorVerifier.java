@@ -27,7 +27,8 @@ final class VectorVerifier {
   private final byte[] digest = new byte[64];
   private final PointVector[] points =
       Stream.generate(PointVector::new).limit(GROUPS).toArray(PointVector[]::new);
-  private final FieldVector[] zs = Stream.of(points).map(PointVector::z).toArray(FieldVector[]::new);
+  private final FieldVector[] zs =
+      Stream.of(points).map(PointVector::z).toArray(FieldVector[]::new);
   private final Inverter inverter = new Inverter(GROUPS);
   private final Addend ofKey = new Addend();
   private final Addend ofBase = new Addend();

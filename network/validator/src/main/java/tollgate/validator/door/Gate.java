@@ -75,7 +75,8 @@ final class Gate {
     }
     int rank = shares.rankOf(claim);
     boolean isCrowded = pausedMicros == 0 && pauses.isFullFor(claim, rank);
-    if (isCrowded || (needsSpareRoom(claim, rank) && !spare.hasRoomFor(rank, claim.cost(), since))) {
+    if (isCrowded
+        || (needsSpareRoom(claim, rank) && !spare.hasRoomFor(rank, claim.cost(), since))) {
       return Optional.of(Denial.NO_SPARE_ROOM);
     }
     return backlog.hasRoomFor(rank, lateMicros.getAsLong())

@@ -278,7 +278,8 @@ public final class Feed implements Ordering {
     } else if (page.fromHeight() <= tipHeight() + 1 && page.toHeight() > tipHeight()) {
       deliver(checked);
       long ageMs = loop.wallMicros() / 1000 - checked.cuts().getLast().cut().timeMs();
-      isReady |= !application.isRestoring() && page.newest().isEmpty() && ageMs < Window.CLOCK_SLACK_MS;
+      isReady |=
+          !application.isRestoring() && page.newest().isEmpty() && ageMs < Window.CLOCK_SLACK_MS;
       if (page.isFull() || ageMs < TIMELY_MS) {
         servedMicros = loop.nowMicros();
         sources.onServed(source);

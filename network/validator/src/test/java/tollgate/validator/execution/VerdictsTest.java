@@ -2,12 +2,10 @@ package tollgate.validator.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import tollgate.kernel.check.VerifiedProgram;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -92,10 +90,13 @@ class VerdictsTest {
   @Test
   void sharesOfABlockKeepTheirOrderWhicheverIsCheckedFirst() {
     List<Deployment> all =
-        IntStream.range(0, 200).mapToObj(i -> signed(new byte[] {(byte) i}).withoutProgram()).toList();
+        IntStream.range(0, 200)
+            .mapToObj(i -> signed(new byte[] {(byte) i}).withoutProgram())
+            .toList();
     byte[] payload = Payload.of(all.stream().map(Deployment::toBytes).toList());
     Block block = Block.sign(0, 1, payload, DOMAIN, FakeSignatures.signer(0));
-    Workers backwards = (count, job) -> IntStream.range(0, count).forEach(i -> job.accept(count - 1 - i));
+    Workers backwards =
+        (count, job) -> IntStream.range(0, count).forEach(i -> job.accept(count - 1 - i));
 
     assertThat(verdicts.checkBlocks(List.of(block), backwards).getFirst().entries())
         .extracting(Entry::id)
