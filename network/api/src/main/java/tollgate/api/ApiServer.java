@@ -25,6 +25,7 @@ import tollgate.api.http.Router;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Phase;
 import tollgate.validator.Validator;
+import tollgate.validator.ValidatorStatus;
 
 /** Listens for one validator's clients. */
 public final class ApiServer implements AutoCloseable {
@@ -96,6 +97,11 @@ public final class ApiServer implements AutoCloseable {
   /** The validator's phase, as clients are told it. */
   public Phase phase() {
     return validator.phase();
+  }
+
+  /** A copy, which is a tenth of a second old at most. */
+  public ValidatorStatus status() {
+    return validator.status();
   }
 
   public InetSocketAddress address() {

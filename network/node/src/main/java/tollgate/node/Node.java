@@ -37,6 +37,7 @@ import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
+import tollgate.validator.ValidatorStatus;
 import tollgate.validator.history.Leaver;
 import tollgate.validator.history.Retention;
 import tollgate.validator.snapshot.StateSizes;
@@ -149,6 +150,15 @@ final class Node {
   /** Any thread may ask. */
   Phase phase() {
     return api.phase();
+  }
+
+  /** Any thread may ask. */
+  ValidatorStatus status() {
+    return api.status();
+  }
+
+  boolean hasEndedEpoch() {
+    return nextEpoch.isDone();
   }
 
   /** Returns once the validator should move to a later epoch. */

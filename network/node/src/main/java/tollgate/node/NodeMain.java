@@ -83,7 +83,7 @@ public final class NodeMain {
     }
   }
 
-  private static void halt(Throwable cause) {
+  static void halt(Throwable cause) {
     try {
       if (cause instanceof UnsupportedRulesException || cause instanceof SetupException) {
         Logs.lastWords("SEVERE", "stopped: " + cause.getMessage());

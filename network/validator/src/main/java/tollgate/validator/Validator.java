@@ -206,7 +206,9 @@ public final class Validator implements Network.Receiver {
 
   private Role asFollower(Following following) {
     boolean isArchive = settings.retention().isArchive();
-    if (isArchive || following.isAuditor()) {
+    if (following.isAuditor()) {
+      recovery.insistOnReplay();
+    } else if (isArchive) {
       recovery.preferReplay();
     }
     Feed feed = new Feed(host, committee, following, isArchive, metrics, new Ordered());

@@ -59,7 +59,7 @@ public final class Feed implements Ordering {
   private final Application application;
   private final Metrics metrics;
   private final boolean isArchive;
-  private final boolean isAuditor;
+
   private final Sources sources;
   private final CutLog log;
 
@@ -89,7 +89,7 @@ public final class Feed implements Ordering {
     this.application = application;
     this.metrics = metrics;
     this.isArchive = isArchive;
-    this.isAuditor = following.isAuditor();
+
     this.sources = new Sources(host, following.sources());
     this.log = new CutLog(host.disk(), isArchive);
   }
@@ -300,9 +300,7 @@ public final class Feed implements Ordering {
   private void onGone(int source) {
     sources.onFailure(source);
     long patienceMicros = isArchive ? ARCHIVE_SEARCH_MICROS : STALL_MICROS;
-    if (!isAuditor
-        && networkHeight > tipHeight()
-        && loop.nowMicros() - advancedMicros > patienceMicros) {
+    if (networkHeight > tipHeight() && loop.nowMicros() - advancedMicros > patienceMicros) {
       application.onHistoryGone();
     }
   }

@@ -68,6 +68,7 @@ public final class Recovery {
   private boolean isRepairingDrift;
   private boolean hasEpochEnded;
   private boolean prefersReplay;
+  private boolean mayFetch = true;
 
   /** Whether this process has written or read all of the newest state on the disk. */
   private boolean isChecked;
@@ -95,7 +96,7 @@ public final class Recovery {
 
   public void start() {
     boolean isEmpty = host.disk().names().isEmpty();
-    snapshots.saved().open(() -> openNewest(/* mayWaitForPeers= */ isEmpty && !prefersReplay));
+    snapshots.saved().open(() -> openNewest(/* mayWaitForPeers= */ isEmpty));
   }
 
   /** Whether a ledger is on its way. */
@@ -123,6 +124,12 @@ public final class Recovery {
   /** Before the start: says to skip cuts only when they cannot be had, however many there are. */
   public void preferReplay() {
     prefersReplay = true;
+  }
+
+  /** Before the start: says to skip no cut at all. After a drift it then has no ledger for good. */
+  public void insistOnReplay() {
+    prefersReplay = true;
+    mayFetch = false;
   }
 
   /** What went wrong on the way here says little about the next absence. */
@@ -210,7 +217,7 @@ public final class Recovery {
     patient.restartAt(Anchor.genesis(peers.committee()));
     if (!peers.committee().isFounding()) {
       want();
-    } else if (mayWaitForPeers) {
+    } else if (mayWaitForPeers && !prefersReplay) {
       state = State.UNDECIDED;
     } else {
       buildGenesis();
@@ -256,6 +263,9 @@ public final class Recovery {
   }
 
   private void lookForSnapshot() {
+    if (!mayFetch) {
+      return;
+    }
     search.askIfDue();
     if (patient.isWritingSnapshot()) {
       return;

@@ -15,6 +15,7 @@ public final class Commands {
           new Entry("train", TrainCommand.class),
           new Entry("node", NodeCommand.class),
           new Entry("follow", FollowCommand.class),
+          new Entry("replay", ReplayCommand.class),
           new Entry("resume", ResumeCommand.class),
           new Entry("inventory", InventoryCommand.class),
           new Entry("host", HostCommand.class));

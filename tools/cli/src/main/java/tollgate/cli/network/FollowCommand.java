@@ -17,6 +17,7 @@ import tollgate.node.Interposer;
 import tollgate.node.NodeMain;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
+import tollgate.node.config.ValidatorKeyFile;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
 
@@ -68,7 +69,14 @@ final class FollowCommand implements Action {
                 network.orElseThrow(() -> Failure.usage("a new follower needs --network")),
                 NodeConfig.Development.OFF);
     NodeConfig config = updated(kept);
-    NetworkFile.read(dir.resolve(config.network()).normalize());
+    NetworkFile known = NetworkFile.read(dir.resolve(config.network()).normalize());
+    Path key = dir.resolve(kept.key());
+    if (kept.follow().isEmpty()
+        && Files.exists(key)
+        && known.indexOf(ValidatorKeyFile.read(key).identity()).isPresent()) {
+      throw Failure.of(
+          "is-validator", dir + " is a validator's folder. Run it with: node --config");
+    }
     NodeMain.serve(Followers.prepare(dir, config), Interposer.NONE);
     return OK;
   }

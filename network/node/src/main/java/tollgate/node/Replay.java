@@ -1,0 +1,85 @@
+package tollgate.node;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.function.Consumer;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.host.SetupException;
+import tollgate.protocol.Checkpoint;
+import tollgate.schema.Json;
+import tollgate.validator.Phase;
+import tollgate.validator.ValidatorStatus;
+
+/** An auditor's run of every cut from the genesis: a follower that skips none, and then stops. */
+public final class Replay {
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(2);
+  private static final Duration SOURCE_SILENCE_MAX = Duration.ofSeconds(10);
+
+  private Replay() {}
+
+  /** The greatest height that a source says it has run. */
+  public static long heightOf(URI source) throws IOException {
+    return ApiQuery.within(
+        SOURCE_SILENCE_MAX,
+        () -> new ApiQuery(source, SOURCE_SILENCE_MAX).status().get("executedHeight").nat());
+  }
+
+  /**
+   * Returns the first certified checkpoint at or above a height that its own run has matched.
+   *
+   * @param patience how long no cut may come, once the ledger is open
+   * @throws SetupException if a result differs, or no source has the next cut
+   */
+  public static Checkpoint upTo(
+      long height, NodeConfig config, Duration patience, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Logs.install();
+    Node node = Node.start(config, Interposer.NONE, NodeMain::halt);
+    HeapSizer.start();
+    try {
+      long reached = -1;
+      long reachedNanos = System.nanoTime();
+      long toldNanos = reachedNanos;
+      for (; ; Thread.sleep(POLL)) {
+        ValidatorStatus status = node.status();
+        Checkpoint matched = status.checkpoint();
+        if (matched != null && matched.height() >= height) {
+          return matched;
+        }
+        requireAgreement(status, config);
+        long now = System.nanoTime();
+        if (status.executedHeight() != reached || status.phase() == Phase.STARTING) {
+          reached = status.executedHeight();
+          reachedNanos = now;
+        } else if (now - reachedNanos > patience.toNanos()) {
+          throw new SetupException(
+              "cuts-missing",
+              "no source gave the cut at height %d. Name an archive that has it with --source, and the replay goes on from here"
+                  .formatted(reached + 1));
+        }
+        if (now - toldNanos > PROGRESS_PERIOD.toNanos()) {
+          toldNanos = now;
+          progress.accept(
+              "replayed %,d of %,d heights (%d%%)"
+                  .formatted(reached, height, 100 * reached / height));
+        }
+        if (node.hasEndedEpoch()) {
+          node = node.moveOn(NodeMain::halt);
+        }
+      }
+    } finally {
+      node.stop();
+    }
+  }
+
+  private static void requireAgreement(ValidatorStatus status, NodeConfig config) {
+    if (status.phase() == Phase.DRIFTED || status.phase() == Phase.FORKED) {
+      throw new SetupException(
+          Json.word(status.phase()),
+          "the replay contradicts a certificate at about height %d. The evidence is in %s"
+              .formatted(status.executedHeight(), config.data()));
+    }
+  }
+}
