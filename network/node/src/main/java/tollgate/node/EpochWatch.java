@@ -5,6 +5,7 @@ import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -37,7 +38,8 @@ final class EpochWatch {
       boolean isUnbroken,
       boolean hasServed,
       boolean isStateChecked,
-      LongSupplier passedMs) {}
+      LongSupplier passedMs,
+      Map<Long, byte[]> lastCuts) {}
 
   private final Loop loop;
   private final Validator validator;
@@ -82,7 +84,8 @@ final class EpochWatch {
                 isUnbroken,
                 succession.hasServed(),
                 validator.status().isStateChecked(),
-                validator.isFollower() ? () -> 0 : validator.passedMs()));
+                validator.isFollower() ? () -> 0 : validator.passedMs(),
+                validator.feeder().lastCuts()));
         return;
       }
       sayFarewell();

@@ -5,6 +5,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -112,7 +113,7 @@ final class Node {
     loop.after(
         0,
         () -> {
-          validator.inheritHandovers(network.handovers());
+          validator.feeder().inherit(network.handovers(), before.lastCuts());
           validator.inheritFrom(
               LeaverApi.placesIn(network, retention.isArchive()).stream()
                   .filter(_ -> asksLeavers)
@@ -140,7 +141,13 @@ final class Node {
       UnpackedLibraries.delete();
       var nothing =
           new Legacy(
-              files.network().newCommittee(), false, false, false, () -> 0, KeptLinks.none());
+              files.network().newCommittee(),
+              false,
+              false,
+              false,
+              () -> 0,
+              Map.of(),
+              KeptLinks.none());
       return new Node(files, nothing, interposer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
@@ -180,6 +187,7 @@ final class Node {
             move.hasServed(),
             move.isStateChecked(),
             move.passedMs(),
+            move.lastCuts(),
             wiring.leave(staying::contains));
     loop.close();
     loop.awaitClosed();

@@ -149,11 +149,16 @@ final class SourceLinks implements Network, Following.Upstream {
     if (loop.nowMicros() >= source.downUntilMicros) {
       LOG.log(
           source.retryMicros == 0 ? Level.INFO : Level.DEBUG,
-          () -> "source %s failed: %s".formatted(BaseUrl.of(source.api), failure.getMessage()));
+          () -> "source %s failed: %s".formatted(BaseUrl.of(source.api), rootOf(failure)));
       source.retryMicros = Math.clamp(2 * source.retryMicros, RETRY_MICROS_MIN, RETRY_MICROS_MAX);
       source.downUntilMicros = loop.nowMicros() + source.retryMicros;
     }
     then.run();
+  }
+
+  private static Throwable rootOf(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause == null ? failure : rootOf(cause);
   }
 
   private static List<Optional<Unavailable>> unanswered(int count) {

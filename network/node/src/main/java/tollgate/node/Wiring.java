@@ -2,6 +2,7 @@ package tollgate.node;
 
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import tollgate.crypto.Committee;
@@ -23,6 +24,7 @@ interface Wiring {
       boolean hasServed,
       boolean isStateChecked,
       LongSupplier passedMs,
+      Map<Long, byte[]> lastCuts,
       KeptLinks links) {}
 
   /** What a process gives to either kind. */

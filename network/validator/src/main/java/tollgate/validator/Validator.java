@@ -30,7 +30,6 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
-import tollgate.protocol.Handover;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
 import tollgate.validator.answer.Answer;
@@ -266,13 +265,6 @@ public final class Validator implements Network.Receiver {
     keeper.backfill.inheritFrom(leavers);
   }
 
-  /**
-   * Before the start: takes the handovers that lead to this epoch, for followers in earlier ones.
-   */
-  public void inheritHandovers(List<Handover> handovers) {
-    feeder.inherit(handovers);
-  }
-
   /** Takes the newest committee that verified handovers show, however many epochs ahead. */
   public void onNewestCommittee(Committee newest) {
     isOutOfNewest = !isFollower() && newest.indexOf(identity()).isEmpty();
@@ -387,6 +379,10 @@ public final class Validator implements Network.Receiver {
 
   public Succession succession() {
     return succession;
+  }
+
+  public Feeder feeder() {
+    return feeder;
   }
 
   public Receipts receipts() {

@@ -78,9 +78,18 @@ public final class Feeder {
     this.budget = new TokenBucket(rate, rate / 4.0, loop.nowMicros());
   }
 
-  /** Takes the handovers that lead to this epoch, without which no earlier one is served. */
-  public void inherit(List<Handover> handovers) {
+  /**
+   * Takes the handovers that lead to this epoch, without which no earlier one is served, and the
+   * last cuts of the one before. Consensus no longer has those, and a follower may yet need them.
+   */
+  public void inherit(List<Handover> handovers, Map<Long, byte[]> lastCuts) {
     earlierHandovers = handovers;
+    lastCuts.forEach(this::keep);
+  }
+
+  /** The newest certified cuts, by height, for the next epoch to {@link #inherit}. */
+  public Map<Long, byte[]> lastCuts() {
+    return proofs.isEmpty() ? Map.of() : new TreeMap<>(recent.headMap(proofs.lastKey(), true));
   }
 
   /** Whether someone waits for the next certificate. */
@@ -90,9 +99,12 @@ public final class Feeder {
 
   public void onFinal(FinalCut cut) {
     if (loop.nowMicros() < wantedUntilMicros) {
-      byte[] bytes = WholeCut.of(cut).toBytes();
-      recentBytes += recent.putIfAbsent(cut.cut().height(), bytes) == null ? bytes.length : 0;
+      keep(cut.cut().height(), WholeCut.of(cut).toBytes());
     }
+  }
+
+  private void keep(long height, byte[] cut) {
+    recentBytes += recent.putIfAbsent(height, cut) == null ? cut.length : 0;
     while (recentBytes > RECENT_BYTES_MAX || recent.size() > RECENT_CUTS_MAX) {
       recentBytes -= recent.pollFirstEntry().getValue().length;
     }
@@ -166,7 +178,7 @@ public final class Feeder {
     budget.spend(REPLY_OVERHEAD_BYTES, loop.nowMicros());
     boolean isQueued =
         peers.serveGuest(
-            ordering.get().readCuts(from, to),
+            cuts.isEmpty() ? ordering.get().readCuts(from, to) : () -> cuts,
             read -> read.stream().mapToInt(cut -> cut.length).sum(),
             read -> prove(request, read, reply));
     if (!isQueued) {

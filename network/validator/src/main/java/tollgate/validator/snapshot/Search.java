@@ -98,7 +98,7 @@ final class Search {
   void onFailure(boolean wasTooHasty) {
     stretch = wasTooHasty ? Math.min(STRETCH_MAX, 3 * stretch) : stretch;
     round = 0;
-    asks = ASKS_FOR_LIVE + 1;
+    asks = peers.isMember() ? ASKS_FOR_LIVE + 1 : 1;
     failures++;
   }
 
