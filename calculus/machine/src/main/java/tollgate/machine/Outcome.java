@@ -26,6 +26,10 @@ public record Outcome(
       return changes;
     }
 
+    public static Change of(Hash key, byte @Nullable [] value) {
+      return new Change(key, value == null ? null : new Written(value.length, () -> value));
+    }
+
     public int length() {
       return written == null ? 0 : written.length();
     }

@@ -1,11 +1,9 @@
 package tollgate.runtime;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -25,20 +23,16 @@ final class Catalog {
   /** Of encoded bytes. Decoded, they take up to 36 times as much. */
   private static final long PROGRAM_CACHE_BYTES = 1 << 20;
 
-  private static final long CHARTER_CACHE_BYTES = 8 << 20;
-
   /** A charter over this is weighed like a program of its own. */
   private static final int SMALL_CHARTER_BYTES = 2048;
 
-  /** It holds only while its record is unchanged, so no undo need tell the cache. */
-  private record Decoded(Bytes record, Charter charter) {}
+  /** It has no program, which would keep that in memory past its own cache. */
+  private record Decoded(Charter charter, OrderedMap state) {}
 
   private final Records records;
   private final OrderedMap retirements;
   private final Recent<Hash, VerifiedProgram> programs =
       new Recent<>(PROGRAM_CACHE_BYTES, program -> program.bytes().length);
-  private final Recent<Hash, Decoded> charters =
-      new Recent<>(CHARTER_CACHE_BYTES, decoded -> decoded.record().length());
 
   Catalog(Records records) {
     this.records = records;
@@ -46,8 +40,10 @@ final class Catalog {
   }
 
   @Nullable Listing listing(Hash labelKey) {
-    byte[] record = records.get(Family.LABEL.key(labelKey));
-    return record == null ? null : Decoder.whole(record, Listing::decode);
+    return records.decoded(
+        Family.LABEL.key(labelKey),
+        Listing.class,
+        record -> Decoder.whole(record, Listing::decode));
   }
 
   boolean has(Hash id) {
@@ -55,17 +51,24 @@ final class Catalog {
   }
 
   @Nullable Deployed find(Hash id) {
-    byte[] record = records.get(Family.CHARTER.key(id));
-    if (record == null) {
+    Decoded decoded = records.decoded(Family.CHARTER.key(id), Decoded.class, this::decode);
+    if (decoded == null) {
       return null;
     }
-    Decoded decoded = charters.get(id);
-    if (decoded == null || !Arrays.equals(decoded.record().array(), record)) {
-      decoded = new Decoded(Bytes.wrap(record), Decoder.whole(record, Charter::decode));
-      charters.put(id, decoded);
-    }
     Hash hash = decoded.charter().program();
-    return new Deployed(decoded.charter(), programs.getOrAdd(hash, () -> load(hash)), records);
+    return new Deployed(
+        decoded.charter(), programs.getOrAdd(hash, () -> load(hash)), decoded.state());
+  }
+
+  /** Overlaps the reads that calls of some services will need. */
+  void prefetch(List<Hash> labelKeys, List<Hash> ids) {
+    List<Hash> keys = new ArrayList<>(labelKeys.size() + 2 * ids.size());
+    labelKeys.forEach(label -> keys.add(Family.LABEL.key(label)));
+    for (Hash id : ids) {
+      keys.add(Family.CHARTER.key(id));
+      keys.add(Family.STATE.key(id));
+    }
+    records.prefetch(keys);
   }
 
   @Nullable VerifiedProgram program(Hash hash) {
@@ -75,7 +78,7 @@ final class Catalog {
   }
 
   Deployed add(Charter charter, VerifiedProgram program) {
-    Deployed added = new Deployed(charter, program, records);
+    Deployed added = new Deployed(charter, program, stateOf(charter));
     records.put(Family.CHARTER.key(added.id()), charter.toBytes());
     if (records.add(Family.PROGRAM_USERS.key(program.hash()), 1) == 1) {
       records.put(Family.PROGRAM.key(program.hash()), program.bytes());
@@ -129,6 +132,15 @@ final class Catalog {
       bytes += each.program().bytes().length + excess;
     }
     return new Directory.ProgramSize(id, bytes);
+  }
+
+  private Decoded decode(byte[] record) {
+    Charter charter = Decoder.whole(record, Charter::decode);
+    return new Decoded(charter, stateOf(charter));
+  }
+
+  private OrderedMap stateOf(Charter charter) {
+    return new OrderedMap(records, Family.STATE.key(charter.bindings().id()));
   }
 
   private VerifiedProgram load(Hash program) {

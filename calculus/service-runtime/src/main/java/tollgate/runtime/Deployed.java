@@ -6,9 +6,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Service;
-import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.OrderedMap;
-import tollgate.runtime.storage.Records;
 
 /** A service in the ledger. */
 public final class Deployed {
@@ -16,10 +14,10 @@ public final class Deployed {
   private final VerifiedProgram program;
   private final OrderedMap state;
 
-  Deployed(Charter charter, VerifiedProgram program, Records records) {
+  Deployed(Charter charter, VerifiedProgram program, OrderedMap state) {
     this.charter = charter;
     this.program = program;
-    this.state = new OrderedMap(records, Family.STATE.key(id()));
+    this.state = state;
   }
 
   /** That of the deployment that made it, which an import pins. */

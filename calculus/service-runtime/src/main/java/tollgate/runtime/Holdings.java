@@ -1,56 +1,135 @@
 package tollgate.runtime;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.machine.Holding;
+import tollgate.machine.Outcome;
+import tollgate.machine.state.RecordSource;
+import tollgate.runtime.Movement.Hold;
 import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.storage.Records;
 
 /**
  * What services hold for each purse: its total, and then its stacks and its deposits in each
- * service.
+ * service. That is the sum of the purse's own map, the {@link HoldJournal} and this cut's changes.
  */
 final class Holdings {
   private static final byte[] TOTAL_KEY = {};
 
-  private final Records records;
+  private record Place(Hash purse, Hash service, boolean isDeposit) implements Comparable<Place> {
+    private static final Comparator<Place> ORDER =
+        Comparator.comparing(Place::purse)
+            .thenComparing(Place::service)
+            .thenComparing(Place::isDeposit);
 
-  Holdings(Records records) {
+    static Place of(Hold change) {
+      return new Place(change.purse(), change.service(), change.isDeposit());
+    }
+
+    byte[] key() {
+      return new Encoder(Hash.BYTES + 1).hash(service).bool(isDeposit).toArray();
+    }
+
+    /** It has an order so that chosen collisions cannot slow a hash map. */
+    @Override
+    public int compareTo(Place other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private final Records records;
+  private final HoldJournal journal;
+  private final List<Hold> fresh = new ArrayList<>();
+
+  Holdings(Records records, RecordSource source) {
     this.records = records;
+    this.journal = new HoldJournal(source);
   }
 
   long total(Hash purse) {
-    return numberIn(mapOf(purse).get(TOTAL_KEY));
+    long[] total = {numberIn(mapAt(rootOf(purse)).get(TOTAL_KEY))};
+    forEachChange(purse, change -> total[0] += change.tokens());
+    return total[0];
   }
 
-  void add(Hash purse, Hash service, boolean isDeposit, long tokens) {
-    OrderedMap map = mapOf(purse);
-    add(map, TOTAL_KEY, tokens);
-    add(map, new Encoder(Hash.BYTES + 1).hash(service).bool(isDeposit).toArray(), tokens);
+  void add(Hold change) {
+    fresh.add(change);
   }
 
   List<Holding> list(Hash purse, int countMax) {
-    OrderedMap map = mapOf(purse);
-    List<Holding> found = new ArrayList<>();
+    SortedMap<Bytes, Long> sums = new TreeMap<>();
+    forEachChange(purse, it -> sums.merge(Bytes.wrap(Place.of(it).key()), it.tokens(), Long::sum));
+    OrderedMap map = mapAt(rootOf(purse));
+    // Each change may empty one place.
+    long wanted = (long) countMax + sums.size();
     for (OrderedMap.Entry entry = map.ceiling(OrderedMap.successor(TOTAL_KEY));
-        entry != null && found.size() < countMax;
+        entry != null && wanted-- > 0;
         entry = map.after(entry)) {
-      Decoder key = new Decoder(entry.key());
-      Hash service = key.hash();
-      Holding.Kind kind = key.bool() ? Holding.Kind.DEPOSIT : Holding.Kind.SERVICE;
-      found.add(new Holding(numberIn(entry.value()), kind, service, Hash.ZERO, 0, 0));
+      sums.merge(Bytes.wrap(entry.key()), numberIn(entry.value()), Long::sum);
     }
-    return found;
+    return sums.entrySet().stream()
+        .filter(sum -> sum.getValue() != 0)
+        .limit(countMax)
+        .map(sum -> holding(new Decoder(sum.getKey().array()), sum.getValue()))
+        .toList();
   }
 
-  private OrderedMap mapOf(Hash purse) {
-    return new OrderedMap(records, Family.HOLDINGS.key(purse.hashed()));
+  /** Ends a cut. It writes purses' maps, and returns the journal's records. */
+  List<Outcome.Change> finish() {
+    if (fresh.isEmpty()) {
+      return List.of();
+    }
+    Map<Place, Long> sums = LinkedHashMap.newLinkedHashMap(fresh.size());
+    List<Outcome.Change> changes =
+        journal.turnOver(fresh, change -> sums.merge(Place.of(change), change.tokens(), Long::sum));
+    fresh.clear();
+    sums.values().removeIf(sum -> sum == 0);
+    List<Hash> roots = sums.keySet().stream().map(place -> rootOf(place.purse())).toList();
+    records.prefetch(roots);
+    int at = 0;
+    for (Map.Entry<Place, Long> sum : sums.entrySet()) {
+      OrderedMap map = mapAt(roots.get(at++));
+      add(map, TOTAL_KEY, sum.getValue());
+      add(map, sum.getKey().key(), sum.getValue());
+    }
+    return changes;
+  }
+
+  void discard() {
+    fresh.clear();
+  }
+
+  /** Only a dry run asks before its cut is finished, so there are few fresh ones. */
+  private void forEachChange(Hash purse, Consumer<Hold> action) {
+    journal.forEachOf(purse, action);
+    fresh.stream().filter(change -> change.purse().equals(purse)).forEach(action);
+  }
+
+  private static Holding holding(Decoder key, long tokens) {
+    Hash service = key.hash();
+    Holding.Kind kind = key.bool() ? Holding.Kind.DEPOSIT : Holding.Kind.SERVICE;
+    return new Holding(tokens, kind, service, Hash.ZERO, 0, 0);
+  }
+
+  private static Hash rootOf(Hash purse) {
+    return Family.HOLDINGS.key(purse.hashed());
+  }
+
+  private OrderedMap mapAt(Hash root) {
+    return new OrderedMap(records, root);
   }
 
   private static void add(OrderedMap map, byte[] key, long more) {

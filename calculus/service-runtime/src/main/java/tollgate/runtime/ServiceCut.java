@@ -1,6 +1,7 @@
 package tollgate.runtime;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.codec.Invariant;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Elsewhere;
@@ -31,7 +33,11 @@ public final class ServiceCut {
   final long height;
   final long timeMs;
   private final World world;
-  private final Map<Hash, long[]> moved = new LinkedHashMap<>();
+  private final HashIndex touched = new HashIndex(16);
+
+  /** By each touched purse's number. */
+  private long[] moved = new long[16];
+
   private final Map<Hash, Elsewhere.OpenedPurse> opened = new LinkedHashMap<>();
   private final Set<Hash> collected = new HashSet<>();
   private final Map<Hash, Integer> collections = new HashMap<>();
@@ -78,13 +84,19 @@ public final class ServiceCut {
 
   /** What was paid to a purse so far, less what was taken from it. */
   public long moved(Hash purse) {
-    long[] sum = moved.get(purse);
-    return sum == null ? 0 : sum[0];
+    int number = touched.find(purse);
+    return number < 0 ? 0 : moved[number];
   }
 
-  /** The purses that were paid or debited, or whose held tokens changed. */
-  public Collection<Hash> touchedPurses() {
-    return moved.keySet();
+  /** The purses that were debited or whose held tokens changed, and that have gained nothing. */
+  public List<Hash> pursesThatMayBeEmpty() {
+    List<Hash> purses = new ArrayList<>(touched.size());
+    for (int number = 0; number < touched.size(); number++) {
+      if (moved[number] <= 0) {
+        purses.add(touched.get(number));
+      }
+    }
+    return purses;
   }
 
   /** Their deposits have left the services' accounts, and are for the ledger to keep. */
@@ -98,12 +110,16 @@ public final class ServiceCut {
     if (!change.equals(Services.Totals.ZERO)) {
       services.records.put(Family.TOTALS.key(), services.totals().plus(change).toBytes());
     }
-    return services.records.flush();
+    List<Outcome.Change> ofJournal = services.holdings.finish();
+    List<Outcome.Change> changes = services.records.flush();
+    changes.addAll(ofJournal);
+    return changes;
   }
 
   /** Undoes the whole cut. */
   public void abandon() {
     services.records.discard();
+    services.holdings.discard();
   }
 
   /** It aborts the call if the service has ended. */
@@ -119,6 +135,10 @@ public final class ServiceCut {
   long unitsLeft() {
     long purseBytes = (long) opened.size() * (Tariff.UNIT_BYTES + Weight.PURSE_BYTES);
     return Math.max(0, (world.freeBytes() - purseBytes) / Tariff.UNIT_BYTES - change.keptUnits());
+  }
+
+  boolean hasTouched(Hash purse) {
+    return touched.has(purse);
   }
 
   boolean hasPurse(Hash address) {
@@ -149,19 +169,21 @@ public final class ServiceCut {
   /** Enters one of a finished transaction's movements. */
   void enter(Movement movement, Hash deployment, Hash payer) {
     Hash purse = movement.purse();
-    long[] sum = moved.computeIfAbsent(purse, _ -> new long[1]);
+    int number = touched.number(purse);
+    if (number == moved.length) {
+      moved = Arrays.copyOf(moved, 2 * number);
+    }
     switch (movement) {
-      case Movement.Credit credit -> sum[0] += credit.tokens();
+      case Movement.Credit credit -> moved[number] += credit.tokens();
       case Movement.Debit debit -> {
-        sum[0] -= debit.tokens();
+        moved[number] -= debit.tokens();
         if (debit.isCollected()) {
           collected.add(purse);
           hasFullReceipt |=
               collections.merge(deployment, 1, Integer::sum) > Accounts.COLLECTIONS_MAX;
         }
       }
-      case Movement.Hold hold ->
-          services.holdings.add(purse, hold.service(), hold.isDeposit(), hold.tokens());
+      case Movement.Hold hold -> services.holdings.add(hold);
       case Movement.Open open ->
           opened.put(purse, new Elsewhere.OpenedPurse(purse, deployment, payer, open.tokens()));
     }

@@ -57,7 +57,7 @@ public final class Services {
     this.records = new Records(source);
     this.catalog = new Catalog(records);
     this.agenda = new Agenda(records);
-    this.holdings = new Holdings(records);
+    this.holdings = new Holdings(records, source);
   }
 
   /** The cut must be finished or abandoned before the next begins. */
@@ -82,6 +82,11 @@ public final class Services {
    */
   public @Nullable Listing listing(Hash labelKey) {
     return catalog.listing(labelKey);
+  }
+
+  /** A hint that these labels, and the services with these ids, will soon be asked for. */
+  public void prefetch(List<Hash> labelKeys, List<Hash> ids) {
+    catalog.prefetch(labelKeys, ids);
   }
 
   public Deployed find(Listing listing) {

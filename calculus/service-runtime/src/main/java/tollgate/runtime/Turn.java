@@ -45,7 +45,7 @@ final class Turn {
       agenda.file(service, cut.timeMs);
       return Optional.of(result);
     }
-    if (cut.touchedPurses().contains(charter.address()) && !Arrays.equals(windingUp, HAS_WAITED)) {
+    if (cut.hasTouched(charter.address()) && !Arrays.equals(windingUp, HAS_WAITED)) {
       // What this cut has paid there can be taken only in a later one. It waits only once, since
       // anyone can pay it in every cut.
       state.put(Layout.WINDING_UP_KEY, HAS_WAITED);

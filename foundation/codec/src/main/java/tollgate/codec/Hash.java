@@ -88,6 +88,17 @@ public record Hash(long w0, long w1, long w2, long w3) implements Comparable<Has
     WORD.set(to, offset + 24, w3);
   }
 
+  public static Hash read(long[] from, int at) {
+    return new Hash(from[at], from[at + 1], from[at + 2], from[at + 3]);
+  }
+
+  public void write(long[] to, int at) {
+    to[at] = w0;
+    to[at + 1] = w1;
+    to[at + 2] = w2;
+    to[at + 3] = w3;
+  }
+
   public byte[] toBytes() {
     byte[] bytes = new byte[BYTES];
     write(bytes, 0);

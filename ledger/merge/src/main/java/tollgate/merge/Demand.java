@@ -43,8 +43,7 @@ public final class Demand {
   }
 
   public Hash purse(int index) {
-    int at = WORDS * index;
-    return new Hash(words[at], words[at + 1], words[at + 2], words[at + 3]);
+    return Hash.read(words, WORDS * index);
   }
 
   public long tokens(int index) {
@@ -65,10 +64,7 @@ public final class Demand {
 
   private void add(int index, Amount amount) {
     int at = WORDS * index;
-    words[at] = amount.purse().w0();
-    words[at + 1] = amount.purse().w1();
-    words[at + 2] = amount.purse().w2();
-    words[at + 3] = amount.purse().w3();
+    amount.purse().write(words, at);
     words[at + 4] = saturatedSum(words[at + 4], amount.tokens());
   }
 }

@@ -2,6 +2,7 @@ package tollgate.merge;
 
 import java.util.List;
 import tollgate.codec.Hash;
+import tollgate.codec.Prefetch;
 
 /** The ledger just before a cut, as far as the merge may see it. */
 public interface LedgerView<C extends Claim> {

@@ -1,6 +1,7 @@
 package tollgate.merge;
 
 import java.util.List;
+import tollgate.codec.Prefetch;
 
 /** Warms the cache for a batch of claims, and decides nothing. A large cut is bound by memory. */
 final class Lookahead<C extends Claim> {

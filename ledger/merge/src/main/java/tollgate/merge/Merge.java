@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.protocol.Refusal;
 
 /** One application of the rule that this package describes. */

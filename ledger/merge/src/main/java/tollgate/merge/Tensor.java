@@ -2,6 +2,7 @@ package tollgate.merge;
 
 import java.util.Arrays;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 
 /**
  * A cut's demands, added up for each purse. Purses become small numbers here, and each demand a run

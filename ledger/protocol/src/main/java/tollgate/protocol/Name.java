@@ -20,6 +20,18 @@ public record Name(Hash publisher, String label) implements Comparable<Name> {
     return out.hash(publisher).text(label);
   }
 
+  // A record's own two go through method handles, which a validator's limits on inlining leave as
+  // calls.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Name it && publisher.equals(it.publisher) && label.equals(it.label);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * publisher.hashCode() + label.hashCode();
+  }
+
   /** It has an order so that chosen collisions cannot slow a hash map. */
   @Override
   public int compareTo(Name other) {

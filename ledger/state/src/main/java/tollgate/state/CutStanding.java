@@ -5,13 +5,13 @@ import static tollgate.merge.Ruling.Plain.DELAY;
 
 import java.util.List;
 import tollgate.codec.Hash;
+import tollgate.codec.Prefetch;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
 import tollgate.kernel.service.Direct;
 import tollgate.machine.Publication;
 import tollgate.merge.LedgerView;
-import tollgate.merge.Prefetch;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Import;
 import tollgate.protocol.Refusal;

@@ -175,8 +175,7 @@ final class DirectCalls implements Elsewhere {
 
   @Override
   public Collection<Hash> drainedPurses() {
-    List<Hash> drained = new ArrayList<>(cut.touchedPurses());
-    drained.removeIf(purse -> moved(purse) > 0);
+    List<Hash> drained = cut.pursesThatMayBeEmpty();
     balances.prefetch(drained);
     drained.removeIf(purse -> balances.balance(purse) + moved(purse) > 0);
     return drained;

@@ -1,7 +1,7 @@
 package tollgate.state;
 
 import java.util.List;
-import tollgate.merge.Prefetch;
+import tollgate.codec.Prefetch;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;

@@ -22,7 +22,9 @@ public enum Family {
   /** The root of the map of a service's cells, rows and timers. */
   STATE,
   /** The root of the map of what each service holds for a purse. */
-  HOLDINGS;
+  HOLDINGS,
+  /** One cut's changes to those maps that have yet to be made there. */
+  HOLD_JOURNAL;
 
   private static final int SHIFT = Long.SIZE - Byte.SIZE;
 

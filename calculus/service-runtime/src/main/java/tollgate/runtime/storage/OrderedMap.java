@@ -13,11 +13,24 @@ import tollgate.codec.Invariant;
  * never moves, so a small map is one record and an empty one is none. A node goes when it is empty,
  * and is never merged with another.
  */
-public record OrderedMap(Records records, Hash root) {
+public final class OrderedMap {
   private static final byte[] NO_KEY = {};
+
+  private final Records records;
+  private final Hash root;
+  private @Nullable Slot rootSlot;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Entry(byte[] key, byte[] value) {}
+
+  public OrderedMap(Records records, Hash root) {
+    this.records = records;
+    this.root = root;
+  }
+
+  public Records records() {
+    return records;
+  }
 
   /** The least key above this one. */
   public static byte[] successor(byte[] key) {
@@ -98,7 +111,7 @@ public record OrderedMap(Records records, Hash root) {
 
   private List<Entry> replace(Hash place, Node node, int from, int to, List<Entry> added) {
     if (added.size() == 1 && node.hasRoom(from, to, added.getFirst())) {
-      records.put(place, node.splice(from, to, added.getFirst()).bytes());
+      records.put(slotOf(place), node.splice(from, to, added.getFirst()).bytes());
       return List.of();
     }
     List<Entry> entries = node.entries();
@@ -145,14 +158,22 @@ public record OrderedMap(Records records, Hash root) {
     if (node.count() == 1) {
       records.remove(place);
     } else {
-      records.put(place, node.splice(index, index + 1, null).bytes());
+      records.put(slotOf(place), node.splice(index, index + 1, null).bytes());
     }
     return node.count() == 1;
   }
 
   private Node load(Hash place) {
-    byte[] bytes = records.get(place);
-    Invariant.check(bytes != null || place.equals(root), "a branch's children are stored");
-    return bytes == null ? Node.EMPTY : new Node(bytes);
+    byte[] bytes = slotOf(place).bytes;
+    Invariant.check(bytes.length > 0 || place.equals(root), "a branch's children are stored");
+    return bytes.length == 0 ? Node.EMPTY : new Node(bytes);
+  }
+
+  private Slot slotOf(Hash place) {
+    if (!place.equals(root)) {
+      return records.slot(place);
+    }
+    rootSlot = rootSlot == null ? records.slot(root) : records.again(rootSlot);
+    return rootSlot;
   }
 }

@@ -1,50 +1,84 @@
 package tollgate.runtime.storage;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.codec.Recent;
 import tollgate.machine.Outcome;
 import tollgate.machine.state.RecordSource;
-import tollgate.machine.state.Written;
 
 /** The stored records with one cut's writes on top. No one may change an array that it has seen. */
 public final class Records {
-  private static final long CACHE_BYTES = 16 << 20;
-  private static final int CACHE_ENTRY_BYTES = 128;
+  private static final long CACHE_BYTES = 24 << 20;
+  private static final int SLOT_BYTES = 128;
+
+  /** A decoded record counts as so many times its bytes. */
+  private static final int DECODED_WEIGHT = 3;
 
   /** No record is empty. */
   private static final byte[] ABSENT = {};
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Overwritten(Hash key, byte @Nullable [] written) {}
+  private record Overwritten(Slot slot, byte[] bytes) {}
 
   private final RecordSource source;
-  private final Recent<Hash, byte[]> cache =
-      new Recent<>(CACHE_BYTES, bytes -> CACHE_ENTRY_BYTES + bytes.length);
-  private final Map<Hash, byte[]> written = new LinkedHashMap<>();
+  private final Map<Hash, Slot> slots = new HashMap<>();
+
+  /** Every slot. One that was used since it was last at the front goes round again. */
+  private final ArrayDeque<Slot> clock = new ArrayDeque<>();
+
+  private final List<Slot> written = new ArrayList<>();
   private final List<Overwritten> undoLog = new ArrayList<>();
+
+  /** Of the slots that may be evicted, which are those that this cut has not written. */
+  private long weight;
 
   public Records(RecordSource source) {
     this.source = source;
   }
 
   public byte @Nullable [] get(Hash key) {
-    byte[] bytes = written.get(key);
-    if (bytes == null) {
-      bytes = cache.getOrAdd(key, () -> Objects.requireNonNullElse(source.get(key), ABSENT));
-    }
+    byte[] bytes = slot(key).bytes;
     return bytes.length == 0 ? null : bytes;
   }
 
+  /** A record as it was decoded when first asked for. Each family has one decoder. */
+  public <T> @Nullable T decoded(Hash key, Class<T> type, Function<byte[], T> decoder) {
+    Slot slot = slot(key);
+    if (slot.decoded == null && slot.bytes.length > 0) {
+      slot.decoded = decoder.apply(slot.bytes);
+      weigh(slot);
+    }
+    return type.cast(slot.decoded);
+  }
+
+  /** Overlaps the reads of those records that are not in memory. */
+  public void prefetch(List<Hash> keys) {
+    List<Hash> missing = new ArrayList<>();
+    for (Hash key : keys) {
+      if (!slots.containsKey(key)) {
+        missing.add(key);
+      }
+    }
+    source.prefetch(
+        missing,
+        (key, bytes) -> {
+          if (!slots.containsKey(key)) {
+            admit(key, bytes);
+          }
+        });
+  }
+
   public void put(Hash key, byte[] bytes) {
-    undoLog.add(new Overwritten(key, written.put(key, bytes)));
+    put(slot(key), bytes);
   }
 
   public void remove(Hash key) {
@@ -53,9 +87,9 @@ public final class Records {
 
   /** Adds to the number in a record, which is absent while that is 0, and returns the sum. */
   public long add(Hash key, long more) {
-    byte[] before = get(key);
-    long sum = (before == null ? 0 : new Decoder(before).nat()) + more;
-    put(key, sum == 0 ? ABSENT : new Encoder(10).nat(sum).toArray());
+    Slot slot = slot(key);
+    long sum = (slot.bytes.length == 0 ? 0 : new Decoder(slot.bytes).nat()) + more;
+    put(slot, sum == 0 ? ABSENT : new Encoder(10).nat(sum).toArray());
     return sum;
   }
 
@@ -72,31 +106,96 @@ public final class Records {
   public void rollBack() {
     while (!undoLog.isEmpty()) {
       Overwritten last = undoLog.removeLast();
-      if (last.written() == null) {
-        written.remove(last.key());
-      } else {
-        written.put(last.key(), last.written());
-      }
+      set(last.slot(), last.bytes());
     }
   }
 
   /** Forgets every write since the last {@link #flush}. */
   public void discard() {
-    written.clear();
-    undoLog.clear();
+    written.forEach(slot -> set(slot, Objects.requireNonNull(slot.stored)));
+    endWrites();
   }
 
   /** Hands over the writes, which must reach the source before anything more is read. */
   public List<Outcome.Change> flush() {
     List<Outcome.Change> changes = new ArrayList<>(written.size());
-    written.forEach(
-        (key, bytes) -> {
-          cache.put(key, bytes);
-          changes.add(
-              new Outcome.Change(
-                  key, bytes.length == 0 ? null : new Written(bytes.length, () -> bytes)));
-        });
-    discard();
+    for (Slot slot : written) {
+      if (!Arrays.equals(slot.bytes, slot.stored)) {
+        changes.add(Outcome.Change.of(slot.key, slot.bytes.length == 0 ? null : slot.bytes));
+      }
+    }
+    endWrites();
     return changes;
+  }
+
+  /** It holds until another slot is asked for. From then on, pass it through {@link #again}. */
+  Slot slot(Hash key) {
+    Slot slot = slots.get(key);
+    if (slot == null) {
+      return admit(key, source.get(key));
+    }
+    slot.isUsed = true;
+    return slot;
+  }
+
+  Slot again(Slot kept) {
+    kept.isUsed = true;
+    return kept.isEvicted ? slot(kept.key) : kept;
+  }
+
+  void put(Slot slot, byte[] bytes) {
+    if (slot.stored == null) {
+      slot.stored = slot.bytes;
+      written.add(slot);
+      weigh(slot);
+    }
+    undoLog.add(new Overwritten(slot, slot.bytes));
+    set(slot, bytes);
+  }
+
+  private static void set(Slot slot, byte[] bytes) {
+    slot.bytes = bytes;
+    slot.decoded = null;
+  }
+
+  private void endWrites() {
+    for (Slot slot : written) {
+      slot.stored = null;
+      weigh(slot);
+    }
+    written.clear();
+    undoLog.clear();
+    trim();
+  }
+
+  private Slot admit(Hash key, byte @Nullable [] bytes) {
+    trim();
+    Slot slot = new Slot(key, bytes == null ? ABSENT : bytes);
+    slots.put(key, slot);
+    clock.add(slot);
+    weigh(slot);
+    return slot;
+  }
+
+  private void weigh(Slot slot) {
+    int bytes = slot.bytes.length * (slot.decoded == null ? 1 : DECODED_WEIGHT);
+    weight -= slot.weight;
+    slot.weight = slot.stored == null && !slot.isEvicted ? SLOT_BYTES + bytes : 0;
+    weight += slot.weight;
+  }
+
+  private void trim() {
+    while (weight > CACHE_BYTES) {
+      Slot slot = clock.remove();
+      if (slot.isUsed || slot.stored != null) {
+        slot.isUsed = false;
+        clock.add(slot);
+      } else {
+        slots.remove(slot.key);
+        slot.isEvicted = true;
+        set(slot, ABSENT);
+        weigh(slot);
+      }
+    }
   }
 }

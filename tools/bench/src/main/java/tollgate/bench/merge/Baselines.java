@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tollgate.bench.merge.Market.Order;
+import tollgate.codec.HashIndex;
 import tollgate.merge.Demand;
-import tollgate.merge.HashIndex;
 
 /**
  * The two merges that grow quadratically. Each does only the part that grows, with the same index

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tollgate.bench.merge.Market.Order;
-import tollgate.merge.HashIndex;
+import tollgate.codec.HashIndex;
 import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;

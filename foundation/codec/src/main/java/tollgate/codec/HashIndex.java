@@ -1,10 +1,9 @@
-package tollgate.merge;
+package tollgate.codec;
 
 import java.security.SecureRandom;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.RandomAccess;
-import tollgate.codec.Hash;
 
 /** Numbers distinct hashes 0, 1, 2 and so on as they are first seen, in two flat arrays. */
 public final class HashIndex extends AbstractList<Hash> implements RandomAccess {
@@ -43,7 +42,7 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   }
 
   /** {@link #number} for each of a few hundred keys in turn, faster. */
-  int[] numberAll(Hash[] keys) {
+  public int[] numberAll(Hash[] keys) {
     int[] spreads = new int[keys.length];
     for (int i = 0; i < keys.length; i++) {
       spreads[i] = spread(keys[i]);
@@ -56,6 +55,11 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
     return numbers;
   }
 
+  /** The key's number, or -1 if it has none. */
+  public int find(Hash key) {
+    return (int) cells[cellFor(key, spread(key))] - 1;
+  }
+
   public boolean has(Hash key) {
     return cells[cellFor(key, spread(key))] != 0;
   }
@@ -66,8 +70,7 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
 
   @Override
   public Hash get(int number) {
-    int at = 4 * number;
-    return new Hash(words[at], words[at + 1], words[at + 2], words[at + 3]);
+    return Hash.read(words, 4 * number);
   }
 
   @Override
@@ -126,10 +129,7 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
     if (at == words.length) {
       words = Arrays.copyOf(words, 2 * words.length);
     }
-    words[at] = key.w0();
-    words[at + 1] = key.w1();
-    words[at + 2] = key.w2();
-    words[at + 3] = key.w3();
+    key.write(words, at);
     if (++size > cells.length / 4 * 3) {
       doubleCells();
     }

@@ -1,4 +1,4 @@
-package tollgate.merge;
+package tollgate.codec;
 
 /**
  * Loads that only warm the cache. Java has no prefetch instruction, but a loop that does nothing
@@ -28,7 +28,7 @@ public final class Prefetch {
     }
   }
 
-  void flush() {
+  public void flush() {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += arrays[i][indexes[i]];
