@@ -47,6 +47,8 @@ public record NetworkFile(
   /** Its name in a development network's folder. */
   public static final String NAME = "network.json";
 
+  private static final String CUT_CORES = "cutCores";
+
   /** For it, and for any other file that holds the handovers. */
   public static final int BYTES_MAX = 64 << 20;
 
@@ -143,7 +145,7 @@ public record NetworkFile(
             json.get("networkId").hash(),
             json.get("epoch").nat(),
             readFunding(json.get("funding")),
-            json.find("storage").map(NetworkFile::readTariff),
+            json.find("storage").map(storage -> readTariff(storage, json)),
             FirstRules.fromJson(json),
             founders,
             Set.copyOf(
@@ -175,7 +177,8 @@ public record NetworkFile(
             "funding",
             funding,
             "storage",
-            tariff);
+            tariff.map(NetworkFile::storageOf));
+    tariff.filter(it -> it.cutCores() > 1).ifPresent(it -> json.put(CUT_CORES, it.cutCores()));
     json.putAll(firstRules.toJson());
     json.putAll(
         Json.object(
@@ -307,6 +310,7 @@ public record NetworkFile(
     }
     remoteRegions.forEach(region -> out.text("remote").text(region));
     tariff.ifPresent(it -> out.text("storage").nat(it.tokensPerUnit()).nat(it.capacityBytes()));
+    tariff.filter(it -> it.cutCores() > 1).ifPresent(it -> out.text(CUT_CORES).nat(it.cutCores()));
     return firstRules.encode(out).digest();
   }
 
@@ -335,9 +339,20 @@ public record NetworkFile(
     }
   }
 
-  private static Tariff readTariff(JsonValue json) {
+  /** A tariff's part in the file's {@code storage}. */
+  public static Object storageOf(Tariff tariff) {
+    return Json.object(
+        "tokensPerUnit", tariff.tokensPerUnit(), "capacityBytes", tariff.capacityBytes());
+  }
+
+  private static Tariff readTariff(JsonValue json, JsonValue file) {
+    long cores = file.find(CUT_CORES).map(JsonValue::nat).orElse(1L);
+    if (cores < 1 || cores > Tariff.CUT_CORES_MAX) {
+      throw file.get(CUT_CORES).complaint("must be from 1 to " + Tariff.CUT_CORES_MAX);
+    }
     try {
-      return new Tariff(json.get("tokensPerUnit").nat(), json.get("capacityBytes").nat());
+      return new Tariff(
+          json.get("tokensPerUnit").nat(), json.get("capacityBytes").nat(), (int) cores);
     } catch (IllegalArgumentException outOfRange) {
       throw json.complaint("is out of range: " + outOfRange.getMessage());
     }

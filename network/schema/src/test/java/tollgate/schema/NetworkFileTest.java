@@ -24,6 +24,7 @@ import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.crypto.Votes;
+import tollgate.kernel.Tariff;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
@@ -129,5 +130,16 @@ class NetworkFileTest {
             1, Hash.ZERO, Hash.ZERO, 1, Hash.ZERO, Hash.ZERO, 0, Hash.ZERO, new Supply(0, 0, 0, 0));
     Votes votes = Votes.single(last.ballot(), 0, Bytes.wrap(new byte[48]));
     return new Handover(next, Hash.ZERO, last, votes);
+  }
+
+  @Test
+  void theCoresOfACutAreWrittenOnlyIfMoreThanOneAndBindTheValidators() throws IOException {
+    NetworkFile one = NetworkFile.read(fileOf("0.3.0")).withTariff(Tariff.DEVELOPMENT);
+    NetworkFile six = one.withTariff(Tariff.DEVELOPMENT.withCutCores(6));
+
+    assertThat(one.toText()).doesNotContain("cutCores");
+    assertThat(NetworkFile.fromJson(JsonValue.parse(six.toText())).tariff())
+        .isEqualTo(six.tariff());
+    assertThat(six.fingerprint()).isNotEqualTo(one.fingerprint());
   }
 }

@@ -2,7 +2,6 @@ package tollgate.runtime.storage;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,7 +119,7 @@ public final class Records {
   public List<Outcome.Change> flush() {
     List<Outcome.Change> changes = new ArrayList<>(written.size());
     for (Slot slot : written) {
-      if (!Arrays.equals(slot.bytes, slot.stored)) {
+      if (slot.bytes != slot.stored) {
         changes.add(Outcome.Change.of(slot.key, slot.bytes.length == 0 ? null : slot.bytes));
       }
     }

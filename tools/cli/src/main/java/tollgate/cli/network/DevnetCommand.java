@@ -53,7 +53,9 @@ final class DevnetCommand {
     @Option(
         names = "--cores",
         paramLabel = "N",
-        description = "Pin each to N cores of its own, now and at later starts. 0 pins none.")
+        description =
+            "Pin each to N cores of its own, now and at later starts. 0 pins none."
+                + " A new network sizes its cuts for N.")
     @Nullable Integer cores;
 
     @Option(names = "--followers", paramLabel = "N", description = "Run at least N followers too.")
@@ -67,7 +69,7 @@ final class DevnetCommand {
 
     @Override
     public int run(Console console) throws IOException, InterruptedException {
-      Tariff tariff = storage.orDevelopment();
+      Tariff tariff = storage.orDevelopment(cores == null ? 1 : cores);
       Failure.checkRange("--followers", followers, 0, Followers.COUNT_MAX);
       Failure.checkRange("--follower-cores", followerCores, 0, CORES_MAX);
       if (cores != null) {

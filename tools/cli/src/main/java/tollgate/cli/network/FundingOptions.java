@@ -87,7 +87,7 @@ final class FundingOptions {
             "validators", validators,
             "purses", purses,
             "supply", supply,
-            "storage", tariff),
+            "storage", NetworkFile.storageOf(tariff)),
         String.format(
             Locale.ROOT,
             """
