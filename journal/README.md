@@ -106,6 +106,7 @@
 - [What the first steps of the rate gained together](first-steps-of-the-rate.md)
 - [Measuring by stage, and a generator that outruns the network](measuring-by-stage.md)
 - [The freight workload as services, and its checks](services-workload.md)
+- [Scenarios: tests that the compiler checks](scenarios.md)
 
 ## Designs that have been replaced
 

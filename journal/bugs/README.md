@@ -66,10 +66,12 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A TypeScript stream of one busy purse fell behind without bound](busy-purse-outruns-typescript.md) | `exchange4/busy-purse-outruns-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [A buyer voided a timer that collects](buyer-voids-a-collecting-timer.md) | `buyer-voids-a-collecting-timer` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [A stranger voids a proved contract with an ordinary value](caller-can-fault-missed.md) | `programs/escrow-voided-by-a-stranger`, `programs/caller-can-fault-missed`, `programs/long-text-voids-state`, `programs/sort-in-let-is-not-tested` | [`RewritesTest.noCallerVoidsAnEscrowThatProves`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [Service calls that draw nothing passed the capacity](calls-pass-capacity.md) | `calls-pass-capacity` | [`ServiceCallsTest.callsThatDrawNothingCannotPassTheCapacity`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
 | [Dismissing a censor gave the next leader more time](censor-stretches-timeouts.md) | F | [`BoundsUnderFaultsTest.aCensorBuysTheNextLeaderNoTime`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A change of committee could give two validators one peer address](change-repeats-an-address.md) | none | [`SharedAddressTest`](../../tools/cli/src/test/java/tollgate/cli/user/SharedAddressTest.java) |
 | [A cheap read waits behind a whole crowd of dear ones](cheap-reads-wait-behind-dear.md) | none | [`FloodTest.aCheapReadOvertakesACrowdOfDearOnesThatCameTogether`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [The prover finds a proof that the checker refuses](checker-refuses-and.md) | N56 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [The witness and the audit called runs clean that they had not checked](checkers-say-clean.md) | `checkers-say-clean` | [`AuditTest.aRefusalOnAPurseThatIsNotFollowedIsJudgedFromALaterBalance`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java), [`GapsTest`](../../tools/witness/tests/test_progress.py) |
 | [Tests of the Java client failed now and then on a busy machine](client-tests-need-quick-mocks.md) | none | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`SubmitTest`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java) |
 | [Clients failed at a handover, called honest validators liars, and never moved to the new committee](clients-at-a-handover.md) | `clients/reads-die-at-handover`, `clients/slow-link-cannot-follow-handover`, `clients/java-follow-committee-freezes`, D | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A clock that was 40 s ahead stopped histories, names and dry runs](clock-ahead-stops-reads.md) | none | [`HistoryTest.aClockThatIsAheadStopsNoRead`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.anOldCheckpointNeedsAQuorumsWord`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
@@ -135,6 +137,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [An API whose URL ended in a slash could not be reached](final-slash-hides-an-api.md) | none | [`EndpointTest.aFinalSlashOfTheBaseChangesNoPath`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`ApiQueryTest`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts) |
 | [An epoch's first cut went through relays that might still be starting](first-cut-relayed.md) | G | [`FirstCutTest`](../../network/consensus/src/test/java/tollgate/consensus/FirstCutTest.java) |
 | [The first fix for missing entries broke sound contracts](first-fix-of-missing-entries.md) | `break-machine4/else-at-once-pays-twice`, `break-machine4/else-at-once-misses-answer`, `break-machine4/held-else-takes-late-call`, `break-machine4/other-contract-locks`, `break-machine4/locked-calls-stall-network`, `break-machine4/lock-holds-close`, `break-machine4/rationed-call-spins` | [`PassedCallsTest.anEntryThatIsOnItsWayThroughOthersIsStillWaitedFor`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopHoldsNoLaterDeadlineThoughBothBranchesSendOnItsName`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aLoopInAnUpgradeHoldsNoneOfThePublishersOtherPrograms`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallDoesNotWaitForAListenerThatComesLastInItsOwnRun`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
+| [A cell's first value read a later cell through a method](first-value-through-a-method.md) | none | a story in the compiler's [`sources.txt`](../../calculus/service-compiler/src/test/resources/sources.txt) |
 | [After an upgrade, any fault in the first version destroys the state](first-version-loses-upgrades-state.md) | `contracts/first-version-loses-upgrades-state` | [`RightPartyTest.andOneInTheFirstVersionPutsBackWhatAnUpgradeLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`receipt` exited 0 for a refused payment of which only a follow-up was kept](follow-up-taken-for-outcome.md) | `core/pruned-refusal-exits-0` | [`UserCommandsTest.aFollowUpIsNotTakenForTheOutcome`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
@@ -219,7 +222,6 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A join of lists of many deployments' names runs a validator out of heap](many-owners-fill-heap.md) | none | [`HeavyTermsTest.noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
 | [A number that did not fit undid a timer or a service's end](misfit-undoes-a-timer.md) | none | [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and stories in the compiler's `sources.txt` |
-| [A payment to a service that never ends stayed there for good](payment-stuck-at-a-service.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A validator that misses a handover hangs unless it can reach its peers' APIs](missed-handover-needs-api.md) | N54 | [`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [The state files of two runs, laid together, may be read as one state](mixed-state-logs.md) | none | [`DiskTest.aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [After any handover, edited addresses in the network file are ignored in silence](move-ignored-after-handover.md) | `operator/move-ignored-after-handover` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
@@ -256,6 +258,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The status shows a paused validator as up](paused-peer-shown-as-up.md) | N53 | [`MeshTest.aPausedPeerIsFoundSilentThoughItsLinkStays`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
 | [While one validator was paused, each page from the archive took 10 to 20 s](paused-validator-slows-archive.md) | `apps/paused-validator-throttles-archive` | [`HistoryTest.theArchivesPagesDoNotWaitForAValidatorThatHasAlreadyFailed`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A purse file's `payTo` could name another address](pay-to-is-unchecked.md) | none | [`OfflineCommandsTest.aPurseIsTheSameInAnyOrderOfOwnersAndNoticesAnEdit`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
+| [A payment to a service that never ends stayed there for good](payment-stuck-at-a-service.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A stranger at the peer port, or one member, can take a validator's whole loop](peers-burn-the-loop.md) | N46, N47 | [`MeshTest.aMemberGetsNoMoreThanItsShareOfTheLoop`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java), [`ThrottleTest`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java) |
 | [A deployment that has run is `pending` for days once its receipt is pruned](pending-after-pruning.md) | `storage/pruned-long-window-pending` | [`AdmittedTest.aJudgedIdThatHasOutlivedItsReceiptIsNotCalledPending`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [A change that was pending at a disaster wins over the recovery, which then shows nowhere](pending-change-hides-recovery.md) | `upkeep/pending-change-hides-recovery` | [`HandoverCrashTest.aChangeThatWasOnlyProposedAtTheDisasterGivesWayToTheRecovery`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java), [`HandoverCrashTest.afterAChangeThatWasFinalAtTheDisasterTheNextEpochIsRecovered`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
@@ -272,6 +275,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A validator said ready before the receipts that it had fetched were on its disk](ready-before-history-is-synced.md) | `record4/ready-before-history-is-synced` | [`BackfillTest.whatWasFetchedOutlivesAPowerCutOnceNothingIsSought`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.soDoesWhatAKilledProcessLeftUnsynced`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [A validator says `ready` with damaged state, and after a fetch never looks](ready-with-damaged-state.md) | `storage/scrub-abandoned-after-fetch`, B, N25 | [`StateOnDiskTest.aSlowDiskIsNotCalledReadyWithDamageInItWhetherItReplaysOrFetches`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [One validator's error could pass for `pruned` by its reason](reason-passes-for-pruned.md) | none | [`HistoryTest.noReasonMakesOneLiarsErrorSayThatTheNewsIsPruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
+| [Long output filled the history for a few tokens](receipt-bytes-unmetered.md) | `receipt-bytes-unmetered` | [`ServiceAbuseTest.longOutputIsPaidForAndACutHoldsLittleOfIt`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [`committee recover` takes a survivor whose log of cuts is damaged, and the recovery hangs](recover-accepts-damaged-cuts.md) | `break-ops6/recover-accepts-damaged-cuts` | [`RecoveryTest.aDiskWithADamagedCutDoesNotPassForWhole`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java) |
 | [`committee recover` takes a wiped or restored disk for a survivor, and the recovery hangs](recover-accepts-lost-disk.md) | `upkeep/recover-accepts-wiped-survivor`, `break-saved/recover-accepts-restarted-wiped-survivor` | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [`committee recover` takes a restored backup of 0.4.0 for a survivor, and a certified receipt is lost](recover-accepts-old-backup.md) | `break-ops6/recover-accepts-backup-of-0.4.0` | [`RecoveryRefusalsTest.aBackupOfAnEarlierReleaseIsNoSurvivorEither`](../../tools/cli/src/test/java/tollgate/cli/user/RecoveryRefusalsTest.java) |
