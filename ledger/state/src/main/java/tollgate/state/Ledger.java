@@ -77,7 +77,7 @@ public final class Ledger {
     return new Ledger(store, first.under(rulebook.first().version()), rulebook);
   }
 
-  /** Goes on from a view that was saved. */
+  /** Goes on from a height that was saved. */
   public static Ledger open(
       Storage storage, SavedRoot saved, Checkpoint checkpoint, Rulebook rulebook) {
     Store store = Store.open(storage, saved, checkpoint.supply().purses());
@@ -148,6 +148,11 @@ public final class Ledger {
   /** This height, kept readable until it is closed. Taking it costs next to nothing. */
   public LedgerView view() {
     return new LedgerView(checkpoint, commons.store().view());
+  }
+
+  /** Puts this height in the log, for {@link #open}. It costs only the last changes. */
+  public SavedRoot save() {
+    return commons.store().save();
   }
 
   public long balance(Hash address) {

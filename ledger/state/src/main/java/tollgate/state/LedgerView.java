@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Checkpoint;
@@ -55,11 +54,6 @@ public final class LedgerView implements AutoCloseable {
   /** The chunk for a reader who has the ledger of an earlier height. */
   public byte[] chunkSince(int index, long height) {
     return store.chunkSince(index, height);
-  }
-
-  /** See {@link StoreView#save}. Only the thread that applies cuts may call this. */
-  public Optional<SavedRoot> save(long bytesMax) {
-    return store.save(bytesMax);
   }
 
   @Override

@@ -5,7 +5,6 @@ import tollgate.protocol.Checkpoint;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
 import tollgate.state.store.StoreLoader;
-import tollgate.state.store.StoreView;
 
 /**
  * Rebuilds a ledger from a {@link LedgerView}'s manifest and chunks. Only the checkpoint is
@@ -75,9 +74,7 @@ public final class Restorer {
 
   /** Leaves the state in its storage, for {@link Ledger#open}. */
   public SavedRoot save() {
-    try (StoreView view = loader.finish(checkpoint.supply().purses()).view()) {
-      return view.save(Long.MAX_VALUE).orElseThrow();
-    }
+    return loader.finish(checkpoint.supply().purses()).save();
   }
 
   /** Throws {@link UnsupportedRulesException} if the checkpoint names rules that the book lacks. */

@@ -30,7 +30,6 @@ import tollgate.validator.snapshot.Recovery;
 import tollgate.validator.snapshot.SavedSnapshots;
 import tollgate.validator.snapshot.SnapshotWriter;
 import tollgate.validator.snapshot.Snapshots;
-import tollgate.validator.snapshot.Source;
 
 /** The past: puts certified results on the disk, and trades them with peers. */
 final class Keeper {
@@ -93,12 +92,7 @@ final class Keeper {
         cut.release();
         continue;
       }
-      Source source = new Source(pin.view(), cut.anchor(), certified.proofOf(i));
-      if (pin.purpose() == Pin.Purpose.LIVE) {
-        snapshots.hold(source);
-      } else {
-        writer.write(source, pin.purpose() == Pin.Purpose.OFFER);
-      }
+      writer.write(pin, cut.anchor(), certified.proofOf(i));
     }
     history.extend(records, programs);
   }

@@ -3,6 +3,7 @@ package tollgate.state.store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -43,15 +44,15 @@ final class Batch {
 
   /** Shows the page of each key that has one, with the key's index. */
   void read(Workers workers, ObjIntConsumer<Page> reader) {
-    List<Subtree> subtrees = subtrees(tree.root(), false);
+    List<Subtree> subtrees = subtrees(tree.root(), null);
     workers.forEach(subtrees.size(), i -> read(subtrees.get(i), reader));
   }
 
-  /** Has the page of each key changed. */
-  void change(Workers workers, long height, ObjIntConsumer<Page> change) {
+  /** Has the page of each key changed, at the height that goes with its index. */
+  void change(Workers workers, IntToLongFunction heightOf, ObjIntConsumer<Page> change) {
     if (keys.length > 0) {
-      List<Subtree> subtrees = subtrees(tree.writableRoot(), true);
-      workers.forEach(subtrees.size(), i -> change(subtrees.get(i), height, change));
+      List<Subtree> subtrees = subtrees(tree.writableRoot(), heightOf);
+      workers.forEach(subtrees.size(), i -> change(subtrees.get(i), heightOf, change));
     }
   }
 
@@ -67,18 +68,23 @@ final class Batch {
     }
   }
 
-  private void change(Subtree subtree, long height, ObjIntConsumer<Page> change) {
+  private void change(Subtree subtree, IntToLongFunction heightOf, ObjIntConsumer<Page> change) {
     for (int at = subtree.from; at < subtree.to; at++) {
       if ((at - subtree.from) % KEYS_MAX == 0) {
         fetch(subtree, at, true);
       }
       int index = (int) order[at];
       tree.change(
-          subtree.top, subtree.depth, section, keys[index], page -> change.accept(page, index));
+          subtree.top,
+          subtree.depth,
+          section,
+          keys[index],
+          heightOf.applyAsLong(index),
+          page -> change.accept(page, index));
     }
     // What the root says of its children stays as of the last commit.
     if (subtree.depth != Section.ROOT_DEPTH) {
-      tree.refresh(subtree.top, subtree.depth + 1, height, new Hasher());
+      tree.refresh(subtree.top, subtree.depth + 1, new Hasher());
     }
   }
 
@@ -90,13 +96,14 @@ final class Batch {
     return new Paths(cache, section, some, isToChange).from(subtree.top, subtree.depth);
   }
 
-  private List<Subtree> subtrees(Branch root, boolean isToChange) {
+  /** Given heights, it opens the branches above them for a change. */
+  private List<Subtree> subtrees(Branch root, @Nullable IntToLongFunction heightOf) {
     List<Subtree> subtrees = new ArrayList<>();
-    divide(new Subtree(root, Section.ROOT_DEPTH, 0, keys.length), isToChange, subtrees);
+    divide(new Subtree(root, Section.ROOT_DEPTH, 0, keys.length), heightOf, subtrees);
     return subtrees;
   }
 
-  private void divide(Subtree whole, boolean isToChange, List<Subtree> into) {
+  private void divide(Subtree whole, @Nullable IntToLongFunction heightOf, List<Subtree> into) {
     if (whole.to - whole.from <= KEYS_MAX || whole.depth == SORTED_DIGITS) {
       into.add(whole);
       return;
@@ -110,11 +117,23 @@ final class Batch {
     int depth = whole.depth + 1;
     for (int from = whole.from; from < whole.to; from = endOfSlot(whole, from)) {
       int slot = slotAt(from, whole.depth);
-      Node child = isToChange ? tree.open(whole.top, slot, section, depth) : whole.top.loaded(slot);
+      int to = endOfSlot(whole, from);
+      Node child =
+          heightOf == null
+              ? whole.top.loaded(slot)
+              : tree.open(whole.top, slot, section, depth, latest(heightOf, from, to));
       if (child instanceof Branch branch) {
-        divide(new Subtree(branch, depth, from, endOfSlot(whole, from)), isToChange, into);
+        divide(new Subtree(branch, depth, from, to), heightOf, into);
       }
     }
+  }
+
+  private long latest(IntToLongFunction heightOf, int from, int to) {
+    long height = 0;
+    for (int at = from; at < to; at++) {
+      height = Math.max(height, heightOf.applyAsLong((int) order[at]));
+    }
+    return height;
   }
 
   private int slotAt(int at, int depth) {

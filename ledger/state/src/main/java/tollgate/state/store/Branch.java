@@ -83,10 +83,35 @@ final class Branch extends Node {
     return total;
   }
 
-  /** Records all that is known of a child but its hash. */
-  void note(int digit, long summary, long changedHeight) {
+  /** Says that a child changed at a height, unless it is known to have done so later. */
+  void date(int digit, long height) {
+    Words.set(body, noteAt(digit) + Long.BYTES, Math.max(height, changedHeightOf(digit)));
+  }
+
+  /** Dates all below it whose hash is yet to be worked out. */
+  void dateStale(long height) {
+    for (int digit = 0; digit < FAN_OUT; digit++) {
+      if ((staleChildren & 1 << digit) != 0) {
+        date(digit, height);
+        if (loaded(digit) instanceof Branch child) {
+          child.dateStale(height);
+        }
+      }
+    }
+  }
+
+  /** A child as a branch, however few entries it has. */
+  Branch branchAt(int digit, NodeLog log) {
+    Node node = peek(digit, log);
+    if (node instanceof Page page) {
+      return new Hasher().branchOf(page, changedHeightOf(digit));
+    }
+    return node instanceof Branch branch ? branch : new Branch();
+  }
+
+  /** Records a child's summary, once its hash is up to date. */
+  void note(int digit, long summary) {
     Words.set(body, noteAt(digit), summary);
-    Words.set(body, noteAt(digit) + Long.BYTES, changedHeight);
     int large = Summary.weight(summary) > Chunk.WEIGHT_MAX ? 1 << digit : 0;
     body[0] = (byte) ((body[0] & ~(1 << digit)) | large);
     staleChildren &= ~(1 << digit);
@@ -102,7 +127,8 @@ final class Branch extends Node {
   void share(int digit, Branch from) {
     copyLink(digit, from, digit);
     System.arraycopy(from.body, hashAt(digit), body, hashAt(digit), Hash.BYTES);
-    note(digit, from.summaryOf(digit), from.changedHeightOf(digit));
+    note(digit, from.summaryOf(digit));
+    Words.set(body, noteAt(digit) + Long.BYTES, from.changedHeightOf(digit));
   }
 
   private static int noteAt(int digit) {

@@ -34,8 +34,7 @@ record Entry(byte[] bytes, @Nullable Payload payload) {
   static Entry ofPiece(Hash key, int blobBytes, ObjIntConsumer<byte[]> writeBlob) {
     byte[] bytes = new byte[BLOB_AT + inlineBytes(blobBytes)];
     key.write(bytes, 0);
-    bytes[LENGTH_AT] = (byte) (blobBytes >>> Byte.SIZE);
-    bytes[LENGTH_AT + 1] = (byte) blobBytes;
+    Words.setShort(bytes, LENGTH_AT, blobBytes);
     if (isInline(blobBytes)) {
       writeBlob.accept(bytes, BLOB_AT);
       Hash.digest(bytes, BLOB_AT, blobBytes, bytes, Hash.BYTES);
@@ -50,7 +49,7 @@ record Entry(byte[] bytes, @Nullable Payload payload) {
 
   /** Of the piece at an offset. */
   static int blobBytes(byte[] page, int at) {
-    return (page[at + LENGTH_AT] & 0xFF) << Byte.SIZE | (page[at + LENGTH_AT + 1] & 0xFF);
+    return Words.getShort(page, at + LENGTH_AT);
   }
 
   static boolean isInline(int blobBytes) {

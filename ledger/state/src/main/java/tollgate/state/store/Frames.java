@@ -9,6 +9,17 @@ import java.util.zip.CRC32C;
  * so that one read fetches it. Places rise, and are never 0.
  */
 final class Frames {
+  // A frame's first byte says what it holds. Those below these are the types of node.
+  static final byte VERSION = 4;
+  static final byte RUN = 5;
+  static final byte FIRST_CHANGES = 6;
+
+  /** Reading a gap of this size is cheaper than a second request. */
+  private static final int GAP_BYTES_MAX = 32 << 10;
+
+  /** The kernel reads ahead only so much for one request. */
+  private static final int EXPECTED_BYTES_MAX = 512 << 10;
+
   private static final int UNIT_BYTES = 16;
   private static final int LENGTH_BITS = 12;
   private static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -34,13 +45,16 @@ final class Frames {
     return ByteBuffer.allocate(lengthFor(contentBytes)).position(CHECKSUM_BYTES);
   }
 
-  /** The same in the thread's own buffer, so it must be appended before the next is begun. */
-  static ByteBuffer beginSpare(int contentBytes) {
-    return SPARE.get().limit(lengthFor(contentBytes)).position(CHECKSUM_BYTES);
+  /**
+   * One of any size in the thread's own buffer, so it must be appended before the next is begun.
+   */
+  static ByteBuffer beginSpare() {
+    return SPARE.get().clear().position(CHECKSUM_BYTES);
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // It was begun here, at the start of an array.
   static long append(NodeLog log, ByteBuffer frame) {
+    frame.limit(lengthFor(frame.position() - CHECKSUM_BYTES));
     long place = firstPlaceAt(log.end()) | frame.limit() / UNIT_BYTES;
     Arrays.fill(frame.array(), frame.position(), frame.limit(), (byte) 0);
     frame.putInt(0, checksum(place, frame.array(), frame.limit()));
@@ -55,6 +69,29 @@ final class Frames {
       throw new DamagedStateException(offset(place));
     }
     return frame;
+  }
+
+  /** The same after its type, which is wrong only if the frame is from another run's log. */
+  static ByteBuffer read(NodeLog log, long place, byte type) {
+    ByteBuffer frame = read(log, place);
+    if (frame.get() != type) {
+      throw new DamagedStateException(offset(place));
+    }
+    return frame;
+  }
+
+  /** Starts reading frames at rising places, those that lie close in one go. */
+  static void expect(NodeLog log, long[] places) {
+    for (int i = 0; i < places.length; ) {
+      long from = offset(places[i]);
+      long to = from;
+      while (i < places.length
+          && offset(places[i]) <= to + GAP_BYTES_MAX
+          && to - from < EXPECTED_BYTES_MAX) {
+        to = offset(places[i]) + length(places[i++]);
+      }
+      log.expect(from, (int) (to - from));
+    }
   }
 
   private static int lengthFor(int contentBytes) {

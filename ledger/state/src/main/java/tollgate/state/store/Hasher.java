@@ -19,29 +19,34 @@ final class Hasher {
 
   /** Brings up to date all that is stale below a branch. */
   void refresh(Branch branch, long height) {
+    branch.dateStale(height);
+    refresh(branch);
+  }
+
+  private void refresh(Branch branch) {
     for (int digit = 0; digit < FAN_OUT; digit++) {
       if ((branch.staleChildren & 1 << digit) == 0) {
         continue;
       }
       if (branch.loaded(digit) instanceof Branch child) {
-        refresh(child, height);
+        refresh(child);
       }
-      describe(branch, digit, height);
+      describe(branch, digit);
     }
   }
 
   /** Notes the hash and summary of a loaded child that is up to date. An empty page goes. */
-  void describe(Branch parent, int digit, long height) {
+  void describe(Branch parent, int digit) {
     Node child = Objects.requireNonNull(parent.loaded(digit));
     if (child instanceof Branch branch) {
       digest(branch.body, Branch.HASHED_BYTES, parent.body, Branch.hashAt(digit));
-      parent.note(digit, branch.summary(), height);
+      parent.note(digit, branch.summary());
       return;
     }
     Page page = (Page) child;
     long summary = page.summary();
     hashPage(page, summary, parent.body, Branch.hashAt(digit));
-    parent.note(digit, summary, height);
+    parent.note(digit, summary);
     if (page.length == 0) {
       parent.detach(digit);
     }

@@ -20,13 +20,13 @@ final class Manifest {
   private static final int VERSION = 1;
 
   /** Where a chunk hangs. */
-  record Slot(Branch parent, int digit) {}
+  record Slot(Branch parent, Position position) {}
 
   final List<Slot> chunks = new ArrayList<>();
   private final Encoder out = new Encoder().u8(VERSION);
 
   Manifest(Branch root, NodeLog log) {
-    write(root, log);
+    write(root, Position.ROOT, log);
   }
 
   /** Branches that hold only hashes, and their large children. */
@@ -45,16 +45,16 @@ final class Manifest {
     return out.toArray();
   }
 
-  private void write(Branch branch, NodeLog log) {
+  private void write(Branch branch, Position position, NodeLog log) {
     out.u8(branch.largeChildren());
     for (int digit = 0; digit < FAN_OUT; digit++) {
       if (branch.isLarge(digit)) {
-        write((Branch) Objects.requireNonNull(branch.peek(digit, log)), log);
+        write((Branch) Objects.requireNonNull(branch.peek(digit, log)), position.below(digit), log);
         continue;
       }
       out.hash(branch.hashOf(digit));
       if (branch.summaryOf(digit) != Summary.EMPTY) {
-        chunks.add(new Slot(branch, digit));
+        chunks.add(new Slot(branch, position.below(digit)));
       }
     }
   }

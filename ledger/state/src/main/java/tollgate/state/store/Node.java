@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Invariant;
 
@@ -21,7 +22,6 @@ abstract sealed class Node permits Branch, Page, Payload {
 
   private static final @Nullable Node[] NO_CHILDREN = {};
   private static final long[] NO_LINKS = {};
-  private static final Section[] SECTIONS = Section.values();
   private static final VarHandle CHILD = MethodHandles.arrayElementVarHandle(Node[].class);
   private static final int OBJECT_BYTES = 72;
   private static final int LINK_HEAP_BYTES = 28;
@@ -46,9 +46,6 @@ abstract sealed class Node permits Branch, Page, Payload {
 
   /** A bit for each child that may be a visitor, or have one below it. */
   short usedChildren;
-
-  /** Whether the writer has gone on to a copy, so that only views see it. */
-  boolean isReplaced;
 
   private @Nullable Node[] children = NO_CHILDREN;
 
@@ -88,7 +85,7 @@ abstract sealed class Node permits Branch, Page, Payload {
         switch (type) {
           case BRANCH -> new Branch(body);
           case PAYLOAD -> new Payload(body);
-          default -> Page.read(SECTIONS[type - FIRST_PAGE], body, childCount, in);
+          default -> Page.read(Section.ALL.get(type - FIRST_PAGE), body, childCount, in);
         };
     for (int i = 0; i < node.links.length; i++) {
       node.links[i] = in.getLong();
@@ -99,7 +96,7 @@ abstract sealed class Node permits Branch, Page, Payload {
 
   /** Appends it to the log. Its children must be saved. */
   final void save(NodeLog log) {
-    ByteBuffer out = Frames.beginSpare(4 + length + trailerBytes() + links.length * Long.BYTES);
+    ByteBuffer out = Frames.beginSpare();
     out.put((byte) type()).put((byte) childCount()).putChar((char) length).put(body, 0, length);
     writeTrailer(out);
     for (int i = 0; i < childCount(); i++) {
@@ -107,6 +104,23 @@ abstract sealed class Node permits Branch, Page, Payload {
       out.putLong(placeOf(i)).putLong(oldestPlaceOf(i));
     }
     settleAt(Frames.append(log, out));
+  }
+
+  /** Appends it and all below it that is unsaved. */
+  final void saveAll(NodeLog log) {
+    if (isSaved()) {
+      return;
+    }
+    for (Node child : children) {
+      if (child != null) {
+        child.saveAll(log);
+      }
+    }
+    save(log);
+  }
+
+  final boolean hasUnsavedChild() {
+    return Arrays.stream(children).anyMatch(child -> child != null && !child.isSaved());
   }
 
   abstract int type();

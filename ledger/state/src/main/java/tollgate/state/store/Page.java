@@ -5,6 +5,7 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.protocol.StateTree;
 
@@ -141,8 +142,18 @@ final class Page extends Node {
     return Words.get(body, at + Hash.BYTES);
   }
 
-  void setBalance(int at, long balance) {
-    Words.set(body, at + Hash.BYTES, balance);
+  /** A purse with nothing leaves the page. */
+  void setBalance(Hash key, long balance) {
+    setBalance(find(key), key, balance);
+  }
+
+  /** The same, given what {@link #find} said. */
+  void setBalance(int found, Hash key, long balance) {
+    if (found >= 0 && balance > 0) {
+      Words.set(body, found + Hash.BYTES, balance);
+    } else {
+      set(found, balance > 0 ? Entry.ofPurse(key, balance) : null);
+    }
   }
 
   byte[] blobAt(int at, NodeLog log) {
@@ -192,14 +203,23 @@ final class Page extends Node {
     put(at, 0, entry);
   }
 
-  void replace(int at, Entry entry) {
-    unlink(at);
-    put(at, next(at) - at, entry);
+  /** With no entry, the key is removed if it is there. */
+  void set(Hash key, @Nullable Entry entry) {
+    set(find(key), entry);
   }
 
-  void remove(int at) {
-    unlink(at);
-    splice(at, next(at) - at, 0);
+  /** The same, given what {@link #find} said. */
+  void set(int found, @Nullable Entry entry) {
+    if (found >= 0) {
+      unlink(found);
+    }
+    if (entry != null && found >= 0) {
+      put(found, next(found) - found, entry);
+    } else if (entry != null) {
+      insert(-1 - found, entry);
+    } else if (found >= 0) {
+      splice(found, next(found) - found, 0);
+    }
   }
 
   /** Adds a range of another page's entries, which must come after all of this one's. */

@@ -1,5 +1,6 @@
 package tollgate.state.store;
 
+import java.util.List;
 import tollgate.codec.Hash;
 import tollgate.protocol.StateTree;
 
@@ -7,6 +8,8 @@ import tollgate.protocol.StateTree;
 enum Section {
   PURSES(Hash.BYTES + Long.BYTES),
   RECORDS(2 * Hash.BYTES);
+
+  static final List<Section> ALL = List.of(values());
 
   /** The depth of the state root, whose children begin the sections. */
   static final int ROOT_DEPTH = -1;

@@ -32,6 +32,7 @@ public final class Store {
   private final Cache cache;
   private final Tree tree;
   private final Cleaner cleaner;
+  private final Journal journal;
 
   private long purseTotal;
   private long height;
@@ -50,15 +51,24 @@ public final class Store {
     this.storage = storage;
     this.cache = new Cache(storage);
     this.tree = new Tree(root, cache);
-
+    this.journal = new Journal(storage);
     this.cleaner = new Cleaner(storage, tree, keepFromOffset);
     this.purseTotal = purseTotal;
   }
 
-  /** Goes on from a saved version, whose balances add up to so much. It reads only the root. */
+  /** Goes on from a saved version, whose balances add up to so much. */
   public static Store open(Storage storage, SavedRoot saved, long purseTotal) {
-    Branch root = Node.loadRoot(storage.log(), saved.place());
-    return new Store(storage, root, saved.keepFromOffset(), purseTotal);
+    Version version = new Version(storage.log(), saved);
+    Branch base = Node.loadRoot(storage.log(), version.basePlace);
+    Store store = new Store(storage, base, saved.keepFromOffset(), purseTotal);
+    store.journal.goOnFrom(version, saved.keepFromOffset());
+    if (storage.isWarmed()) {
+      WarmUp.fill(storage, store.cache, base);
+    }
+    version.replayInto(store.tree, store.cache);
+    store.cache.trim(store.root());
+    store.committedChangedBytes = store.tree.changedBytes();
+    return store;
   }
 
   /** The sum of all balances. */
@@ -109,9 +119,14 @@ public final class Store {
 
   /** {@link #move} for each of some distinct {@link StateTree#purseKey}s. */
   public void moveAllAt(Hash[] keys, long[] debits, long[] credits, Workers workers) {
+    long[] after = new long[keys.length];
     batch(PURSES, keys)
-        .change(workers, height, (page, i) -> moveIn(page, keys[i], debits[i], credits[i]));
+        .change(
+            workers,
+            _ -> height,
+            (page, i) -> after[i] = moveIn(page, keys[i], debits[i], credits[i]));
     for (int i = 0; i < keys.length; i++) {
+      journal.noteBalance(keys[i], after[i]);
       purseTotal = Math.addExact(purseTotal, credits[i] - debits[i]);
     }
   }
@@ -122,14 +137,16 @@ public final class Store {
       amounts.forEach(amount -> move(amount.purse(), 0, amount.tokens()));
       return;
     }
+    journal.forget();
     PurseSorter sorter = new PurseSorter(storage.log());
     amounts.forEach(amount -> sorter.add(StateTree.purseKey(amount.purse()), amount.tokens()));
     for (int group = 0; group < PurseSorter.GROUPS; group++) {
       sorter.forEachIn(group, (key, tokens) -> moveAt(key, 0, tokens));
-      tree.commit(height);
+      tree.commit();
       cache.trim(tree.root());
     }
     committedChangedBytes = tree.changedBytes();
+    save();
   }
 
   /** The record, as last put, whether or not that was committed. */
@@ -221,13 +238,13 @@ public final class Store {
     Arrays.setAll(keys, i -> writes[i].treeKey());
     boolean[] wasFollowed = new boolean[writes.length];
     batch(RECORDS, keys)
-        .change(workers, height, (page, i) -> wasFollowed[i] = writeIn(page, writes[i]));
+        .change(workers, _ -> height, (page, i) -> wasFollowed[i] = writeIn(page, writes[i]));
     for (int i = 0; i < writes.length; i++) {
       writeRest(writes[i], wasFollowed[i]);
     }
   }
 
-  /** Keeps bytes until the next view. They wait in the log, which forgets them as any old node. */
+  /** Keeps bytes until the next save. They wait in the log, which forgets them as any old node. */
   public Supplier<byte[]> setAside(byte[] bytes) {
     if (!storage.hasDisk()) {
       return () -> bytes;
@@ -251,21 +268,32 @@ public final class Store {
   /** Dates the changes that follow, so that a peer can be sent only what it lacks. */
   public void beginHeight(long next) {
     height = next;
+    journal.beginHeight(next);
   }
 
   /** Hashes what has changed, and returns the state root. */
   public Hash commit() {
-    tree.commit(height);
+    tree.commit();
     cleaner.clean(tree.changedBytes() - committedChangedBytes);
     committedChangedBytes = tree.changedBytes();
     cache.trim(tree.root());
+    journal.onCommit(tree.root());
     return tree.root().hash();
+  }
+
+  /**
+   * Appends the last changes to the log, which then has this version. Only the first save of a
+   * store that was not opened has to write its pages.
+   */
+  public SavedRoot save() {
+    Invariant.check(tree.root().staleChildren == 0, "only committed state is saved");
+    return journal.save(tree.root());
   }
 
   /** The contents as they are now, until the view is closed. */
   public StoreView view() {
     Invariant.check(tree.root().staleChildren == 0, "a view is of committed state");
-    return new StoreView(storage.log(), tree.root(), tree.freeze());
+    return new StoreView(storage.log(), tree.root(), null, tree.freeze());
   }
 
   static long balanceIn(@Nullable Page page, Hash key) {
@@ -282,22 +310,19 @@ public final class Store {
   }
 
   private void moveAt(Hash key, long debit, long credit) {
-    tree.change(PURSES, key, page -> moveIn(page, key, debit, credit));
+    tree.change(
+        PURSES, key, height, page -> journal.noteBalance(key, moveIn(page, key, debit, credit)));
     purseTotal = Math.addExact(purseTotal, credit - debit);
   }
 
-  private static void moveIn(Page page, Hash key, long debit, long credit) {
+  /** Returns the new balance. */
+  private static long moveIn(Page page, Hash key, long debit, long credit) {
     int at = page.find(key);
     long before = at < 0 ? 0 : page.balanceAt(at);
     Invariant.check(debit >= 0 && credit >= 0 && debit <= before, "no purse goes negative");
     long after = Math.addExact(before - debit, credit);
-    if (before > 0 && after > 0) {
-      page.setBalance(at, after);
-    } else if (before > 0) {
-      page.remove(at);
-    } else if (after > 0) {
-      page.insert(-1 - at, Entry.ofPurse(key, after));
-    }
+    page.setBalance(at, key, after);
+    return after;
   }
 
   private byte @Nullable [] blob(Part part) {
@@ -310,7 +335,7 @@ public final class Store {
   /** Replaces one piece, and then those after it. */
   private void write(Write write) {
     boolean[] wasFollowed = {false};
-    tree.change(RECORDS, write.treeKey(), page -> wasFollowed[0] = writeIn(page, write));
+    tree.change(RECORDS, write.treeKey(), height, page -> wasFollowed[0] = writeIn(page, write));
     writeRest(write, wasFollowed[0]);
   }
 
@@ -318,17 +343,12 @@ public final class Store {
   private static boolean writeIn(Page page, Write write) {
     int at = page.find(write.treeKey());
     boolean wasFollowed = at >= 0 && page.isFollowedAt(at);
-    if (write.entry() != null && at >= 0) {
-      page.replace(at, write.entry());
-    } else if (write.entry() != null) {
-      page.insert(-1 - at, write.entry());
-    } else if (at >= 0) {
-      page.remove(at);
-    }
+    page.set(at, write.entry());
     return wasFollowed;
   }
 
   private void writeRest(Write write, boolean wasFollowed) {
+    write.noteIn(journal);
     boolean isFollowed = write.value() != null && write.first().isFollowedIn(write.value());
     if (isFollowed || wasFollowed) {
       write(Write.of(write.first().next(), isFollowed ? write.value() : null));

@@ -22,12 +22,18 @@ import tollgate.protocol.StateTree;
 public final class StoreLoader {
   private static final Chunk.Shape[] SHAPES = Chunk.Shape.values();
 
+  /** A base that has since shrunk to one chunk from more than this is not worth its memory. */
+  private static final long BASE_WEIGHT_MAX = 16L * Chunk.WEIGHT_MAX;
+
   /** A child of a branch, and the base's branch at the same position. */
   private record Slot(Branch parent, Branch base, int digit, Section section, int depth) {
     Slot below(Branch branch, Branch baseBranch, int next) {
       return new Slot(branch, baseBranch, next, section, depth + 1);
     }
   }
+
+  /** Where a chunk hangs, and what an unfinished loader had there. */
+  private record Target(Branch parent, Position position, @Nullable Held held) {}
 
   /** A chunk that is in the log, as it was at a height. */
   private record Held(Branch parent, long height) {}
@@ -38,9 +44,9 @@ public final class StoreLoader {
   private final long keepFromOffset;
   private final Branch root;
   private final Hasher hasher = new Hasher();
-  private final List<Slot> chunks = new ArrayList<>();
-  private final List<String> paths = new ArrayList<>();
-  private final Map<String, Held> heldByPath = new HashMap<>();
+  private final @Nullable Version base;
+  private final List<Target> chunks = new ArrayList<>();
+  private final Map<Position, Held> heldByPosition = new HashMap<>();
   private final BitSet added = new BitSet();
   private int shapesLeft;
 
@@ -65,13 +71,13 @@ public final class StoreLoader {
             base == null ? storage.log().end() : base.keepFromOffset(),
             unfinished == null ? Long.MAX_VALUE : unfinished.keepFromOffset);
     if (unfinished != null) {
-      heldByPath.putAll(unfinished.heldByPath);
-      heldByPath.values().removeIf(held -> held.height > height);
+      heldByPosition.putAll(unfinished.heldByPosition);
+      heldByPosition.values().removeIf(held -> held.height > height);
     }
     this.root = Manifest.read(manifest, stateRoot);
-    Branch baseRoot = base == null ? new Branch() : Node.loadRoot(storage.log(), base.place());
-    for (Section section : Section.values()) {
-      collect(new Slot(root, baseRoot, section.ordinal(), section, 0), section.name());
+    this.base = base == null ? null : new Version(storage.log(), base);
+    for (Section section : Section.ALL) {
+      collect(root, Position.ROOT.below(section.ordinal()));
     }
   }
 
@@ -79,14 +85,14 @@ public final class StoreLoader {
     return chunks.size();
   }
 
-  /** Whether a chunk has neither been added, nor is the same in the base. */
+  /** Whether a chunk has neither been added, nor is the same in an unfinished loader. */
   public boolean lacks(int index) {
     return !added.get(index);
   }
 
   /** The height at which an unfinished loader had a chunk, or 0 if its base is the saved one. */
   public long heldHeight(int index) {
-    Held held = heldByPath.get(paths.get(index));
+    Held held = heldByPosition.get(chunks.get(index).position);
     return held == null ? 0 : held.height;
   }
 
@@ -104,21 +110,21 @@ public final class StoreLoader {
     if (chunk.length > 1 + Chunk.WEIGHT_MAX) {
       throw new MalformedException("the chunk is too large");
     }
-    Slot slot = chunks.get(index);
-    Slot trial = new Slot(new Branch(), slot.base, slot.digit, slot.section, slot.depth);
-    read(new Decoder(chunk), trial);
-    hasher.refresh(trial.parent, height);
-    if (!trial.parent.hashOf(slot.digit).equals(slot.parent.hashOf(slot.digit))) {
+    Target target = chunks.get(index);
+    int digit = target.position.digit();
+    Branch trial = read(new Decoder(chunk), target);
+    hasher.refresh(trial, height);
+    if (!trial.hashOf(digit).equals(target.parent.hashOf(digit))) {
       throw new MalformedException("the chunk is not the one that the manifest names");
     }
     if (lacks(index)) {
-      Node subtree = trial.parent.loaded(slot.digit);
+      Node subtree = trial.loaded(digit);
       if (subtree != null && storage.hasDisk()) {
-        new Saver(storage.log()).save(subtree, Long.MAX_VALUE);
-        trial.parent.unload(slot.digit);
+        subtree.saveAll(storage.log());
+        trial.unload(digit);
       }
-      slot.parent.share(slot.digit, trial.parent);
-      heldByPath.put(paths.get(index), new Held(trial.parent, height));
+      target.parent.share(digit, trial);
+      heldByPosition.put(target.position, new Held(trial, height));
       added.set(index);
     }
   }
@@ -131,29 +137,33 @@ public final class StoreLoader {
     return new Store(storage, root, keepFromOffset, purseTotal);
   }
 
-  private void collect(Slot slot, String path) {
-    Hash hash = slot.parent.hashOf(slot.digit);
-    if (slot.parent.loaded(slot.digit) instanceof Branch branch) {
-      Branch base = baseBelow(slot);
-      for (int digit = 0; digit < FAN_OUT; digit++) {
-        collect(slot.below(branch, base, digit), path + digit);
+  private void collect(Branch parent, Position position) {
+    int digit = position.digit();
+    Hash hash = parent.hashOf(digit);
+    if (parent.loaded(digit) instanceof Branch branch) {
+      for (int next = 0; next < FAN_OUT; next++) {
+        collect(branch, position.below(next));
       }
     } else if (hash.equals(Hash.ZERO)) {
-      slot.parent.note(slot.digit, Summary.EMPTY, height);
+      parent.note(digit, Summary.EMPTY);
+      parent.date(digit, height);
     } else {
-      Held held = heldByPath.get(path);
-      Branch base = held == null ? slot.base : held.parent;
-      if (hash.equals(base.hashOf(slot.digit))) {
-        slot.parent.share(slot.digit, base);
+      Held held = heldByPosition.get(position);
+      if (held != null && hash.equals(held.parent.hashOf(digit))) {
+        parent.share(digit, held.parent);
         added.set(chunks.size());
       }
-      chunks.add(new Slot(slot.parent, base, slot.digit, slot.section, slot.depth));
-      paths.add(path);
+      chunks.add(new Target(parent, position, held));
     }
   }
 
-  private void read(Decoder in, Slot slot) {
-    switch (in.u8()) {
+  /** Returns a new parent for it. */
+  private Branch read(Decoder in, Target target) {
+    Position at = target.position;
+    int form = in.u8();
+    Branch basis = form == Chunk.CHANGES ? baseOf(target) : new Branch();
+    Slot slot = new Slot(new Branch(), basis, at.digit(), at.section(), at.depth());
+    switch (form) {
       case Chunk.WHOLE -> readEntries(in, slot);
       case Chunk.CHANGES -> {
         shapesLeft = Chunk.SHAPES_MAX;
@@ -162,6 +172,18 @@ public final class StoreLoader {
       }
       default -> throw new MalformedException("the chunk was written by a later release");
     }
+    return slot.parent;
+  }
+
+  /** The parent of what we have in a chunk's place. */
+  private Branch baseOf(Target target) {
+    Position at = target.position;
+    if (target.held != null) {
+      return target.held.parent;
+    }
+    return base == null || base.weightAt(at) > BASE_WEIGHT_MAX
+        ? new Branch()
+        : at.parentUnder(base.rootFor(at), storage.log());
   }
 
   private void readChanges(Decoder in, Slot slot) {
@@ -173,10 +195,10 @@ public final class StoreLoader {
       case ENTRIES -> readEntries(new Decoder(in.bytes(Chunk.WEIGHT_MAX)), slot);
       case BRANCH -> {
         Branch branch = new Branch();
-        Branch base = baseBelow(slot);
+        Branch basis = baseBelow(slot);
         slot.parent.put(slot.digit, branch);
         for (int digit = 0; digit < FAN_OUT; digit++) {
-          readChanges(in, slot.below(branch, base, digit));
+          readChanges(in, slot.below(branch, basis, digit));
         }
       }
     }
@@ -188,13 +210,10 @@ public final class StoreLoader {
 
   /** The base's subtree in a slot, as a branch however few entries it has. */
   private Branch baseBelow(Slot slot) {
-    Node node = slot.base.peek(slot.digit, storage.log());
-    if (node instanceof Branch branch) {
-      // A page is kept or replaced unread.
-      branch.expectChildren(
-          storage.log(), next -> Summary.weight(branch.summaryOf(next)) > Page.WEIGHT_MAX);
-      return branch;
-    }
-    return node instanceof Page page ? hasher.branchOf(page, height) : new Branch();
+    Branch branch = slot.base.branchAt(slot.digit, storage.log());
+    // A page is kept or replaced unread.
+    branch.expectChildren(
+        storage.log(), next -> Summary.weight(branch.summaryOf(next)) > Page.WEIGHT_MAX);
+    return branch;
   }
 }

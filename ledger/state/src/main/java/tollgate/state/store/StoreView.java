@@ -4,7 +4,6 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -19,28 +18,31 @@ public final class StoreView implements AutoCloseable {
   private final NodeLog log;
   private final Branch root;
   private final Runnable release;
-  private final Saver saver;
-  private final long takenAtOffset;
+
+  /** If it is a saved one. Its root is then only an outline. */
+  private final @Nullable Version version;
+
   private @Nullable Manifest manifest;
   private boolean isClosed;
 
-  StoreView(NodeLog log, Branch root, Runnable release) {
+  StoreView(NodeLog log, Branch root, @Nullable Version version, Runnable release) {
     this.log = log;
     this.root = root;
     this.release = release;
-    this.saver = new Saver(log);
-    this.takenAtOffset = log.end();
+    this.version = version;
   }
 
   /** A version that was saved. It needs no store. */
   public static StoreView of(NodeLog log, SavedRoot saved) {
-    return new StoreView(log, Node.loadRoot(log, saved.place()), () -> {});
+    Version version = new Version(log, saved);
+    return new StoreView(log, version.outline(), version, () -> {});
   }
 
   public long balance(Hash address) {
     Hash key = StateTree.purseKey(address);
     Tree.Descent pastCache = (parent, index) -> parent.peek(index, log);
-    return read(() -> Store.balanceIn(Tree.pageOf(root, Section.PURSES, key, pastCache), key));
+    return read(
+        () -> Store.balanceIn(Tree.pageOf(rootFor(key), Section.PURSES, key, pastCache), key));
   }
 
   public BalanceProof prove(Hash address) {
@@ -57,25 +59,13 @@ public final class StoreView implements AutoCloseable {
 
   public byte[] chunk(int index) {
     Manifest.Slot slot = top().chunks.get(index);
-    return read(() -> Chunk.whole(slot.parent(), slot.digit(), log));
+    return read(() -> Chunk.whole(parentOf(slot), slot.position().digit(), log));
   }
 
   /** The chunk for a reader who has the version of an earlier height. */
   public byte[] chunkSince(int index, long height) {
     Manifest.Slot slot = top().chunks.get(index);
-    return read(() -> Chunk.changes(slot.parent(), slot.digit(), height, log));
-  }
-
-  /**
-   * Appends about so much of what the log lacks of this version, and returns the root once that is
-   * all. Only the store's writer may call this.
-   */
-  public Optional<SavedRoot> save(long bytesMax) {
-    if (!saver.save(root, bytesMax)) {
-      return Optional.empty();
-    }
-    long keepFromOffset = Math.min(takenAtOffset, Frames.offset(root.oldestPlace));
-    return Optional.of(new SavedRoot(root.place, keepFromOffset));
+    return read(() -> Chunk.changes(parentOf(slot), slot.position().digit(), height, log));
   }
 
   /** It waits for a reader, since the nodes may then change. */
@@ -92,6 +82,15 @@ public final class StoreView implements AutoCloseable {
     return reader.get();
   }
 
+  private Branch rootFor(Hash purseKey) {
+    return version == null ? root : version.rootFor(Position.of(Section.PURSES, purseKey));
+  }
+
+  private Branch parentOf(Manifest.Slot slot) {
+    Position position = slot.position();
+    return version == null ? slot.parent() : position.parentUnder(version.rootFor(position), log);
+  }
+
   private synchronized Manifest top() {
     if (manifest == null) {
       manifest = read(() -> new Manifest(root, log));
@@ -102,7 +101,7 @@ public final class StoreView implements AutoCloseable {
   private BalanceProof proofOf(Hash address) {
     Hash key = StateTree.purseKey(address);
     List<BalanceProof.Branch> branches = new ArrayList<>();
-    Node node = root;
+    Node node = rootFor(key);
     while (node instanceof Branch branch) {
       int depth = branches.size();
       int taken = depth == 0 ? StateTree.PURSES : StateTree.digit(key, depth - 1);

@@ -60,26 +60,30 @@ final class Tree {
   }
 
   /** Lets a caller change the page where a key belongs. */
-  void change(Section section, Hash key, Consumer<Page> change) {
-    change(writableRoot(), Section.ROOT_DEPTH, section, key, change);
+  void change(Section section, Hash key, long height, Consumer<Page> change) {
+    change(writableRoot(), Section.ROOT_DEPTH, section, key, height, change);
   }
 
   /** The same, from a writable branch on the key's path. */
-  void change(Branch top, int topDepth, Section section, Hash key, Consumer<Page> change) {
+  void change(
+      Branch top, int topDepth, Section section, Hash key, long height, Consumer<Page> change) {
     Branch parent = top;
     int depth = topDepth;
     int slot = section.slotOf(key, depth);
-    Node node = open(parent, slot, section, ++depth);
+    Node node = open(parent, slot, section, ++depth, height);
     while (node instanceof Branch branch) {
       parent = branch;
       slot = digit(key, depth);
-      node = open(parent, slot, section, ++depth);
+      node = open(parent, slot, section, ++depth, height);
     }
     Page page = (Page) node;
     int bytesBefore = page.loadedBytes();
     change.accept(page);
     page.noteChange(key);
     Node fitted = page.fitted();
+    if (fitted instanceof Branch split) {
+      split.dateStale(parent.changedHeightOf(slot));
+    }
     parent.attach(slot, fitted);
     long grownBytes = Cache.loadedBytes(fitted) - bytesBefore;
     cache.grow(grownBytes);
@@ -87,8 +91,8 @@ final class Tree {
   }
 
   /** Hashes what has changed. */
-  void commit(long height) {
-    refresh(root, 0, height, new Hasher());
+  void commit() {
+    refresh(root, 0, new Hasher());
   }
 
   /** Keeps the present nodes as they are, until what this returns is run. */
@@ -119,7 +123,7 @@ final class Tree {
   }
 
   /** Makes the child of a writable branch writable, and its hash stale. */
-  Node open(Branch parent, int slot, Section section, int childDepth) {
+  Node open(Branch parent, int slot, Section section, int childDepth, long height) {
     if (cache.child(parent, slot) == null) {
       Page empty = new Page(section, childDepth);
       empty.generation = generation;
@@ -127,6 +131,7 @@ final class Tree {
       parent.attach(slot, empty);
     }
     parent.staleChildren |= 1 << slot;
+    parent.date(slot, height);
     return rewrite(parent, slot);
   }
 
@@ -143,7 +148,6 @@ final class Tree {
     copy.usedChildren = node.usedChildren;
     copy.oldestPlace = node.oldestPlace;
     // Or a view would keep in memory all that the cache has held since it was taken.
-    node.isReplaced = true;
     node.unloadSaved();
     return copy;
   }
@@ -155,18 +159,18 @@ final class Tree {
   }
 
   /** Hashes what has changed below a writable branch. */
-  void refresh(Branch branch, int childDepth, long height, Hasher hasher) {
+  void refresh(Branch branch, int childDepth, Hasher hasher) {
     for (int digit = 0; digit < FAN_OUT; digit++) {
       if ((branch.staleChildren & 1 << digit) == 0) {
         continue;
       }
       Node child = Objects.requireNonNull(branch.loaded(digit));
       if (child instanceof Branch below) {
-        refresh(below, childDepth + 1, height, hasher);
+        refresh(below, childDepth + 1, hasher);
         child = Page.shouldAbsorb(below.summary()) ? merge(below, childDepth) : below;
         branch.attach(digit, child);
       }
-      hasher.describe(branch, digit, height);
+      hasher.describe(branch, digit);
       cache.grow(branch.loaded(digit) == null ? -child.heapBytes() : 0);
     }
   }

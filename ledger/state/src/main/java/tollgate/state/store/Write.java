@@ -6,8 +6,21 @@ import tollgate.codec.Hash;
 /** A record's first piece, hashed. Without a value and an entry, the record is to be removed. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Write(Part first, Hash treeKey, byte @Nullable [] value, @Nullable Entry entry) {
+  private static final byte[] NOTHING = {};
+
   static Write of(Part first, byte @Nullable [] value) {
     Hash treeKey = first.treeKey();
     return new Write(first, treeKey, value, value == null ? null : first.entry(treeKey, value));
+  }
+
+  void noteIn(Journal journal) {
+    if (entry == null) {
+      journal.notePiece(treeKey, NOTHING, 0, 0);
+    } else if (entry.payload() == null) {
+      journal.notePiece(
+          treeKey, entry.bytes(), Entry.BLOB_AT, entry.bytes().length - Entry.BLOB_AT);
+    } else {
+      journal.notePiece(treeKey, entry.payload().body, 0, entry.payload().length);
+    }
   }
 }

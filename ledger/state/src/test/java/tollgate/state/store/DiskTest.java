@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,9 +29,7 @@ class DiskTest {
   }
 
   private static SavedRoot save(Store store) {
-    try (StoreView view = store.view()) {
-      return view.save(Long.MAX_VALUE).orElseThrow();
-    }
+    return store.save();
   }
 
   private Storage storage(long cacheBytes) {
@@ -52,8 +49,6 @@ class DiskTest {
     Random random = new Random(cacheBytes + keys);
     Store store = new Store(storage(cacheBytes));
     Model model = new Model();
-    StoreView saving = null;
-    Model beingSaved = null;
     int restarts = 0;
     for (int round = 0; round < 200; round++) {
       for (int i = random.nextInt(keys / 4); i > 0; i--) {
@@ -63,20 +58,13 @@ class DiskTest {
       assertThat(store.cachedBytes())
           .isEqualTo(Cache.loadedBytes(store.root()) - store.root().heapBytes())
           .isLessThanOrEqualTo(cacheBytes);
-      if (saving == null) {
-        saving = store.view();
-        beingSaved = model.copy();
-      }
-      Optional<SavedRoot> saved = saving.save(random.nextInt(200_000));
-      if (saved.isPresent()) {
-        saving.close();
-        saving = null;
-        log.forgetBelow(saved.get().keepFromOffset());
-        Store opened = Store.open(storage(cacheBytes), saved.get(), 0);
-        beingSaved.check(opened);
+      if (random.nextInt(4) == 0) {
+        SavedRoot saved = store.save();
+        log.forgetBelow(saved.keepFromOffset());
+        Store opened = Store.open(storage(cacheBytes), saved, 0);
+        model.check(opened);
         if (random.nextInt(3) == 0) {
           store = opened;
-          model = beingSaved;
           restarts++;
         }
       }
@@ -96,9 +84,10 @@ class DiskTest {
 
   @Test
   void savingAndOpeningCostWhatChanged() {
-    Store store = funded(100_000, 64 << 20);
+    Store store = new Store(storage(64 << 20));
     store.put(RecordKind.PROGRAM, Hash.ZERO, new byte[] {7});
     IntStream.range(0, 5000).forEach(i -> store.put(RecordKind.MACHINE, address(i), new byte[99]));
+    store.creditAll(purses(100_000));
     store.commit();
     long before = save(store).endOffset();
     store.move(address(5), 0, 1);
@@ -126,16 +115,16 @@ class DiskTest {
     assertThat(store.balance(address(49_999))).isEqualTo(50_000);
   }
 
-  /** The top of the writer's tree is then always a copy, and is itself never saved. */
+  /** The top of the writer's tree is then always a copy. */
   @Test
-  void theLogIsCleanedThoughEverySaveIsOvertakenByWrites() {
+  void theLogIsCleanedThoughAViewIsAlwaysOpen() {
     Store store = funded(50_000, 200_000);
     Random random = new Random(6);
     for (int round = 0; round < 300; round++) {
-      try (StoreView view = store.view()) {
+      try (StoreView _ = store.view()) {
         random.ints(50, 0, 200).forEach(i -> store.move(address(i), 0, 1));
         store.commit();
-        log.forgetBelow(view.save(Long.MAX_VALUE).orElseThrow().keepFromOffset());
+        log.forgetBelow(store.save().keepFromOffset());
       }
     }
     assertThat(log.end()).isGreaterThan(8 * 50_000 * 40);

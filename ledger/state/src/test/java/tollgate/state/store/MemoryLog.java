@@ -31,6 +31,12 @@ public final class MemoryLog implements NodeLog {
     return frame.clone();
   }
 
+  /** Loses every frame that is not whole at an offset. Later ones take their places. */
+  void tearAt(long offset) {
+    frames.entrySet().removeIf(it -> it.getKey() + it.getValue().length > offset);
+    end = offset;
+  }
+
   void forgetBelow(long offset) {
     frames.headMap(offset).clear();
   }

@@ -40,7 +40,7 @@ public record Executed(
 
   public void release() {
     if (pinned != null) {
-      pinned.view().close();
+      pinned.release();
     }
   }
 }

@@ -233,7 +233,7 @@ public final class Executor {
         applied,
         ending == null
             ? on.pinner().apply(on.ledger()).orElse(null)
-            : new Pin(on.ledger().view(), Pin.Purpose.OFFER),
+            : Pin.of(on.ledger(), Pin.Purpose.OFFER),
         ending,
         new Executed.Times(cut.finalMicros(), begunMicros, loop.nowMicros()));
   }

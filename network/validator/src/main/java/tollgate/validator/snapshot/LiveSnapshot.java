@@ -1,6 +1,6 @@
 package tollgate.validator.snapshot;
 
-import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
@@ -13,8 +13,8 @@ import tollgate.validator.peers.Message;
 
 /**
  * A view that is held for as long as peers read it. It keeps in memory all that later cuts change,
- * so after some seconds it is <i>spilled</i>: written to the log, with no sync and no name, and
- * served from there.
+ * so after some seconds it is <i>spilled</i>: served from the log, which has the same height with
+ * no sync and no name.
  */
 final class LiveSnapshot {
   private static final long IDLE_MICROS_MAX = 8_000_000;
@@ -25,15 +25,16 @@ final class LiveSnapshot {
 
   private final Loop loop;
   private final NodeLog log;
+  private final SavedRoot root;
   private final long sinceMicros;
   private long usedMicros;
-  private boolean isSpilling;
-  private @Nullable SavedRoot spilled;
+  private boolean isInMemory = true;
 
-  /** Absent once closed. Only the bulk worker sets it, and the loop reads it only to spill it. */
+  /** Absent once closed. Only the bulk worker uses it. */
   private @Nullable Source source;
 
-  LiveSnapshot(Loop loop, NodeLog log, Source pinned) {
+  LiveSnapshot(Loop loop, NodeLog log, Source pinned, SavedRoot root) {
+    this.root = root;
     this.loop = loop;
     this.log = log;
     this.source = pinned;
@@ -52,42 +53,26 @@ final class LiveSnapshot {
   }
 
   boolean isInMemory() {
-    return spilled == null;
-  }
-
-  boolean isSpilling() {
-    return isSpilling;
+    return isInMemory;
   }
 
   boolean isDueToSpill() {
     return isInMemory() && ageMicros() > IN_MEMORY_MICROS_MAX;
   }
 
-  /** Until it is spilled it is younger than the snapshots that are kept, and needs no more. */
   long keepFromOffset() {
-    return spilled == null ? Long.MAX_VALUE : spilled.keepFromOffset();
+    return root.keepFromOffset();
   }
 
   void spill() {
-    Source pinned = Objects.requireNonNull(source);
-    isSpilling = true;
-    new SlicedSave(
-            loop,
-            pinned.view(),
-            () -> SlicedSave.BYTES_PER_MICRO_MAX,
-            root -> {
-              isSpilling = false;
-              spilled = root;
-              replaceSource(() -> reopened(pinned, root));
-            })
-        .start();
+    isInMemory = false;
+    replaceSource(this::reopened);
   }
 
   /** Returns whether it has closed. */
   boolean closeIfSpent() {
     boolean isSpent =
-        !isSpilling
-            && (loop.nowMicros() - usedMicros > IDLE_MICROS_MAX || ageMicros() > AGE_MICROS_MAX);
+        loop.nowMicros() - usedMicros > IDLE_MICROS_MAX || ageMicros() > AGE_MICROS_MAX;
     if (isSpent) {
       close();
     }
@@ -95,10 +80,10 @@ final class LiveSnapshot {
   }
 
   void close() {
-    replaceSource(() -> null);
+    replaceSource(_ -> null);
   }
 
-  private @Nullable Source reopened(Source pinned, SavedRoot root) {
+  private @Nullable Source reopened(Source pinned) {
     try {
       LedgerView view = LedgerView.saved(pinned.view().checkpoint(), log, root);
       return new Source(view, pinned.anchor(), pinned.certified());
@@ -107,13 +92,13 @@ final class LiveSnapshot {
     }
   }
 
-  private void replaceSource(Supplier<@Nullable Source> next) {
+  private void replaceSource(Function<Source, @Nullable Source> next) {
     Runnable job =
         () -> {
           if (source != null) {
             source.view().close();
+            source = next.apply(source);
           }
-          source = next.get();
         };
     loop.work(Loop.Worker.BULK, job, () -> {});
   }

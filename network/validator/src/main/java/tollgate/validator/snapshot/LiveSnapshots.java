@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop;
+import tollgate.state.store.SavedRoot;
 import tollgate.validator.peers.Message;
 
 /**
@@ -46,9 +47,9 @@ final class LiveSnapshots {
     }
   }
 
-  void hold(Source source) {
+  void hold(Source source, SavedRoot root) {
     if (hasRoom() && !byHeight.containsKey(source.height())) {
-      byHeight.put(source.height(), new LiveSnapshot(loop, saved.storage().log(), source));
+      byHeight.put(source.height(), new LiveSnapshot(loop, saved.storage().log(), source, root));
     } else {
       source.view().close();
     }
@@ -69,12 +70,10 @@ final class LiveSnapshots {
 
   void tick() {
     byHeight.values().removeIf(LiveSnapshot::closeIfSpent);
-    if (byHeight.values().stream().noneMatch(LiveSnapshot::isSpilling)) {
-      byHeight.values().stream()
-          .filter(LiveSnapshot::isDueToSpill)
-          .findFirst()
-          .ifPresent(this::spillOrClose);
-    }
+    byHeight.values().stream()
+        .filter(LiveSnapshot::isDueToSpill)
+        .toList()
+        .forEach(this::spillOrClose);
     saved.keepLogFrom(
         byHeight.values().stream()
             .mapToLong(LiveSnapshot::keepFromOffset)

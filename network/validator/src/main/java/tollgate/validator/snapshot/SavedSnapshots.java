@@ -44,7 +44,7 @@ public final class SavedSnapshots {
     this.committee = committee;
     this.rulebook = rulebook;
     this.log = new StateLog(disk, sizes.segmentBytes());
-    this.storage = new Storage(log, sizes.cacheBytes(), sizes.slackBytes());
+    this.storage = new Storage(log, sizes.cacheBytes(), sizes.slackBytes(), /* isWarmed= */ true);
   }
 
   public static boolean existOn(Disk disk) {

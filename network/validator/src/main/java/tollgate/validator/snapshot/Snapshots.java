@@ -20,6 +20,7 @@ import tollgate.host.Host;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
+import tollgate.state.store.SavedRoot;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 
@@ -39,6 +40,9 @@ public final class Snapshots {
   /** By the golden ratio, any run of validators saves its restart points at evenly spread times. */
   private static final double STAGGER = 0.618;
 
+  /** The validators' turns to sync an offered snapshot take this part of an interval. */
+  private static final int INTERVAL_PER_TURNS = 15;
+
   /** A snapshot that peers are fetching. Only the bulk worker opens and reads its source. */
   private static final class InUse {
     private long untilMicros;
@@ -56,6 +60,7 @@ public final class Snapshots {
   private final Announcer announcer;
   private final BitSet askers = new BitSet();
   private final AtomicBoolean hasMetDamage = new AtomicBoolean();
+  private long turnMicros;
   private long servingUntilMicros = Long.MIN_VALUE;
 
   public Snapshots(Host host, Peers peers, SavedSnapshots saved) {
@@ -71,10 +76,10 @@ public final class Snapshots {
 
   /** What decides after each cut whether to pin a ledger that starts at a checkpoint. */
   public Function<Ledger, Optional<Pin>> pinner(long intervalMs, Checkpoint start) {
+    turnMicros = (long) (stagger() * intervalMs * 1000 / INTERVAL_PER_TURNS);
     Schedule offered = new Schedule(intervalMs, start);
     long restartMs = Math.ceilDiv(intervalMs, RESTARTS_PER_OFFER);
-    Schedule restarts =
-        new Schedule(restartMs, (long) (peers.self() * STAGGER % 1 * restartMs), start);
+    Schedule restarts = new Schedule(restartMs, (long) (stagger() * restartMs), start);
     return ledger -> {
       Checkpoint now = ledger.checkpoint();
       long previousTimeMs = offered.lastTimeMs();
@@ -84,17 +89,26 @@ public final class Snapshots {
       } else if (live.takeWish(previousTimeMs, now.timeMs())) {
         purpose = Pin.Purpose.LIVE;
       }
-      return Optional.ofNullable(purpose).map(why -> new Pin(ledger.view(), why));
+      return Optional.ofNullable(purpose).map(why -> Pin.of(ledger, why));
     };
   }
 
   /**
    * Takes a view that was pinned for peers, now that it is certified, and tells those who asked.
    */
-  public void hold(Source source) {
-    live.hold(source);
+  void hold(Source source, SavedRoot root) {
+    live.hold(source, root);
     askers.stream().forEach(peer -> peers.send(peer, ourOffers(false)));
     askers.clear();
+  }
+
+  /** How long we let an offered snapshot wait. */
+  long turnMicros() {
+    return turnMicros;
+  }
+
+  private double stagger() {
+    return peers.self() * STAGGER % 1;
   }
 
   public SavedSnapshots saved() {

@@ -3,7 +3,7 @@
  *
  * <ul>
  *   <li>Every validator takes one at the same heights, so a peer can fetch from many at once.
- *   <li>On disk a snapshot is a root in the state's log, so it costs only what has changed.
+ *   <li>On disk a snapshot names a version in the state's log, so it costs only the last changes.
  *   <li>A snapshot's head carries a certificate, and each chunk from a peer is checked against its
  *       state root. What is read from our own disk is checked against its checksum, when it is
  *       used.

@@ -12,7 +12,6 @@ import tollgate.state.store.RecordKind;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
 import tollgate.state.store.Store;
-import tollgate.state.store.StoreView;
 
 /** A snapshot of a small store that has every kind of node. */
 public final class SampleSnapshot {
@@ -25,11 +24,9 @@ public final class SampleSnapshot {
     store.put(RecordKind.MACHINE, Hash.ZERO, new byte[] {1});
     store.put(RecordKind.PROGRAM, Hash.ZERO, new byte[2000]);
     store.commit();
-    try (StoreView view = store.view()) {
-      SavedRoot root = view.save(Long.MAX_VALUE).orElseThrow();
-      log.sync();
-      var certified = new CertifiedCheckpoint(List.of(checkpoint), votes);
-      new Snapshot(Anchor.genesis(committee), certified, root, true).write(disk);
-    }
+    SavedRoot root = store.save();
+    log.sync();
+    var certified = new CertifiedCheckpoint(List.of(checkpoint), votes);
+    new Snapshot(Anchor.genesis(committee), certified, root, true).write(disk);
   }
 }

@@ -25,7 +25,6 @@ import tollgate.protocol.Window;
 import tollgate.prover.Prover;
 import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
-import tollgate.state.LedgerView;
 import tollgate.state.Rulebook;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
@@ -76,7 +75,7 @@ public final class Testbed implements AutoCloseable {
           ledger.apply(next(ledger, entries)).dropped().isEmpty(), "the contracts fit their cuts");
     }
     this.checkpoint = ledger.checkpoint();
-    this.root = save(ledger);
+    this.root = ledger.save();
     this.endOffset = log.end();
   }
 
@@ -96,7 +95,7 @@ public final class Testbed implements AutoCloseable {
     if (!isCold) {
       return ledger;
     }
-    Ledger reopened = Ledger.open(storage, save(ledger), ledger.checkpoint(), Rulebook.CURRENT);
+    Ledger reopened = Ledger.open(storage, ledger.save(), ledger.checkpoint(), Rulebook.CURRENT);
     for (int absent = 0; absent < PAYERS; absent++) {
       Hash anywhere = Hash.ofText("absent " + absent);
       reopened.balance(anywhere);
@@ -162,11 +161,5 @@ public final class Testbed implements AutoCloseable {
 
   private static Hash addressOf(SigningKey key) {
     return Purse.of(key.publicKey()).address();
-  }
-
-  private static SavedRoot save(Ledger ledger) {
-    try (LedgerView view = ledger.view()) {
-      return view.save(Long.MAX_VALUE / 4).orElseThrow();
-    }
   }
 }

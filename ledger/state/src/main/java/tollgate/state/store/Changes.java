@@ -1,0 +1,108 @@
+package tollgate.state.store;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import tollgate.codec.Hash;
+
+/**
+ * One section's changes since the last {@link Run}, in two arrays that are used again and again. A
+ * change is its key, its value's length in two bytes, and its value: a balance without its leading
+ * zeros, or a piece's blob. An empty value removes the key.
+ */
+final class Changes {
+  static final int VALUE_AT = Hash.BYTES + Character.BYTES;
+
+  /** It may hold this much and one change more. */
+  static final int BYTES_MAX = 4 << 20;
+
+  private static final int OFFSET_BITS = 24;
+
+  private byte[] bytes = new byte[0];
+  private int size;
+
+  /** For each change, the start of its key and then its offset. */
+  private long[] order = new long[0];
+
+  private int count;
+
+  static int valueBytes(byte[] changes, int at) {
+    return Words.getShort(changes, at + Hash.BYTES);
+  }
+
+  static long balance(byte[] changes, int at) {
+    long balance = 0;
+    for (int i = 0; i < valueBytes(changes, at); i++) {
+      balance = balance << Byte.SIZE | (changes[at + VALUE_AT + i] & 0xFF);
+    }
+    return balance;
+  }
+
+  int sizeBytes() {
+    return size;
+  }
+
+  void addBalance(Hash key, long balance) {
+    int length = Long.BYTES - Long.numberOfLeadingZeros(balance) / Byte.SIZE;
+    int at = begin(key, length);
+    Words.set(bytes, at, balance << Byte.SIZE * (Long.BYTES - length));
+  }
+
+  void add(Hash key, byte[] from, int offset, int length) {
+    int at = begin(key, length);
+    System.arraycopy(from, offset, bytes, at, length);
+  }
+
+  void clear() {
+    size = 0;
+    count = 0;
+  }
+
+  /** Sorts them by key, leaves out those that the next one replaces, and counts the rest. */
+  int merge() {
+    Arrays.sort(order, 0, count);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      if (i + 1 == count || !haveOneKey(i, i + 1)) {
+        order[kept++] = order[i];
+      }
+    }
+    count = kept;
+    return count;
+  }
+
+  long firstWordOf(int index) {
+    return Words.get(bytes, offsetOf(index));
+  }
+
+  void writeTo(ByteBuffer out, int index) {
+    int at = offsetOf(index);
+    out.put(bytes, at, VALUE_AT + valueBytes(bytes, at));
+  }
+
+  private boolean haveOneKey(int a, int b) {
+    int atA = offsetOf(a);
+    int atB = offsetOf(b);
+    return order[a] >>> OFFSET_BITS == order[b] >>> OFFSET_BITS
+        && Arrays.equals(bytes, atA, atA + Hash.BYTES, bytes, atB, atB + Hash.BYTES);
+  }
+
+  private int offsetOf(int index) {
+    return (int) order[index] & ((1 << OFFSET_BITS) - 1);
+  }
+
+  /** Returns where the value goes. A whole word fits there. */
+  private int begin(Hash key, int valueBytes) {
+    int at = size;
+    size += VALUE_AT + valueBytes;
+    if (size + Long.BYTES > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Long.BYTES + size + size / 2);
+    }
+    if (count == order.length) {
+      order = Arrays.copyOf(order, 16 + count + count / 2);
+    }
+    order[count++] = key.w0() >>> (OFFSET_BITS + 1) << OFFSET_BITS | at;
+    key.write(bytes, at);
+    Words.setShort(bytes, at + Hash.BYTES, valueBytes);
+    return at + VALUE_AT;
+  }
+}

@@ -1,0 +1,188 @@
+package tollgate.state.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Hash;
+import tollgate.protocol.Amount;
+
+/** The log of changes and its bases give back exactly the state, whenever the power goes. */
+class JournalTest {
+  private static final int SLACK_BYTES = 1 << 20;
+
+  private final MemoryLog log = new MemoryLog();
+
+  private record Saved(SavedRoot root, Hash hash, int height) {}
+
+  private static Hash address(int number) {
+    return new Hash(0, 0, 0, number);
+  }
+
+  private static Store funded(Storage storage, int purses, long tokens) {
+    Store store = new Store(storage);
+    store.creditAll(
+        IntStream.range(0, purses).mapToObj(i -> new Amount(address(i), tokens)).toList());
+    store.commit();
+    return store;
+  }
+
+  /** The state swells to several chunks and collapses again, so that turns see their path go. */
+  private static void run(Store store, long seed, int height) {
+    Random random = new Random(31 * seed + height);
+    boolean collapses = height % 70 == 69;
+    store.beginHeight(height);
+    for (int i = 0; i < (collapses ? 3000 : 60); i++) {
+      Hash key = address(collapses ? i : random.nextInt(3000));
+      boolean goes = collapses ? i >= seed % 3 * 5 : random.nextInt(6) == 0;
+      store.move(key, store.balance(key), goes ? 0 : random.nextLong(1L << random.nextInt(1, 50)));
+      byte[] value = new byte[random.nextInt(random.nextInt(25) == 0 ? 70_000 : 1500)];
+      Arrays.fill(value, (byte) height);
+      if (goes) {
+        store.remove(RecordKind.MACHINE, key);
+      } else {
+        store.put(RecordKind.MACHINE, key, value);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 300000", "3, 3000000", "4, 100000000", "5, 100000000", "6, 100000000"})
+  void aPowerCutAtAnyByteLeavesTheLastWholeSave(long seed, long cacheBytes) {
+    Random random = new Random(seed);
+    Storage storage = new Storage(log, cacheBytes, SLACK_BYTES, seed % 2 == 0);
+    Store inMemory = new Store();
+    List<Hash> roots = new ArrayList<>(List.of(inMemory.commit()));
+    for (int height = 1; height <= 220; height++) {
+      run(inMemory, seed, height);
+      roots.add(inMemory.commit());
+    }
+    Store store = new Store(storage);
+    List<Saved> saves = new ArrayList<>(List.of(new Saved(store.save(), roots.getFirst(), 0)));
+    int cuts = 0;
+    for (int height = 1; height < roots.size(); height++) {
+      run(store, seed, height);
+      assertThat(store.commit()).isEqualTo(roots.get(height));
+      if (random.nextInt(3) == 0) {
+        saves.add(new Saved(store.save(), roots.get(height), height));
+        saves.subList(0, Math.max(0, saves.size() - 3)).clear();
+        log.forgetBelow(saves.getFirst().root.keepFromOffset());
+        if (random.nextInt(6) == 0) {
+          assertServes(saves.getLast(), store);
+        }
+      }
+      if (random.nextInt(16) == 0) {
+        long tornAt = random.nextLong(saves.getFirst().root.endOffset(), log.end() + 1);
+        log.tearAt(tornAt);
+        saves.removeIf(it -> it.root.endOffset() > tornAt);
+        store = Store.open(storage, saves.getLast().root, 0);
+        height = saves.getLast().height;
+        assertThat(store.commit()).isEqualTo(saves.getLast().hash);
+        cuts++;
+      }
+    }
+    assertThat(cuts).isGreaterThan(5);
+  }
+
+  /** Peers and clients cannot tell a saved version from the tree in memory. */
+  private void assertServes(Saved saved, Store store) {
+    try (StoreView fromLog = StoreView.of(log, saved.root);
+        StoreView fromMemory = store.view()) {
+      assertThat(fromLog.manifest()).isEqualTo(fromMemory.manifest());
+      for (int i = 0; i < fromLog.chunkCount(); i++) {
+        assertThat(Hash.of(fromLog.chunk(i))).isEqualTo(Hash.of(fromMemory.chunk(i)));
+      }
+      assertThat(fromLog.prove(address(7))).isEqualTo(fromMemory.prove(address(7)));
+    }
+  }
+
+  @Test
+  void aReaderIsSentWhatChangedThoughBothSidesHaveItOnlyAsChanges() {
+    Store store = funded(new Storage(log, 1 << 30, 64 << 20), 100_000, 9);
+    List<SavedRoot> saves = new ArrayList<>();
+    for (int height = 1; height <= 3; height++) {
+      store.beginHeight(height);
+      new Random(height)
+          .ints(height < 3 ? 5000 : 10, 0, 200_000)
+          .forEach(i -> store.move(address(i), 0, 1));
+      store.commit();
+      saves.add(store.save());
+    }
+    try (StoreView view = StoreView.of(log, saves.get(2))) {
+      Storage own = new Storage(log, 0, SLACK_BYTES);
+      var loader = new StoreLoader(own, saves.get(1), null, 3, store.commit(), view.manifest());
+      long sentBytes = 0;
+      for (int i = 0; i < loader.chunkCount(); i++) {
+        byte[] chunk = view.chunkSince(i, 2);
+        sentBytes += chunk.length;
+        loader.add(i, chunk);
+      }
+      assertThat(sentBytes).isLessThan(10 * 2 * Page.WEIGHT_MAX);
+      SavedRoot fetched = loader.finish(0).save();
+      assertThat(Store.open(own, fetched, 0).commit()).isEqualTo(store.commit());
+    }
+  }
+
+  @Test
+  void aChangeCostsAboutTwiceItsBytesOverWholeTurns() {
+    int purses = 100_000;
+    int changes = 400_000;
+    Store store = funded(new Storage(log, 1 << 30, SLACK_BYTES), purses, 9);
+    long before = log.end();
+    Random random = new Random(1);
+    for (int height = 1; height <= changes / 200; height++) {
+      random.ints(200, 0, purses).forEach(i -> store.move(address(i), 0, 1));
+      store.commit();
+      if (height % 10 == 0) {
+        log.forgetBelow(store.save().keepFromOffset());
+      }
+    }
+    assertThat((log.end() - before) / changes).isBetween(40L, 110L);
+    assertThat(log.end() - log.frames.firstKey()).isLessThan(4L * purses * Entry.PURSE_BYTES);
+  }
+
+  @Test
+  void changesFromAnotherRunsLogAreNoticed() {
+    MemoryLog other = new MemoryLog();
+    changedBy(other, 1);
+    SavedRoot saved = changedBy(log, 2);
+    long[] offsets =
+        log.frames.keySet().stream()
+            .filter(at -> log.frames.get(at)[Integer.BYTES] == Frames.FIRST_CHANGES)
+            .mapToLong(Long::longValue)
+            .toArray();
+    assertThat(offsets).hasSizeGreaterThan(3);
+    for (long offset : offsets) {
+      byte[] own = log.frames.put(offset, other.frames.get(offset));
+      assertThatThrownBy(() -> Store.open(new Storage(log, 1 << 30, SLACK_BYTES), saved, 0))
+          .isInstanceOf(DamagedStateException.class);
+      assertThatThrownBy(() -> StoreView.of(log, saved).chunk(0))
+          .isInstanceOf(DamagedStateException.class);
+      log.frames.put(offset, own);
+    }
+  }
+
+  private static SavedRoot changedBy(MemoryLog on, long tokens) {
+    Store store = funded(new Storage(on, 1 << 30, SLACK_BYTES), 1000, 9);
+    IntStream.range(0, 1000).forEach(i -> store.move(address(i), 0, tokens));
+    store.commit();
+    return store.save();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000000, 0", "2000000, 100"})
+  void aWarmedStoreReadsNothingIfItFitsAndElseOnlyPages(long cacheBytes, int readsMax) {
+    SavedRoot saved = funded(new Storage(log, 0, SLACK_BYTES), 100_000, 9).save();
+    Store store = Store.open(new Storage(log, cacheBytes, SLACK_BYTES, true), saved, 0);
+    log.reads = 0;
+    IntStream.range(0, 100).forEach(i -> assertThat(store.balance(address(i))).isEqualTo(9));
+    assertThat(log.reads).isLessThanOrEqualTo(readsMax);
+  }
+}
