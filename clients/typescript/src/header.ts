@@ -3,6 +3,7 @@ import { decodeData } from "./data.js";
 
 /** That of a service or an `atomic` block, and the latest. */
 export const SERVICE_VERSION = 3;
+const VERSION_MAX = 4;
 
 const CODE = 0x20;
 const CHAN = 0x21;
@@ -22,7 +23,7 @@ export interface Header {
 /** Reads the start of a program's bytes. */
 export function readHeader(program: Uint8Array): Header {
   const from = new Decoder(program);
-  const version = Math.min(Math.max(program[0] ?? 1, 1), SERVICE_VERSION);
+  const version = Math.min(Math.max(program[0] ?? 1, 1), VERSION_MAX);
   from.version(version, "the program");
   const typed = <T>(entry: T) => {
     from.list(() => skipShape(from, true));

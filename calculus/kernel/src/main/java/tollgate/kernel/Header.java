@@ -42,7 +42,12 @@ public record Header(
   public record Parameter(String name, Sort.Basic sort) {}
 
   /** A published name that the deployment pins, and the type that the proof assumes for it. */
-  public record Import(String name, ChannelType type) {}
+  public record Import(String name, ChannelType type) {
+    /** Among the imports of a service, whether it is a plain name and not another service. */
+    public boolean isSentOn() {
+      return !type.shapes().isEmpty();
+    }
+  }
 
   /**
    * A name to publish under the signer's address.

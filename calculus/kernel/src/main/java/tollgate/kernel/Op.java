@@ -122,7 +122,14 @@ public enum Op {
   /** Stores a value in the registry, as an effect of this activation, and gives its fresh Uri. */
   REGISTER(1),
   /** The value registered under a Uri, or Nil. */
-  LOOKUP(1);
+  LOOKUP(1),
+  /**
+   * Runs a view of a service, and gives its result. The operands are the service, as its id or as a
+   * pair of publisher and label, the view's name, and a list of arguments. Its steps are one and
+   * the view's own. It faults if there is no such view, if that aborts, or if that takes over
+   * {@link Steps#VIEW_MAX}. Only from {@link ProgramCodec#VIEWING_VERSION} on.
+   */
+  VIEW(3);
 
   /** The arity of a constructor, which takes up to {@link Limits#OPERANDS_MAX} operands. */
   public static final int ANY_ARITY = -1;

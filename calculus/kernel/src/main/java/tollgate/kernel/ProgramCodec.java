@@ -22,7 +22,10 @@ public final class ProgramCodec {
   /** A service or an {@code atomic} block. A network takes these from its rules 6 on. */
   public static final int SERVICE_VERSION = 3;
 
-  public static final int VERSION_MAX = SERVICE_VERSION;
+  /** Version 2 with {@link Op#VIEW}. A network takes these from its rules 6 on. */
+  public static final int VIEWING_VERSION = 4;
+
+  public static final int VERSION_MAX = VIEWING_VERSION;
 
   private ProgramCodec() {}
 
@@ -72,7 +75,7 @@ public final class ProgramCodec {
     }
     TypeCodec types = new TypeCodec(in, version);
     Linear fuel = types.readLinear(header.inputs());
-    Proc body = new TermReader(in, types).read();
+    Proc body = new TermReader(in, types, version).read();
     return new Program(header, fuel, body, in.text(Limits.PROGRAM_BYTES_MAX), version);
   }
 }

@@ -29,6 +29,9 @@ public final class Steps {
   /** A deposit, an event or a retirement. */
   public static final int EFFECT = 1;
 
+  /** The most steps that a service's view may take for a plain body. */
+  public static final int VIEW_MAX = 128;
+
   /** The bytes that one step of a bulk primitive handles. */
   public static final int BULK_CHUNK_BYTES = 32 * 1024;
 
@@ -45,7 +48,7 @@ public final class Steps {
 
   /** What a proof reserves for a primitive. */
   public static int primitiveMax(Op op) {
-    return primitive(op, Limits.VALUE_BYTES_MAX);
+    return primitive(op, Limits.VALUE_BYTES_MAX) + (op == Op.VIEW ? VIEW_MAX : 0);
   }
 
   /** The steps of unwrapping a deployment: its program's bytes and its arguments' weight. */

@@ -11,11 +11,13 @@ import tollgate.codec.MalformedException;
  */
 final class TermReader {
   private static final Op[] OPS = Op.values();
+  private static final Op[] OPS_BEFORE_VIEWS = Arrays.copyOf(OPS, Op.VIEW.ordinal());
   private static final Pattern.Type[] TYPES = Pattern.Type.values();
   private static final Pattern.Form[] FORMS = Pattern.Form.values();
 
   private final Decoder in;
   private final TypeCodec types;
+  private final Op[] ops;
   // Storing into an array of an interface would test each node's type once more.
   private Object[] nodes = new Object[32];
   private int[] depths = new int[32];
@@ -24,7 +26,8 @@ final class TermReader {
   /** The depth of the deepest child that the node being read has taken. */
   private int childDepth;
 
-  TermReader(Decoder in, TypeCodec types) {
+  TermReader(Decoder in, TypeCodec types, int version) {
+    this.ops = version >= ProgramCodec.VIEWING_VERSION ? OPS : OPS_BEFORE_VIEWS;
     this.in = in;
     this.types = types;
   }
@@ -58,7 +61,7 @@ final class TermReader {
       case Tag.RETIRE -> new Proc.Retire(at());
       case Tag.VAR -> new Expr.Var(slot());
       case Tag.CONST -> new Expr.Const(Data.read(in));
-      case Tag.APPLY -> apply(at(), in.tag(OPS));
+      case Tag.APPLY -> apply(at(), in.tag(ops));
       case Tag.MATCHES -> matches(at(), pattern());
       case Tag.QUOTE -> new Expr.Quote(at(), in.nat(), body());
       case Tag.WILDCARD -> Pattern.WILDCARD;

@@ -68,8 +68,8 @@ class CodecTest {
   @Test
   void anotherVersionIsNamed() {
     byte[] bytes = ProgramCodec.encode(Samples.program());
-    bytes[0] = 4;
-    assertThatThrownBy(() -> ProgramCodec.decode(bytes)).hasMessageContaining("version 4");
+    bytes[0] = 5;
+    assertThatThrownBy(() -> ProgramCodec.decode(bytes)).hasMessageContaining("version 5");
   }
 
   @Test

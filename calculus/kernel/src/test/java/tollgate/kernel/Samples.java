@@ -86,7 +86,7 @@ public final class Samples {
     Body body = new Body(List.of(), new Proc.Eval(AT, slot(0), 9));
     List<Proc> everyPlainOp =
         Arrays.stream(Op.values())
-            .filter(op -> !op.name().startsWith("STACK_"))
+            .filter(op -> !op.name().startsWith("STACK_") && op != Op.VIEW)
             .map(op -> let(applyToNumbers(op), Pattern.WILDCARD, Proc.NIL))
             .toList();
     return new Proc.New(

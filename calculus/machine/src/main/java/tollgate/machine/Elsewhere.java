@@ -2,7 +2,10 @@ package tollgate.machine;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongConsumer;
 import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.machine.value.Fault;
 
 /** What services share with the machine, once they have had their part of a cut. */
 public interface Elsewhere {
@@ -11,6 +14,30 @@ public interface Elsewhere {
 
   /** A new purse, whose deposit has been debited. The machine keeps that until the purse closes. */
   record OpenedPurse(Hash address, Hash deployment, Hash payer, long tokens) {}
+
+  /** One view of one service, as this cut's calls have left it. */
+  interface View {
+    /** The most ticks that running it takes. */
+    long ticks();
+
+    /** It may throw a {@link Fault}. In any case it reports the steps that it took. */
+    Data run(List<Data> arguments, LongConsumer steps);
+  }
+
+  /**
+   * Finds a view, or throws a {@link Fault}.
+   *
+   * @param key a service's id, or the {@link tollgate.machine.state.Directory#labelKey} of its name
+   * @param loading takes the ticks of loading the service, before that is done
+   */
+  default View view(Hash key, String name, LongConsumer loading) {
+    throw new Fault(Fault.Reason.NO_CONTRACT, "there is no such service");
+  }
+
+  /** How many of the cut's first deployments are services' messages, which must all start. */
+  default int letters() {
+    return 0;
+  }
 
   default boolean hasLabel(Hash publisher, String label) {
     return false;

@@ -126,6 +126,7 @@ final class Evaluator {
       case CALLER -> Value.of(activation.caller());
       case REGISTER -> register(x[0]);
       case LOOKUP -> lookUp(x[0]);
+      case VIEW -> Views.read(x[0], x[1], x[2], activation);
       case GET, GET_OR_ELSE -> {
         Value found = activation.cut().primitives().apply(op, x);
         activation.lookUp(x[0], x[1], found);

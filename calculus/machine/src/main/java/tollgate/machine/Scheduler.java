@@ -74,12 +74,13 @@ final class Scheduler {
     long endTicks =
         mayStop ? Math.max(fullTicks(), committedTicks() + Budget.SURE_TICKS) : Long.MAX_VALUE;
     int started = 0;
-    while (started < slices.length && committedTicks() < endTicks) {
+    int sure = cut.purses().elsewhere().letters();
+    while (started < slices.length && (started < sure || committedTicks() < endTicks)) {
       // Several may run at once, and none is taken back. So a batch is about half of what would
       // fit.
       long ticksLeft = Math.ceilDiv(endTicks - committedTicks(), mayStop ? 2 : 1);
       int end = started;
-      for (; end < slices.length && ticksLeft > 0; end++) {
+      for (; end < slices.length && (end < sure || ticksLeft > 0); end++) {
         ticksLeft -= LAUNCH_TICKS + slices[end];
       }
       long spareTicks = Math.min(promptWork.ticks(), endTicks - committedTicks()) / 2;

@@ -18,6 +18,7 @@ import tollgate.prover.draft.Draft;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.flow.Handouts;
 import tollgate.prover.flow.Strangers;
+import tollgate.syntax.service.ServiceParser;
 
 /**
  * One source's imports: their types, and their publishers' programs, from the ledger or from files.
@@ -52,14 +53,30 @@ final class Linker implements Strangers.Others {
               each.label().suffixParameter(),
               each.file());
       specs.put(each.variable(), spec);
-      types.put(
-          each.variable(),
-          options
-              .imports()
-              .lookup()
-              .apply(spec)
-              .orElseGet(() -> typeInFile(spec, draft.variables().at(each.variable()))));
+      types.put(each.variable(), typeOf(spec, draft.variables().at(each.variable())));
     }
+  }
+
+  ChannelType typeOf(ImportSpec spec, int at) {
+    Optional<ChannelType> found = options.imports().lookup().apply(spec);
+    // A service has the plain type.
+    if (found.filter(ChannelType.PLAIN::equals).isPresent()
+        && options
+            .imports()
+            .publishers()
+            .apply(spec)
+            .map(it -> it.program().service())
+            .isPresent()) {
+      throw noPlainName('"' + spec.label() + '"', at);
+    }
+    return found.orElseGet(() -> typeInFile(spec, at));
+  }
+
+  private static Objection noPlainName(String what, int at) {
+    return unknown(
+        at,
+        what + " is a service, and a plain `import` takes a plain name",
+        "To call its methods, write `import service` and an `atomic` block. Plain code can read its views: `service(publisher, \"label\").price()`.");
   }
 
   @Override
@@ -130,6 +147,9 @@ final class Linker implements Strangers.Others {
     Attempt attempt = library.publishers.get(file);
     if (attempt == null) {
       String text = read(file, at);
+      if (ServiceParser.recognizes(text)) {
+        throw noPlainName(file, at);
+      }
       library.reading.add(file);
       attempt = Prover.attempt(text, new Linker(options.allowingFaults().withoutSource(), library));
       library.reading.removeLast();

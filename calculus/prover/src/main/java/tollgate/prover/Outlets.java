@@ -16,7 +16,7 @@ import tollgate.prover.draft.Terms;
  *
  * @param pays whether it credits or rehomes tokens anywhere
  * @param decodesHex whether it makes bytes of a text as it runs
- * @param meetsStrangers whether it uses an open name or the registry
+ * @param meetsStrangers whether it uses an open name, the registry or a service
  */
 public record Outlets(
     boolean pays, boolean decodesHex, boolean meetsStrangers, List<Data> constants) {
@@ -40,7 +40,7 @@ public record Outlets(
     return new Outlets(
         ops.contains(Op.STACK_REHOME) || all.stream().anyMatch(Proc.Deposit.class::isInstance),
         ops.contains(Op.HEX_TO_BYTES),
-        ops.contains(Op.LOOKUP) || !program.header().opens().isEmpty(),
+        ops.contains(Op.LOOKUP) || ops.contains(Op.VIEW) || !program.header().opens().isEmpty(),
         List.copyOf(constants));
   }
 }

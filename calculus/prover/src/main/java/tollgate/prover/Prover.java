@@ -58,14 +58,6 @@ public final class Prover {
     try {
       source = Parser.parse(text);
     } catch (SyntaxException e) {
-      if (ServiceParser.recognizes(text)) {
-        return new Unproved(
-            "unsupported",
-            "plain Rholang cannot call a service",
-            1,
-            1,
-            "Write `import service` and an `atomic` block.");
-      }
       String message = String.valueOf(e.getMessage());
       return new Unproved("syntax", message, e.position().line(), e.position().column(), "");
     }

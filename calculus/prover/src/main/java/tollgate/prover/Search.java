@@ -341,19 +341,15 @@ final class Search {
     // Under the rules that the first version may run on, a box that is out of reach stays full.
     boolean needsSecond = usesBoxes || !program.header().formulas().isEmpty();
     Verdict verdict = needsSecond ? null : Checker.check(encode(program));
-    if (verdict == null
-        || (verdict instanceof Refusal first && first.cause() == Refusal.Cause.MALFORMED)) {
-      verdict =
-          Checker.check(
-              encode(
-                  new Program(
-                      program.header(),
-                      program.fuel(),
-                      program.body(),
-                      "",
-                      ProgramCodec.NONLINEAR_VERSION)));
+    for (int version : List.of(ProgramCodec.NONLINEAR_VERSION, ProgramCodec.VIEWING_VERSION)) {
+      if (verdict == null
+          || (verdict instanceof Refusal first && first.cause() == Refusal.Cause.MALFORMED)) {
+        verdict =
+            Checker.check(
+                encode(new Program(program.header(), program.fuel(), program.body(), "", version)));
+      }
     }
-    return switch (verdict) {
+    return switch (Objects.requireNonNull(verdict)) {
       case VerifiedProgram verified -> verified;
       case Refusal refusal -> throw objection(refusal);
     };

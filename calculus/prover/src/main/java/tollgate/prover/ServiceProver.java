@@ -14,6 +14,7 @@ import tollgate.compiler.Diagnostic;
 import tollgate.compiler.ServiceCompiler;
 import tollgate.compiler.ServiceImport;
 import tollgate.compiler.ServiceInterface;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
@@ -22,11 +23,12 @@ import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
+import tollgate.prover.draft.Objection;
 import tollgate.prover.toll.Explanation;
 import tollgate.syntax.service.ServiceParser;
 
 /** Proves a service or an {@code atomic} block: finds its imports, compiles it and checks it. */
-final class ServiceProver {
+final class ServiceProver implements ServiceImport.Resolver {
   /** One file may be reached by many paths. */
   private static final int PATHS_MAX = 256;
 
@@ -39,7 +41,7 @@ final class ServiceProver {
   }
 
   Attempt prove(String text) {
-    return switch (ServiceCompiler.compile(text, this::resolve)) {
+    return switch (ServiceCompiler.compile(text, this)) {
       case Compilation.Failed failed -> unproved(failed.errors());
       case Compilation.Compiled compiled -> checked(compiled, text);
     };
@@ -91,7 +93,8 @@ final class ServiceProver {
   }
 
   /** A file has the columns' names. The merge holds the service that is pinned to what it says. */
-  private ServiceInterface resolve(ServiceImport wanted) throws ServiceImport.NotFoundException {
+  @Override
+  public ServiceInterface resolve(ServiceImport wanted) throws ServiceImport.NotFoundException {
     String file = wanted.file() == null ? null : fromFirstFile(wanted.file());
     String text = file == null ? null : read(file);
     if (file == null || text == null) {
@@ -113,6 +116,23 @@ final class ServiceProver {
                       .toList()
                   + ".");
     };
+  }
+
+  @Override
+  public ChannelType typeOf(ServiceImport wanted) throws ServiceImport.NotFoundException {
+    String file = wanted.file() == null ? null : fromFirstFile(wanted.file());
+    Options known =
+        reading.isEmpty()
+            ? options
+            : options.withImports(Imports.NONE.withSources(options.imports().sources()));
+    try {
+      return new Linker(known, new Linker.Library())
+          .typeOf(
+              new ImportSpec(wanted.name(), wanted.label(), wanted.suffixParameter(), file),
+              tollgate.kernel.Position.NONE);
+    } catch (Objection e) {
+      throw new ServiceImport.NotFoundException(String.valueOf(e.getMessage()), e.advice());
+    }
   }
 
   /** A path starts from the folder of the file that has it. */
@@ -153,7 +173,7 @@ final class ServiceProver {
     Compilation known = files.get(file);
     if (known == null) {
       reading.add(file);
-      known = ServiceCompiler.compile(text, this::resolve);
+      known = ServiceCompiler.compile(text, this);
       reading.removeLast();
       files.put(file, known);
     }

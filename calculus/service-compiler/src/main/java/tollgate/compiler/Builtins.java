@@ -151,7 +151,7 @@ final class Builtins {
   private Value address() {
     ImportedService service =
         arguments.getFirst() instanceof Name name ? body.globals.imports.get(name.text()) : null;
-    if (service == null) {
+    if (service == null || service.plain() != null) {
       throw Rejected.invalid(
           call.at(),
           "`address` takes the name of an imported service",

@@ -77,6 +77,12 @@ final class Calls {
   }
 
   private Value invoke(ImportedService service, Node.Call call) {
+    if (service.plain() != null) {
+      throw Rejected.invalid(
+          call.at(),
+          "`" + service.source().name() + "` is imported as a plain name, which has no methods",
+          "Send on it with `name!(...)`. For a service, write `import service`.");
+    }
     MethodType method = service.offers().methods.get(call.name());
     if (method == null) {
       throw Rejected.of(

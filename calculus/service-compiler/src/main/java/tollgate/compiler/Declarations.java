@@ -1,6 +1,5 @@
 package tollgate.compiler;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tollgate.kernel.Formula;
@@ -134,13 +133,35 @@ final class Declarations {
     ServiceImport source =
         new ServiceImport(
             name.text(), declared.label().text(), suffixOf(declared.label()), declared.file());
+    if (!declared.isService() && !globals.isService) {
+      throw Rejected.invalid(
+          name.at(),
+          "a block calls only services",
+          "Write `import service`. To send on a plain name, deploy plain Rholang.");
+    }
+    int index = globals.imports.size();
     try {
       globals.imports.put(
           name.text(),
-          new ImportedService(
-              globals.imports.size(), source, resolver.resolve(source), new ArrayList<>()));
+          declared.isService()
+              ? new ImportedService(index, source, resolver.resolve(source), null)
+              : new ImportedService(
+                  index, source, new ServiceInterface(List.of()), resolver.typeOf(source)));
     } catch (ServiceImport.NotFoundException e) {
       throw Rejected.of("unknown-import", name.at(), String.valueOf(e.getMessage()), e.advice);
+    }
+  }
+
+  /** The header tells a plain name from a service by what is sent on it. */
+  void requireSends(List<Declaration> all) {
+    for (Declaration each : all) {
+      if (each instanceof Declaration.Import declared
+          && !declared.isService()
+          && globals.imports.get(declared.name().text()) instanceof ImportedService name
+          && name.sent().isEmpty()) {
+        throw Rejected.invalid(
+            declared.name().at(), "nothing is sent on this plain name", "Leave the import out.");
+      }
     }
   }
 

@@ -36,7 +36,7 @@ final class Expressions {
       case Name it -> body.variables.read(it);
       case Node.Column it -> body.variables.column(it);
       case Node.Unary it -> new Operators(body).unary(it);
-      case Node.Binary _, Node.Index _, Node.Call _, Node.Timer _ ->
+      case Node.Binary _, Node.Index _, Node.Call _, Node.Timer _, Node.Send _ ->
           fallible(node, new Fallback(body, null));
       case Node.Else it -> body.branches.attempt(it);
       case Node.If it -> body.branches.conditional(it, use);
@@ -63,6 +63,7 @@ final class Expressions {
       case Node.Index it -> new Operators(body).index(it, fallback);
       case Node.Call it -> body.calls.call(it, fallback);
       case Node.Timer it -> new Timers(body).compile(it, fallback);
+      case Node.Send it -> new Sends(body, it, fallback).compile();
       default -> value(node, null);
     };
   }

@@ -44,6 +44,12 @@ final class Moves {
     moved.put(stack, at);
   }
 
+  /** For a move that is known to be allowed, though an {@code else} may have made it too. */
+  void spend(Variable.Single stack, Position at) {
+    moved.remove(stack);
+    move(stack, at);
+  }
+
   void fill(Variable.Single stack) {
     moved.remove(stack);
   }

@@ -113,6 +113,9 @@ public final class ServiceCompiler {
     errors.passes(() -> lifecycle.provideWayOut(service.at()));
     lifecycle.checkEnd();
     globals.methods.checkTimers();
+    if (errors.rejections() == 0) {
+      declarations.requireSends(all);
+    }
     return direct(
         new Service(
             List.of(),
@@ -169,9 +172,7 @@ public final class ServiceCompiler {
             .toList(),
         List.copyOf(globals.draws.formulas),
         List.copyOf(globals.purses),
-        globals.imports.keySet().stream()
-            .map(it -> new Header.Import(it, ChannelType.PLAIN))
-            .toList(),
+        globals.imports.values().stream().map(ImportedService::toHeader).toList(),
         List.copyOf(publications),
         List.of(),
         List.copyOf(globals.draws.all));

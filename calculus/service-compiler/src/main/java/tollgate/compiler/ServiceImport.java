@@ -1,10 +1,11 @@
 package tollgate.compiler;
 
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
 
 /**
- * An {@code import service} as the source has it.
+ * An {@code import} as the source has it.
  *
  * @param suffixParameter the parameter that ends the label, or {@link Header.Publication#NO_SUFFIX}
  */
@@ -12,6 +13,11 @@ public record ServiceImport(String name, String label, int suffixParameter, @Nul
   /** Finds what an import means. */
   public interface Resolver {
     ServiceInterface resolve(ServiceImport wanted) throws NotFoundException;
+
+    /** The type of a plain name. */
+    default ChannelType typeOf(ServiceImport wanted) throws NotFoundException {
+      throw new NotFoundException("no plain name is known here", "");
+    }
   }
 
   /** There is no such service. */

@@ -72,6 +72,7 @@ final class Statements {
               Node.Let _,
               Node.Assign _,
               Node.Require _,
+              Node.Send _,
               Node.Timer _ ->
               last;
           default -> new Node.Return(last.at(), last);

@@ -41,6 +41,7 @@ public final class Subterms {
       case Term.Scan it -> and(and(it.under(), it.after()), it.otherwise());
       case Term.Call it -> it.arguments();
       case Term.Invoke it -> and(it.arguments(), it.estate());
+      case Term.Send it -> and(it.fields(), it.otherwise());
       case Term.Schedule it -> and(and(it.arguments(), it.timeMs()), it.otherwise());
     };
   }

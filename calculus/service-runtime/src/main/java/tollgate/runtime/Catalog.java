@@ -46,6 +46,14 @@ final class Catalog {
         record -> Decoder.whole(record, Listing::decode));
   }
 
+  /** It loads no program. A key drops a byte, and anyone may choose this one. */
+  @Nullable Listing listingByLabelOrId(Hash key) {
+    Decoded decoded = records.decoded(Family.CHARTER.key(key), Decoded.class, this::decode);
+    Charter charter = decoded == null ? null : decoded.charter();
+    return listing(
+        charter != null && charter.bindings().id().equals(key) ? charter.labelKey() : key);
+  }
+
   boolean has(Hash id) {
     return records.get(Family.CHARTER.key(id)) != null;
   }

@@ -1,9 +1,11 @@
 package tollgate.runtime;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -22,7 +24,7 @@ import tollgate.runtime.value.Functions;
  * @param heir zero if it never ends
  * @param latestMs {@link #NEVER} if it never ends
  * @param units the deposit of its payer for this, its cells and its program
- * @param importAddresses kept, since an import may go first
+ * @param importAddresses kept, since an import may go first. Zero for a plain name
  * @param footprint the ids of its imports, and of theirs
  */
 record Charter(
@@ -39,8 +41,21 @@ record Charter(
 
   private static final int ADDRESS_TAG = 'S';
 
-  static Charter of(DirectCall call, Bindings bindings, long height, List<Deployed> imports) {
+  static Charter of(
+      DirectCall call, Bindings bindings, long height, Function<Hash, Deployed> living) {
     VerifiedProgram program = call.instance().program();
+    List<Hash> addresses = new ArrayList<>();
+    Set<Hash> footprint = new LinkedHashSet<>();
+    for (Hash id : call.imports()) {
+      boolean isPlain = program.program().header().imports().get(addresses.size()).isSentOn();
+      Deployed imported = isPlain ? null : living.apply(id);
+      addresses.add(imported == null ? Hash.ZERO : imported.address());
+      footprint.add(id);
+      footprint.addAll(imported == null ? List.of() : imported.charter().footprint());
+    }
+    if (footprint.size() >= ServiceLimits.FOOTPRINT_MAX) {
+      throw Transaction.tooManyServices();
+    }
     Direct direct = Scope.directOf(program);
     Service service = Objects.requireNonNull(direct.service());
     Service.Ending ending = service.ending();
@@ -57,21 +72,9 @@ record Charter(
         ending == null ? NEVER : Functions.clamp(bindings.valueOf(ending.latestMs()), 0, NEVER),
         Prices.serviceRoom(direct.parameters(), service)
             + DirectCall.storageUnits(call.instance(), call.intent()),
-        imports.stream().map(Deployed::address).toList(),
-        footprintOf(imports),
+        addresses,
+        List.copyOf(footprint),
         call.intent());
-  }
-
-  private static List<Hash> footprintOf(List<Deployed> imports) {
-    Set<Hash> footprint = new LinkedHashSet<>();
-    for (Deployed imported : imports) {
-      footprint.add(imported.id());
-      footprint.addAll(imported.charter().footprint());
-    }
-    if (footprint.size() >= ServiceLimits.FOOTPRINT_MAX) {
-      throw Transaction.tooManyServices();
-    }
-    return List.copyOf(footprint);
   }
 
   static Hash addressOf(Hash id, long height, Hash heir) {

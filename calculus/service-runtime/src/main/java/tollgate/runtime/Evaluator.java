@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Prices;
@@ -91,6 +93,7 @@ final class Evaluator {
           case Term.WideLiteral wide -> Value.of(wide.value());
           case Term.AddressOf imported -> addressOf(imported);
           case Term.Schedule schedule -> schedule(schedule);
+          case Term.Send send -> send(send);
           case Term.Abort abort -> abort(abort);
         };
     transaction.nesting--;
@@ -336,6 +339,29 @@ final class Evaluator {
     return whyNot == null
         ? Value.Items.UNIT
         : fallBack(term.otherwise(), () -> new Fault(Fault.Reason.OUT_OF_RANGE, whyNot));
+  }
+
+  private @Nullable Value send(Term.Send term) {
+    Value[] fields = new Value[term.fields().size()];
+    Shape shape =
+        scope.program.program().header().imports().get(term.name()).type().shape(fields.length);
+    for (int i = 0; i < fields.length; i++) {
+      if (shape.fields().get(i) != Sort.Basic.STACK) {
+        Value value = evaluate(term.fields().get(i));
+        if (value == null) {
+          return null;
+        }
+        fields[i] = value;
+      }
+    }
+    for (int i = 0; i < fields.length; i++) {
+      if (shape.fields().get(i) == Sort.Basic.STACK) {
+        fields[i] = stackAt((Term.Place) term.fields().get(i));
+      }
+    }
+    step(term.at(), Prices.SEND);
+    Fault whyNot = new Letters(transaction, scope, primitives).send(term.name(), shape, fields);
+    return whyNot == null ? Value.Items.UNIT : fallBack(term.otherwise(), () -> whyNot);
   }
 
   private @Nullable Value fallBack(@Nullable Term otherwise, Supplier<Fault> fault) {

@@ -5,28 +5,32 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.Steps;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Type;
+import tollgate.machine.Elsewhere;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Value;
 
 /** Answers one {@link Query}. */
 final class Inquiry {
-  private static final Cost FREE = new Cost(ServiceLimits.COUNT_MAX, 0, ServiceLimits.WORK_MAX);
 
   private final Transaction transaction;
   private final Scope scope;
   private final Service service;
 
-  Inquiry(ServiceCut cut, Deployed deployed) {
-    this.transaction = new Transaction(cut, deployed.id(), Hash.ZERO, FREE);
+  Inquiry(ServiceCut cut, Deployed deployed, long stepsMax) {
+    this.transaction =
+        new Transaction(
+            cut, deployed.id(), Hash.ZERO, new Cost(stepsMax, 0, ServiceLimits.WORK_MAX));
     this.scope = transaction.reach(deployed.id());
     this.service = deployed.service();
   }
@@ -47,6 +51,36 @@ final class Inquiry {
     };
   }
 
+  /** A view as a plain body runs it. */
+  Elsewhere.View forBody(String name) {
+    int index = service.indexOf(name);
+    if (index == Service.NO_METHOD || !service.methods().get(index).signature().isView()) {
+      throw new Fault(Fault.Reason.NO_RIGHT, "plain code can call only a service's public views");
+    }
+    Routine view = service.methods().get(index);
+    return new Elsewhere.View() {
+      @Override
+      public long ticks() {
+        return view.cost().work();
+      }
+
+      @Override
+      public Data run(List<Data> arguments, LongConsumer steps) {
+        try {
+          return result(view, arguments).toData();
+        } catch (Fault fault) {
+          throw fault.isCatchable()
+              ? fault
+              : new Fault(
+                  Fault.Reason.SIZE_LIMIT,
+                  "a view may take " + Steps.VIEW_MAX + " steps for plain code");
+        } finally {
+          steps.accept(transaction.steps());
+        }
+      }
+    };
+  }
+
   private Reply view(Query.View query) {
     List<Routine> views =
         service.methods().stream()
@@ -57,10 +91,10 @@ final class Inquiry {
         query.name(),
         views,
         it -> it.signature().name(),
-        i -> run(views.get(i), query.arguments()));
+        i -> of(result(views.get(i), query.arguments()), false));
   }
 
-  private Reply run(Routine view, List<Data> given) {
+  private Value result(Routine view, List<Data> given) {
     List<Field> parameters = view.signature().parameters();
     if (given.size() != parameters.size()) {
       throw new Fault(
@@ -73,7 +107,7 @@ final class Inquiry {
       arguments[i] =
           valueOf(given.get(i), parameter.type(), "the argument for " + parameter.name());
     }
-    return of(Evaluator.call(transaction, scope, view, arguments, null), false);
+    return Evaluator.call(transaction, scope, view, arguments, null);
   }
 
   private Reply rows(int table, Query.Rows query) {

@@ -72,8 +72,7 @@ final class Launch {
   private Scope publish(Service service, Bindings bindings) {
     ServiceCut cut = transaction.cut;
     Catalog catalog = cut.services.catalog;
-    Charter charter =
-        Charter.of(call, bindings, cut.height, call.imports().stream().map(cut::living).toList());
+    Charter charter = Charter.of(call, bindings, cut.height, cut::living);
     String label = instance.labels().getFirst();
     if (catalog.listing(charter.labelKey()) != null || cut.hasPlainLabel(call.signer(), label)) {
       throw Fault.labelTaken(label);

@@ -118,6 +118,11 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     return some < 0 || some > stack.count() ? null : transaction.accounts.track(stack.split(some));
   }
 
+  /** An event that the machine records for a service. */
+  void announce(String what, Value value) {
+    emit(ownTopic(), Value.Items.tuple(Value.of(what), value));
+  }
+
   private Value emit(Hash topic, Value value) {
     Bindings own = scope.bindings;
     transaction.emit(

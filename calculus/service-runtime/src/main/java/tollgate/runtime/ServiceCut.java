@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
 import tollgate.codec.Invariant;
@@ -42,6 +43,7 @@ public final class ServiceCut {
   private final Set<Hash> collected = new HashSet<>();
   private final Map<Hash, Integer> collections = new HashMap<>();
   private final Set<Hash> programs = new HashSet<>();
+  private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
   private long ticks;
@@ -104,6 +106,11 @@ public final class ServiceCut {
     return opened.values();
   }
 
+  /** What committed calls have sent, in order. The machine must start each in this cut. */
+  public List<Letter> letters() {
+    return letters;
+  }
+
   /** Returns the records that have changed, which must be stored before anything more is asked. */
   public List<Outcome.Change> finish() {
     services.catalog.forgetRetired(timeMs, forgettable);
@@ -139,6 +146,16 @@ public final class ServiceCut {
 
   boolean hasTouched(Hash purse) {
     return touched.has(purse);
+  }
+
+  @Nullable Fault post(Letter letter) {
+    return world.whyNot(letter, letters.size(), this::count);
+  }
+
+  void add(List<Letter> committed) {
+    if (!committed.isEmpty()) {
+      letters.addAll(committed);
+    }
   }
 
   boolean hasPurse(Hash address) {

@@ -4,14 +4,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.Steps;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Census;
+import tollgate.machine.Elsewhere;
 import tollgate.machine.Holding;
+import tollgate.machine.state.Cost;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
@@ -69,12 +75,24 @@ public final class Services {
   public Reply read(Deployed service, Query query, long height, long timeMs) {
     ServiceCut cut = begin(height, timeMs, _ -> 0);
     try {
-      return new Inquiry(cut, service).answer(query);
+      return new Inquiry(cut, service, ServiceLimits.COUNT_MAX).answer(query);
     } catch (Fault fault) {
       return new Reply.Failure(fault.reason().code(), fault.detail());
     } finally {
       cut.abandon();
     }
+  }
+
+  /** As {@link Elsewhere#view}, once a cut's writes have been stored. */
+  public Elsewhere.View view(
+      Hash key, String name, long height, long timeMs, LongConsumer loading) {
+    loading.accept(Prices.rowTicks(0));
+    Listing listing = catalog.listingByLabelOrId(key);
+    if (listing == null) {
+      throw new Fault(Fault.Reason.NO_CONTRACT, "there is no such service");
+    }
+    loading.accept(Cost.ofLoadingProgram(listing.size().bytes()));
+    return new Inquiry(begin(height, timeMs, _ -> 0), find(listing), Steps.VIEW_MAX).forBody(name);
   }
 
   /**

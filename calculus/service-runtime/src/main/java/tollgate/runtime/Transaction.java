@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Position;
 import tollgate.kernel.service.Cost;
@@ -44,6 +45,11 @@ final class Transaction {
   private long stepsSetAside;
   private long room;
   private long work;
+
+  private List<Letter> letters = List.of();
+
+  /** What must be left of the limit for those, which draw it from the payer again. */
+  private Cost forLetters = Cost.ZERO;
 
   // Where a fault would be.
   private Hash program = Hash.ZERO;
@@ -105,6 +111,23 @@ final class Transaction {
     accounts.credit(payee, tokens);
   }
 
+  long steps() {
+    return steps;
+  }
+
+  Hash nextLetterId() {
+    long serial = cut.letters().size() + letters.size();
+    return new Encoder().text("letter").hash(deployment).nat(cut.height).nat(serial).digest();
+  }
+
+  void add(Letter letter) {
+    requireFuel(letter.reserved().steps());
+    forLetters = forLetters.plus(letter.reserved());
+    takeRoom(0);
+    letters = letters.isEmpty() ? new ArrayList<>() : letters;
+    letters.add(letter);
+  }
+
   void emit(Progress.Event event) {
     events.add(event);
   }
@@ -155,6 +178,7 @@ final class Transaction {
       cut.services.records.rollBack();
       accounts.rollBack();
       events.clear();
+      letters = List.of();
       stepsSetAside = 0;
       room = 0;
       int line = Position.line(at);
@@ -175,6 +199,7 @@ final class Transaction {
     long fuelLeft = limit.steps() - steps - stepsSetAside;
     accounts.credit(payer, fuelLeft + cut.services.tariff.tokensFor(limit.room() - room));
     accounts.settle(steps);
+    cut.add(letters);
     cut.count(
         START_TICKS + work + tollgate.machine.state.Cost.ofOutput(receiptBytes(), Edition.NEWEST));
     Progress.Charge charge =
@@ -208,14 +233,14 @@ final class Transaction {
   }
 
   private void requireFuel(long more) {
-    if (more > limit.steps() - steps - stepsSetAside) {
+    if (more > limit.steps() - steps - stepsSetAside - forLetters.steps()) {
       throw new Fault(Fault.Reason.RAN_DRY, "the call takes more steps than it declares");
     }
   }
 
   private void takeRoom(long units) {
     room += units;
-    if (room > limit.room()) {
+    if (room > limit.room() - forLetters.room()) {
       throw new Fault(Fault.Reason.RAN_DRY, "the call takes more room than it declares");
     }
   }

@@ -1,7 +1,10 @@
 package tollgate.runtime;
 
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Tariff;
+import tollgate.machine.value.Fault;
 
 /** The rest of the ledger, as it was before a cut. */
 @FunctionalInterface
@@ -16,6 +19,16 @@ public interface World {
   /** Whether a plain contract is published under a label. */
   default boolean hasLabel(Hash publisher, String label) {
     return false;
+  }
+
+  /**
+   * Why the machine would not take a message, or null if it will.
+   *
+   * @param earlier how many this cut has for it already
+   * @param ticks takes the work of finding out, beyond the price of a message
+   */
+  default @Nullable Fault whyNot(Letter letter, int earlier, LongConsumer ticks) {
+    return new Fault(Fault.Reason.NO_CONTRACT, "that name has retired");
   }
 
   /** What is left of the capacity. It is negative past that. */

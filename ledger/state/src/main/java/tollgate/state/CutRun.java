@@ -46,6 +46,7 @@ final class CutRun {
 
   private final List<Dropped> dropped = new ArrayList<>();
   private final Map<Hash, Candidate> started;
+  private final Map<Hash, Post.Mail> posted = new HashMap<>();
   private final List<Receipt> refusals = new ArrayList<>();
   private final Set<Hash> refusedIds = new HashSet<>();
 
@@ -118,7 +119,11 @@ final class CutRun {
     end = direct.run(order, rulings.subList(0, end), priorTicks);
     direct.store(workers);
     List<Accepted> plain = new ArrayList<>(accepted);
-    int[] positions = new int[accepted + 1];
+    for (Post.Mail mail : direct.mail()) {
+      plain.add(mail.deployment());
+      posted.put(mail.deployment().id(), mail);
+    }
+    int[] positions = new int[plain.size() + accepted + 1];
     for (int position = 0; position < end; position++) {
       Candidate candidate = order.get(position);
       if (rulings.get(position) == Ruling.Plain.ACCEPT && !candidate.call().isDirect()) {
@@ -229,7 +234,7 @@ final class CutRun {
     Receipt[] drafts = new Receipt[reported.size()];
     workers.forEachSmall(drafts.length, i -> drafts[i] = receipt(reported.get(i), earlier[i]));
     List<Receipt> receipts = new ArrayList<>(drafts.length + refusals.size());
-    int unreported = started.size();
+    int unreported = started.size() + posted.size();
     for (int i = 0; i < drafts.length; i++) {
       Receipt receipt = drafts[i];
       Receipt before = earlier[i];
@@ -250,7 +255,9 @@ final class CutRun {
 
   /** What earlier cuts kept of a run, if this is neither its first cut nor a follow-up. */
   private @Nullable Receipt soFar(Progress progress) {
-    return progress.phase() == Progress.Phase.LATER || started.containsKey(progress.deployment())
+    return progress.phase() == Progress.Phase.LATER
+            || started.containsKey(progress.deployment())
+            || posted.containsKey(progress.deployment())
         ? null
         : books.carried().soFar(progress.deployment());
   }
@@ -260,9 +267,13 @@ final class CutRun {
     if (soFar != null) {
       return writer.continued(soFar, progress, books.rules().edition());
     }
-    return progress.phase() == Progress.Phase.LATER
-        ? writer.followUp(progress)
-        : writer.started(Objects.requireNonNull(started.get(progress.deployment())), progress);
+    if (progress.phase() == Progress.Phase.LATER) {
+      return writer.followUp(progress);
+    }
+    Candidate candidate = started.get(progress.deployment());
+    return candidate != null
+        ? writer.started(candidate, progress)
+        : writer.started(Objects.requireNonNull(posted.get(progress.deployment())), progress);
   }
 
   /** Balances change by what the receipts say and nothing else, so the two cannot disagree. */

@@ -92,7 +92,10 @@ final class CutStanding implements LedgerView<Candidate> {
 
   private Ruling examineImport(int index, Candidate importer) {
     Import wanted = importer.call().intent().imports().get(index);
-    Direct direct = importer.call().program().program().direct();
+    Direct direct =
+        header(importer).imports().get(index).isSentOn()
+            ? null
+            : importer.call().program().program().direct();
     boolean isPlain = direct == null && pricing.imports().published(wanted.name()) != null;
     Deployed service = isPlain ? null : pricing.imports().service(wanted.name());
     if (service != null && service.id().equals(wanted.pin())) {

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.check.Instance;
@@ -17,9 +19,11 @@ import tollgate.machine.Progress;
 import tollgate.machine.Purses;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Directory;
+import tollgate.machine.value.Fault;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 import tollgate.runtime.DirectCall;
+import tollgate.runtime.Letter;
 import tollgate.runtime.Result;
 import tollgate.runtime.ServiceCut;
 import tollgate.runtime.World;
@@ -42,6 +46,9 @@ final class DirectCalls implements Elsewhere {
   private final Books books;
   private final Balances balances;
   private final ServiceCut cut;
+  private final Post post;
+  private final long height;
+  private final long timeMs;
   private final long fullTicks;
   private final List<Result> due = new ArrayList<>();
   private final List<Result> calls = new ArrayList<>();
@@ -51,16 +58,26 @@ final class DirectCalls implements Elsewhere {
     boolean pauses = height % CUTS_PER_PAUSE == 0 && books.carried().size() > 0;
     this.books = books;
     this.balances = pricing.balances();
+    this.height = height;
+    this.timeMs = timeMs;
+    this.post = new Post(books.machine(), pricing);
     this.cut =
         books
             .services()
-            .begin(height, timeMs, new Before(books.machine(), balances, pricing.freeBytes()));
+            .begin(
+                height, timeMs, new Before(books.machine(), balances, pricing.freeBytes(), post));
     this.fullTicks =
         books.rules().cutSize().fullTicks(books.keptBytes() > Cost.WARM_BYTES_MAX)
             / (pauses ? 2 : 1);
   }
 
-  private record Before(Machine machine, Balances balances, long freeBytes) implements World {
+  private record Before(Machine machine, Balances balances, long freeBytes, Post post)
+      implements World {
+    @Override
+    public @Nullable Fault whyNot(Letter letter, int earlier, LongConsumer ticks) {
+      return post.whyNot(letter, earlier, ticks);
+    }
+
     @Override
     public long balance(Hash address) {
       return balances.balance(address);
@@ -114,6 +131,11 @@ final class DirectCalls implements Elsewhere {
     return cut.ticks();
   }
 
+  /** What the calls have sent, which the machine starts before any deployment. */
+  List<Post.Mail> mail() {
+    return post.mail(cut.letters());
+  }
+
   void store(Workers workers) {
     Books.serviceRecords(books.store()).write(cut.finish(), workers);
   }
@@ -161,6 +183,16 @@ final class DirectCalls implements Elsewhere {
   @Override
   public boolean hasLabel(Hash publisher, String label) {
     return books.services().listing(Directory.labelKey(publisher, label)) != null;
+  }
+
+  @Override
+  public View view(Hash key, String name, LongConsumer loading) {
+    return books.services().view(key, name, height, timeMs, loading);
+  }
+
+  @Override
+  public int letters() {
+    return cut.letters().size();
   }
 
   @Override

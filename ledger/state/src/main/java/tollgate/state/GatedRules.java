@@ -29,7 +29,7 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
         edition,
         budget,
         tariff,
-        edition.has(RUNS_SERVICES) ? ProgramCodec.SERVICE_VERSION : ProgramCodec.NONLINEAR_VERSION);
+        edition.has(RUNS_SERVICES) ? ProgramCodec.VIEWING_VERSION : ProgramCodec.NONLINEAR_VERSION);
   }
 
   /** At the price of a development network. */

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
+import tollgate.machine.Accepted;
 import tollgate.machine.KeptId;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
@@ -21,6 +22,7 @@ import tollgate.protocol.Notes;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Receipt.Status;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Surcharge;
 
 /**
  * Writes the receipts of one cut from what the merge, the services and the machine report.
@@ -66,6 +68,25 @@ record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected
         candidate.surcharge(),
         charge(progress, kept == null ? 0 : kept.tokens()),
         movements(candidate.demand().amounts(), progress),
+        effects,
+        null);
+  }
+
+  /** For the cut in which a service sent a message. */
+  Receipt started(Post.Mail mail, Progress progress) {
+    Accepted letter = mail.deployment();
+    Effects effects = effects(progress, List.of(mail.name()));
+    return new Receipt(
+        letter.id(),
+        status(progress, effects),
+        height,
+        timeMs,
+        letter.instance().program().hash(),
+        letter.instance().bound(),
+        progress.reductions(),
+        new Surcharge(letter.deposit().tokens(), 0),
+        charge(progress, 0),
+        movements(map(letter.demand(), it -> new Amount(it.purse(), it.amount())), progress),
         effects,
         null);
   }

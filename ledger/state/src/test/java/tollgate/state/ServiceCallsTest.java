@@ -7,9 +7,11 @@ import static tollgate.state.Exchange.wallet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
@@ -18,9 +20,13 @@ import tollgate.machine.Holding;
 import tollgate.machine.edition.Edition;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
+import tollgate.protocol.Import;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Topics;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Prover;
 import tollgate.runtime.Query;
 import tollgate.state.ServiceStory.Published;
 
@@ -149,8 +155,13 @@ class ServiceCallsTest {
     exchange.cut(plain);
     story.draft("plain", "ends never { method m() { } }");
     CheckedCut.Entry ofPlain = story.block(1, "plain.m()", new Published("plain", plain));
+    Options unaware =
+        Options.DEFAULT.withImports(Imports.NONE.orLookup(_ -> Optional.of(ChannelType.PLAIN)));
     CheckedCut.Entry ofService =
-        exchange.callOf(1, "import vault\nvault!(1)", vault.entry(), "vault");
+        exchange.deploy(
+            1,
+            Prover.prove("import vault\nvault!(1)", unaware).orThrow().program(),
+            it -> it.importing(new Import(vault.name(), vault.entry().authorized().id())));
     exchange.cut(cheap, ofPlain, ofService);
 
     assertThat(List.of(cheap, ofPlain, ofService))

@@ -3,7 +3,9 @@ package tollgate.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.value.Printer;
 import tollgate.protocol.Import;
@@ -25,6 +27,7 @@ final class ServiceStory {
   }
 
   final Exchange exchange;
+  private final Set<String> plainLabels = new HashSet<>();
   private final Map<String, String> sources = new HashMap<>();
   private final Map<String, VerifiedProgram> proved = new HashMap<>();
 
@@ -44,6 +47,15 @@ final class ServiceStory {
     Published service = draft(label, rest, imports);
     assertThat(run(service.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);
     return service;
+  }
+
+  /** User 0's plain program, which publishes the label. Services import it as a plain name. */
+  Published deployPlain(String label, String source) {
+    sources.put(label + ".rho", source);
+    plainLabels.add(label);
+    Published name = new Published(label, entry(0, source));
+    assertThat(run(name.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);
+    return name;
   }
 
   /** A block that speaks for a user's {@code wallet}. */
@@ -77,7 +89,7 @@ final class ServiceStory {
     };
   }
 
-  private CheckedCut.Entry entry(int user, String source, Published... imports) {
+  CheckedCut.Entry entry(int user, String source, Published... imports) {
     Options options = Options.DEFAULT.withImports(Imports.fromSources(sources::get));
     return exchange.deploy(
         user,
@@ -90,10 +102,11 @@ final class ServiceStory {
         });
   }
 
-  private static String importing(Published... imports) {
+  private String importing(Published... imports) {
     StringBuilder lines = new StringBuilder();
     for (Published each : imports) {
-      lines.append("import service %1$s from \"%1$s.rho\"\n".formatted(each.label()));
+      String kind = plainLabels.contains(each.label()) ? "" : "service ";
+      lines.append("import %s%s from \"%2$s.rho\"\n".formatted(kind, each.label()));
     }
     return lines.toString();
   }

@@ -12,9 +12,10 @@ import tollgate.kernel.Measure;
  * leaves no process behind.
  *
  * <p>It adds to the program's {@link Header}, so arguments, purses, draws, labels and pins work as
- * they do for any program. There each parameter has its type's {@link Type#sort}, each import has
- * the plain type, and each draw is money from a purse other than the payer. A service is the only
- * publication, also of the plain type. A block has none. Neither has open names.
+ * they do for any program. There each parameter has its type's {@link Type#sort}, each imported
+ * service has the plain type, each plain name that a service sends on has the shapes that it sends,
+ * and each draw is money from a purse other than the payer. A service is the only publication, also
+ * of the plain type. A block has none. Neither has open names.
  *
  * @param parameters the type of each of the header's parameters. None holds a stack
  * @param draws the type of the stack of each of the header's draws: of the token or of a parameter

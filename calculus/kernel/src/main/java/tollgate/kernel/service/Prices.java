@@ -2,6 +2,8 @@ package tollgate.kernel.service;
 
 import java.util.List;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Steps;
 import tollgate.kernel.Tariff;
 
 /**
@@ -23,6 +25,9 @@ public final class Prices {
 
   /** The steps of setting a timer. */
   public static final int SCHEDULE = 1;
+
+  /** The steps of handing a message to the machine. */
+  public static final int SEND = 1;
 
   /** The room of a payment or a new home, which may open a balance. */
   public static final int HOME_ROOM = 1;
@@ -47,6 +52,14 @@ public final class Prices {
 
   /** About what a small call adds to the history for each of its steps. */
   private static final int OUTPUT_BYTES_PER_STEP = 64;
+
+  /** More than the program that sends one message has. */
+  private static final int LETTER_BYTES = 512;
+
+  /** What a small call of a plain contract keeps. A run that needs more borrows, as any does. */
+  private static final int LETTER_ROOM_BYTES = 4096;
+
+  private static final int LETTER_TICKS = 16_000;
 
   private Prices() {}
 
@@ -124,6 +137,15 @@ public final class Prices {
     Cost held = method.cost();
     return new Cost(
         held.steps(), held.room() + Tariff.units(RECORD_BYTES + bytes), rowTicks(bytes));
+  }
+
+  /**
+   * Beyond {@link #SEND}: the fuel and the room with which a message of so many bytes starts its
+   * own run, and the ticks of starting that.
+   */
+  public static Cost letter(Shape shape, long bytes) {
+    long fuel = Steps.unwrap(LETTER_BYTES + bytes) + Steps.SEND + shape.toll().constant();
+    return new Cost(fuel, Tariff.units(LETTER_ROOM_BYTES + 2 * bytes), LETTER_TICKS + 4 * bytes);
   }
 
   /** The deposit for a service's own record, with its arguments and its cells. */

@@ -179,6 +179,15 @@ public sealed interface Term {
   record AddressOf(int at, int service) implements Term {}
 
   /**
+   * Sends a message on an imported plain name, once the call has committed: {@link Prices#SEND} and
+   * {@link Prices#letter}. It fails if the name has retired or cannot take the message now.
+   *
+   * @param name an index into the header's imports, whose type has a shape of this arity
+   * @param fields a {@link Place} for each stack of that shape, which is emptied
+   */
+  record Send(int at, int name, List<Term> fields, @Nullable Term otherwise) implements Term {}
+
+  /**
    * Sets a timer, which holds its method's steps and room: {@link Prices#timer}. It aborts unless
    * the arguments fit, and fails if the time is past the latest end or is no Int. The method has no
    * caller, and its result is dropped.

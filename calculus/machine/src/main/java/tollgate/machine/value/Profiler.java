@@ -269,7 +269,7 @@ final class Profiler {
       all = all.and(next);
     }
     looksUp |= op == Op.LOOKUP;
-    reachesOut |= op == Op.LOOKUP || op == Op.REGISTER;
+    reachesOut |= op == Op.LOOKUP || op == Op.REGISTER || op == Op.VIEW;
     return switch (op) {
       case LIST, TUPLE, SET, MAP, CONCAT -> {
         // A value that can double soon weighs all that a value may.
@@ -277,7 +277,7 @@ final class Profiler {
         yield all;
       }
       case REGISTER -> term(all);
-      case LOOKUP, SIGNERS -> new Cost(SMALL_BYTES, 1, all.steps(), 0, 0);
+      case LOOKUP, SIGNERS, VIEW -> new Cost(SMALL_BYTES, 1, all.steps(), 0, 0);
       case NTH, GET, GET_OR_ELSE, SLICE, TAKE, DELETE, DIFF, KEYS ->
           new Cost(SMALL_BYTES, all.copies(), all.steps(), all.kept(), 0);
       case PUT, INSERT, UNION, TO_LIST, TO_SET, TO_MAP, INTERPOLATE -> all;

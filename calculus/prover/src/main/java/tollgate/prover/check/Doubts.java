@@ -110,7 +110,7 @@ final class Doubts {
   /** No default, so that a new primitive must be placed here. */
   private Optional<Hazard> of(Expr.Apply apply, Site site) {
     int at = apply.at();
-    if (apply.operands().isEmpty() || flow.trust.isFixed(apply)) {
+    if (apply.op() != Op.VIEW && (apply.operands().isEmpty() || flow.trust.isFixed(apply))) {
       return Optional.empty();
     }
     Site first = site.operand(0);
@@ -160,6 +160,7 @@ final class Doubts {
       case HEX_TO_BYTES -> unless(origins.isFixed(first), at, first, "may be malformed");
       case TO_MAP ->
           unless(origins.isFixed(first) && mayBePairs(first), at, first, "may be malformed");
+      case VIEW -> doubt(at, first, "may have ended, or its view may abort");
       case LOOKUP ->
           unless(
               flow.isWithin(first.expr(), Kind.URI)

@@ -62,6 +62,7 @@ final class Operations {
       case TO_BYTE_ARRAY, HEX_TO_BYTES, TO_UTF8_BYTES -> scalar(Kind.BYTES, operands);
       case SHA_256, KECCAK_256, BLAKE2B_256, DEPLOYER, DEPLOYMENT_ID, CALLER ->
           Set.of(new Value.Computed(Kind.ADDRESS));
+      case VIEW -> scalar(Kind.ANY, operands);
       case SIGNERS -> Set.of(new Value.Computed(Kind.LIST));
       case LIST, TUPLE, SET, MAP -> Set.of(literal(site, operands));
       case NTH, GET, GET_OR_ELSE -> element(site, operands);

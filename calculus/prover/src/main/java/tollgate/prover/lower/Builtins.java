@@ -112,6 +112,9 @@ final class Builtins {
         yield apply(at, Op.STACK_REHOME, stack, operand(call, 1, scope));
       }
       case "draw" -> draw(call, scope);
+      case "service" ->
+          throw invalid(
+              at, "a service is no value", "Call a view: `service(publisher, \"label\").price()`.");
       default ->
           throw invalid(
               at,

@@ -174,6 +174,9 @@ final class Expressions {
     if (literal.isPresent()) {
       return new Expr.Const(literal.get());
     }
+    if (method.target() instanceof Proc.Call service && service.name().equals("service")) {
+      return view(service, method, scope);
+    }
     Op op = METHODS.get(method.name());
     if (op == null) {
       throw invalid(
@@ -185,6 +188,20 @@ final class Expressions {
     List<Proc> operands = new ArrayList<>(List.of(method.target()));
     operands.addAll(method.arguments());
     return apply(method, op, operands, scope);
+  }
+
+  /** {@code service(publisher, label).name(arguments)}, or the same with {@code service(id)}. */
+  private Expr view(Proc.Call service, Proc.Method method, Scope scope) {
+    List<Proc> which = service.arguments();
+    if (which.size() != 1) {
+      Builtins.requireArguments(at(service), service.name(), 2, which);
+    }
+    return Lowering.apply(
+        at(method),
+        Op.VIEW,
+        which.size() == 1 ? lower(which.getFirst(), scope) : apply(service, Op.TUPLE, which, scope),
+        new Expr.Const(new Data.Text(method.name())),
+        apply(method, Op.LIST, method.arguments(), scope));
   }
 
   private static Op rights(Proc.Bundle bundle) {

@@ -113,6 +113,7 @@ final class Activation {
         require(party.service != null || model.timeMs < imported.endMs);
         yield Values.of(imported.address);
       }
+      case Term.Send _ -> throw new IllegalArgumentException("the model has no plain names");
       case Term.Schedule it ->
           orElse(schedule(it, all(it.arguments()), step(eval(it.timeMs()))), it.otherwise());
     };

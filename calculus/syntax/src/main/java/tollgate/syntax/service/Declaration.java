@@ -19,8 +19,9 @@ public sealed interface Declaration {
   /** {@code type Name = type} */
   record Alias(Name name, TypeName type) implements Declaration {}
 
-  /** {@code import service name = "label" ++ suffix from "file"} */
-  record Import(Name name, Label label, @Nullable String file) implements Declaration {}
+  /** {@code import service name = "label" ++ suffix from "file"}, or a plain name's. */
+  record Import(Name name, Label label, @Nullable String file, boolean isService)
+      implements Declaration {}
 
   /** With no end, it says {@code ends never}. */
   record Service(Position at, Label label, @Nullable End end, List<Declaration> members)

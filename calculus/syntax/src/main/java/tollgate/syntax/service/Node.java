@@ -73,6 +73,9 @@ public sealed interface Node {
   record Timer(Position at, Call call, Node time, @Nullable Node fuel, boolean mayAbort)
       implements Node {}
 
+  /** {@code name!(fields)} */
+  record Send(Position at, Name name, List<Node> fields) implements Node {}
+
   /** Text that did not parse. Its error has been reported. */
   record Broken(Position at) implements Node {}
 }

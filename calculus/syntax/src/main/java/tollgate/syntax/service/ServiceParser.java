@@ -141,15 +141,14 @@ public final class ServiceParser {
   }
 
   private Declaration imported() {
-    if (!cursor.acceptWord("service")) {
-      throw new SyntaxException(
-          cursor.here(),
-          "importing a plain name is not available here; for a service, write `import service name = \"label\" from \"file.rho\"`");
-    }
+    boolean isService = cursor.acceptWord("service");
     Name name = values.name("a name for the import");
     Label label = cursor.accept("=") ? label() : new Label(name.text(), null);
     return new Declaration.Import(
-        name, label, cursor.acceptWord("from") ? values.text("a file's name in quotes") : null);
+        name,
+        label,
+        cursor.acceptWord("from") ? values.text("a file's name in quotes") : null,
+        isService);
   }
 
   private Label label() {

@@ -61,8 +61,7 @@ final class StatementParser {
     Node statement = cursor.nested(this::statement);
     if (cursor.at("!") && !cursor.startsLine()) {
       throw new SyntaxException(
-          cursor.here(),
-          "sends on channels are not available here; call a method, or `emit` an event");
+          cursor.here(), "only an imported plain name can be sent on, as in `bell!(1)`");
     }
     if (cursor.at("=")) {
       throw new SyntaxException(cursor.here(), "`=` assigns; to compare, write `==`");
@@ -93,6 +92,12 @@ final class StatementParser {
       throw new SyntaxException(
           first.at(),
           "to pay for a timer from a stack, write `tick() at time from fuel else return`");
+    }
+    if (first.kind() == Token.Kind.IDENTIFIER && cursor.peek(1).is("!") && cursor.peek(2).is("(")) {
+      Node.Name name = values.name("a name");
+      cursor.next();
+      return values.withFallback(
+          new Node.Send(first.at(), name, values.bracketed("(", ")", values::expression)));
     }
     boolean mayAbort = cursor.accept("try");
     Node value = values.expression();

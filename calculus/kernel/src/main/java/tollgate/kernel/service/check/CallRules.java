@@ -3,6 +3,9 @@ package tollgate.kernel.service.check;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import tollgate.kernel.Limits;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
 import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.check.Refuse;
 import tollgate.kernel.service.Prices;
@@ -93,6 +96,21 @@ final class CallRules {
     declared.imported(term.service());
     tally.add(0, 0, Prices.INVOKE_TICKS);
     return Type.ADDRESS;
+  }
+
+  Type send(Term.Send send) {
+    scope.change();
+    Shape shape = declared.shapeOf(send);
+    long bytes = 0;
+    for (int i = 0; i < shape.arity(); i++) {
+      Term field = send.fields().get(i);
+      boolean isStack = shape.fields().get(i) == Sort.Basic.STACK;
+      bytes += (isStack ? terms.stack(field) : Types.data(terms.value(field))).bytesMax();
+    }
+    Refuse.atMost(bytes, Limits.VALUE_BYTES_MAX, "bytes of a message");
+    tally.add(Prices.SEND, 0, 0);
+    tally.add(Prices.letter(shape, bytes));
+    return terms.orElse(Type.UNIT, send.otherwise());
   }
 
   Type schedule(Term.Schedule timer) {

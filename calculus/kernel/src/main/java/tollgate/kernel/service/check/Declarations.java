@@ -6,6 +6,8 @@ import java.util.Set;
 import java.util.function.Function;
 import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Sort;
 import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.check.Refuse;
 import tollgate.kernel.check.Refused;
@@ -15,6 +17,7 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 
@@ -61,7 +64,15 @@ final class Declarations {
   }
 
   List<Signature> imported(int service) {
+    Refuse.unless(!member(header.imports(), service).isSentOn(), Cause.TYPE, "this is no service");
     return member(direct.imports(), service);
+  }
+
+  Shape shapeOf(Term.Send send) {
+    Header.Import name = member(header.imports(), send.name());
+    Refuse.unless(name.isSentOn(), Cause.TYPE, "this is no plain name");
+    Refuse.atMost(send.fields().size(), Limits.ARITY_MAX, "fields of a message");
+    return name.type().shape(send.fields().size());
   }
 
   Type input(int index) {
@@ -145,7 +156,17 @@ final class Declarations {
     Refuse.atMost(direct.imports().size(), ServiceLimits.FOOTPRINT_MAX, "imports");
     agrees(direct.imports().size() == header.imports().size() && header.opens().isEmpty());
     agrees(header.publications().size() == (isService() ? 1 : 0));
-    header.imports().forEach(it -> agrees(it.type().shapes().isEmpty()));
+    for (int i = 0; i < header.imports().size(); i++) {
+      for (Shape shape : header.imports().get(i).type().shapes()) {
+        agrees(isService() && direct.imports().get(i).isEmpty());
+        Refuse.atMost(shape.toll().constant(), ServiceLimits.COUNT_MAX, "tokens of a toll");
+        Refuse.unless(
+            shape.toll().terms().isEmpty()
+                && shape.fields().stream().allMatch(Sort.Basic.class::isInstance),
+            Cause.TYPE,
+            "a service sends only data and stacks, for a constant toll");
+      }
+    }
     for (Header.Publication it : header.publications()) {
       int suffix = it.suffixParameter();
       agrees(it.type().shapes().isEmpty());

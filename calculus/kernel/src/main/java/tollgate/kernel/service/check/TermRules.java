@@ -111,6 +111,7 @@ final class TermRules {
           case Term.Scan it -> tables.scan(at(it.at(), it));
           case Term.Call it -> calls.call(at(it.at(), it));
           case Term.Invoke it -> calls.invoke(at(it.at(), it));
+          case Term.Send it -> calls.send(at(it.at(), it));
           case Term.AddressOf it -> calls.address(at(it.at(), it));
           case Term.Schedule it -> calls.schedule(at(it.at(), it));
           case Term.WideLiteral it -> wide(it);

@@ -30,6 +30,7 @@ final class Tag {
   static final int BIND = 25;
   static final int FIELDS = 26;
   static final int ADDRESS_OF = 27;
+  static final int SEND = 28;
 
   private Tag() {}
 }

@@ -81,6 +81,7 @@ final class TermReader {
           new Term.Scan(at, in.tag(SCANS), index(), index(), terms(), optional(), optional());
       case Tag.CALL -> new Term.Call(at, index(), terms());
       case Tag.INVOKE -> new Term.Invoke(at, index(), index(), index() - 1, terms(), optional());
+      case Tag.SEND -> new Term.Send(at, index(), terms(), optional());
       case Tag.ADDRESS_OF -> new Term.AddressOf(at, index());
       case Tag.SCHEDULE -> new Term.Schedule(at, index(), terms(), term(), fuel(), optional());
       default -> throw new MalformedException("a term has the unknown tag " + tag);

@@ -85,6 +85,10 @@ final class TermWriter {
         all(it.arguments(), out.nat(it.purse() + 1L));
         write(it.estate());
       }
+      case Term.Send it -> {
+        all(it.fields(), begin(Tag.SEND, it.at()).nat(it.name()));
+        write(it.otherwise());
+      }
       case Term.AddressOf it -> begin(Tag.ADDRESS_OF, it.at()).nat(it.service());
       case Term.Schedule it -> {
         all(it.arguments(), begin(Tag.SCHEDULE, it.at()).nat(it.method()));

@@ -1,0 +1,61 @@
+package tollgate.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.machine.primitive.Meter;
+import tollgate.machine.primitive.Operands;
+import tollgate.machine.state.Directory;
+import tollgate.machine.value.Fault;
+import tollgate.machine.value.Kind;
+import tollgate.machine.value.Value;
+
+/** Runs {@link tollgate.kernel.Op#VIEW}. A view changes nothing, so a fault has nothing to undo. */
+final class Views {
+  private Views() {}
+
+  static Value read(Value service, Value name, Value arguments, Activation activation) {
+    if (!(name instanceof Value.Text text)) {
+      throw Fault.expected("the name of a view", name);
+    }
+    Meter meter = activation.cut().meter();
+    meter.charge(service.bytes() + name.bytes() + arguments.bytes());
+    if (!(dataOf(arguments) instanceof Data.ListOf(List<Data> given))) {
+      throw Fault.expected("a list of arguments", arguments);
+    }
+    Elsewhere.View view =
+        activation.cut().purses().elsewhere().view(keyOf(service), text.value(), meter::charge);
+    meter.charge(view.ticks());
+    Data result = view.run(given, steps -> activation.step(activation.at(), steps));
+    meter.charge(result.weightBytes() * Meter.STORED_BYTE_TICKS);
+    Value value = Value.of(result).withinLimits();
+    activation.made(value);
+    return value;
+  }
+
+  private static Hash keyOf(Value service) {
+    if (service instanceof Value.Items pair
+        && pair.items().size() == 2
+        && pair.items().get(1) instanceof Value.Text label) {
+      return Directory.labelKey(Operands.address(pair.items().get(0)), label.value());
+    }
+    return Operands.address(service);
+  }
+
+  private static Data dataOf(Value value) {
+    return switch (value) {
+      case Value.Bool(boolean truth) -> new Data.Bool(truth);
+      case Value.Int(long number) -> new Data.Int(number);
+      case Value.Text text -> new Data.Text(text.value());
+      case Value.Blob blob -> new Data.Blob(Bytes.wrap(blob.array()));
+      case Value.Items all when all.kind() != Kind.SET -> {
+        List<Data> items = new ArrayList<>(all.items().size());
+        all.items().forEach(item -> items.add(dataOf(item)));
+        yield all.kind() == Kind.LIST ? new Data.ListOf(items) : new Data.Tuple(items);
+      }
+      default -> throw Fault.expected("a value that a service can take", value);
+    };
+  }
+}

@@ -1,0 +1,50 @@
+package tollgate.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.kernel.Data;
+import tollgate.kernel.Shape;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Prices;
+import tollgate.machine.value.Fault;
+import tollgate.runtime.value.Stack;
+import tollgate.runtime.value.Value;
+
+/** Sends on plain names. */
+record Letters(Transaction transaction, Scope scope, Primitives primitives) {
+  /** Leaves a message for the commit, or else changes nothing and returns why not. */
+  @Nullable Fault send(int name, Shape shape, Value[] fields) {
+    List<Data> data = new ArrayList<>(fields.length);
+    List<Hash> purses = new ArrayList<>(List.of(transaction.payer));
+    List<Stack> stacks = new ArrayList<>();
+    long bytes = 0;
+    for (Value field : fields) {
+      bytes += field.size();
+      if (!(field instanceof Stack stack)) {
+        data.add(field.toData());
+      } else if (stack.asset().equals(Stack.TOKEN)) {
+        // One place may stand for two fields, and is empty by the second.
+        long count = stacks.contains(stack) ? 0 : stack.count();
+        data.add(new Data.Int(count));
+        purses.add(count == 0 ? transaction.payer : stack.home());
+        stacks.add(stack);
+      } else {
+        return new Fault(Fault.Reason.WRONG_TYPE, "a plain message holds no other asset");
+      }
+    }
+    Cost cost = Prices.letter(shape, bytes);
+    transaction.work(cost.work());
+    Letter letter =
+        new Letter(
+            transaction.nextLetterId(), scope.state().deployed, name, shape, data, purses, cost);
+    Fault whyNot = transaction.cut.post(letter);
+    if (whyNot == null) {
+      transaction.add(letter);
+      stacks.forEach(it -> transaction.accounts.credit(it.home(), it.takeAll()));
+      primitives.announce("sent", Value.of(letter.id()));
+    }
+    return whyNot;
+  }
+}

@@ -1,0 +1,112 @@
+package tollgate.state;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.Shape;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Accepted;
+import tollgate.machine.Deposit;
+import tollgate.machine.Machine;
+import tollgate.machine.Need;
+import tollgate.machine.Publication;
+import tollgate.machine.state.Cost;
+import tollgate.machine.value.Fault;
+import tollgate.protocol.Import;
+import tollgate.protocol.Intent;
+import tollgate.protocol.Name;
+import tollgate.runtime.Letter;
+
+/**
+ * Makes one cut's {@link Letter}s into deployments for the machine. They need no merge: each draws
+ * only what its call has given back to the same purses, earlier in the cut.
+ */
+final class Post {
+  /** A letter as the machine runs it, and the name that it goes to. */
+  record Mail(Accepted deployment, Name name) {}
+
+  private final Machine machine;
+  private final Pricing pricing;
+  private final Map<Hash, List<Import>> importsBySender = new HashMap<>();
+  private final Map<Shape, VerifiedProgram> programs = new HashMap<>();
+  private final Set<Name> loaded = new HashSet<>();
+
+  /** Also of calls that aborted later. A letter that commits is the last to have its id. */
+  private final Map<Hash, Mail> ready = new HashMap<>();
+
+  Post(Machine machine, Pricing pricing) {
+    this.machine = machine;
+    this.pricing = pricing;
+  }
+
+  /** As {@link tollgate.runtime.World#whyNot}. */
+  @Nullable Fault whyNot(Letter letter, int earlier, LongConsumer ticks) {
+    Import wanted = importOf(letter);
+    if (loaded.add(wanted.name())) {
+      pricing
+          .imports()
+          .programBehind(wanted.name())
+          .ifPresent(it -> ticks.accept(Cost.ofLoadingProgram(it.bytes())));
+    }
+    Publication found = pricing.imports().published(wanted.name());
+    if (found == null || !found.deployment().equals(wanted.pin())) {
+      return new Fault(Fault.Reason.NO_CONTRACT, "that name has retired");
+    }
+    Shape shape = letter.shape();
+    if (!found.type().shape(shape.arity()).allowsSend(shape)
+        || !(programs
+                .computeIfAbsent(shape, Postman::of)
+                .instantiate(letter.fields(), letter.purses())
+            instanceof Instance instance)
+        || instance.fuel() > letter.reserved().steps()) {
+      return new Fault(Fault.Reason.WRONG_TYPE, "that name takes other fields");
+    }
+    if (earlier >= machine.vacancies() || machine.isBehind(letter.purses().getFirst())) {
+      return new Fault(Fault.Reason.CROWDED, "too much plain work is waiting");
+    }
+    Tariff tariff = machine.tariff();
+    Deposit deposit = deposit(instance, found, letter.reserved().room());
+    if (!Need.fits(
+        instance, false, deposit, tariff.capacityBytes() - pricing.freeBytes(), tariff)) {
+      return new Fault(Fault.Reason.NO_ROOM, "the ledger is too full for this message");
+    }
+    List<Hash> signers = List.of(letter.sender().address());
+    Accepted deployment = new Accepted(letter.id(), instance, List.of(found), signers, deposit);
+    ready.put(letter.id(), new Mail(deployment, wanted.name()));
+    return null;
+  }
+
+  /** Of letters that it has agreed to. */
+  List<Mail> mail(List<Letter> letters) {
+    List<Mail> all = new ArrayList<>(letters.size());
+    letters.forEach(it -> all.add(Objects.requireNonNull(ready.get(it.id()))));
+    return all;
+  }
+
+  private Import importOf(Letter letter) {
+    Bytes intent = letter.sender().intent();
+    return importsBySender
+        .computeIfAbsent(
+            letter.sender().id(), _ -> Decoder.whole(intent.array(), Intent::decode).imports())
+        .get(letter.name());
+  }
+
+  private Deposit deposit(Instance instance, Publication name, long units) {
+    Tariff tariff = machine.tariff();
+    Deposit usual = machine.needOf(instance).deposit(tariff, List.of(name.growth()), _ -> false);
+    long tokens = tariff.tokensFor(units);
+    return new Deposit(
+        units, tokens, Math.min(tokens, usual.tokensForProgram()), usual.growth(), null);
+  }
+}

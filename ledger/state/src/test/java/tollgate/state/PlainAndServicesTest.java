@@ -1,0 +1,214 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.MONEY;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.kernel.ProgramCodec;
+import tollgate.kernel.Steps;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Refusal;
+import tollgate.machine.Budget;
+import tollgate.protocol.Receipt;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Prover;
+import tollgate.prover.Unproved;
+import tollgate.state.ServiceStory.Published;
+
+/** Plain bodies read views, and methods send on plain names. */
+class PlainAndServicesTest {
+  private static final String PRICES =
+      """
+      ends by 2000000 to owner {
+        table prices: String<8> -> Nat
+        method set(item: String<8>, price: Nat) { prices.put(item, price) }
+        view price(item: String<8>): Nat { return prices.get(item) else abort "unknown" }
+        view sum(ns: List<Nat, 200>): Wide { var all = 0; each n in ns { all += n }; return all }
+        private view secret(): Nat { return 1 }
+      }
+      """;
+
+  /** It pays its deployer, and retires on a note of 0. */
+  private static final String TILL =
+      """
+      new till in {
+        publish till as "till" |
+        contract till(@note: Nat, pay: Stack) = {
+          deposit(pay, deployer()) | emit((note, caller())) | if (note == 0) { retire() }
+        }
+      }
+      """;
+
+  private static final String SHOP =
+      """
+      ends never {
+        method buy(note: Nat, pay: Stack) { till!(note, pay); require note != 13 else "unlucky" }
+        method offer(pay: Stack) { till!(1, pay) else { emit("closed"); deposit(pay, owner) } }
+        method later(pay: Stack) { ring(pay) at now() + 1 }
+        private method ring(pay: Stack) { till!(2, pay) else refund(pay) }
+        method many(notes: List<Nat, 100>) { each note in notes { till!(note, ()) } }
+      }
+      """;
+
+  private final Exchange exchange =
+      new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
+  private final ServiceStory story = new ServiceStory(exchange);
+
+  @Test
+  void aBodyReadsAViewAsThisCutsCallsLeftItAndBurnsItsSteps() {
+    Published prices = story.deploy("prices", PRICES);
+    CheckedCut.Entry reader = reading(prices, "price(\"tea\")");
+    exchange.cut(reader, story.block(2, "prices.set(\"tea\", 7)", prices));
+    assertThat(exchange.answer(reader).effects().output()).containsExactly("7");
+
+    Receipt one = story.run(reading(prices, "sum([1])"));
+    Receipt three = story.run(reading(prices, "sum([1, 2, 3])"));
+    assertThat(three.effects().output()).containsExactly("6");
+    assertThat(three.reductions() - one.reductions()).isEqualTo(2 * 3);
+    assertThat(three.bound()).isGreaterThan(Steps.VIEW_MAX);
+  }
+
+  @Test
+  void aViewThatCannotAnswerIsAFaultThatTryCatches() {
+    Published prices = story.deploy("prices", PRICES);
+    String tooLong = "sum(" + IntStream.range(0, 50).boxed().toList() + ")";
+    for (String call :
+        List.of("price(\"rum\")", "price(1)", "price(Nil)", "set(\"a\", 1)", "secret()", tooLong)) {
+      Receipt receipt = story.run(reading(prices, call));
+      assertThat(receipt.effects().output()).as(call).containsExactly("\"none\"");
+      assertThat(receipt.reductions()).isLessThanOrEqualTo(receipt.bound());
+    }
+    exchange.nowMs = 2_000_000;
+    exchange.cut();
+    assertThat(story.run(reading(prices, "sum([1])")).effects().output())
+        .containsExactly("\"none\"");
+  }
+
+  @Test
+  void aLaterBodyReadsAViewByItsServicesName() {
+    Published prices = story.deploy("prices", PRICES);
+    Published quote =
+        story.deployPlain(
+            "quote",
+            """
+            new quote in {
+              publish quote as "quote" |
+              contract quote(@item) = {
+                try { emit(service(deployer(), "prices").price(item)) } else { emit("none") }
+              }
+            }
+            """);
+    story.call(2, "prices.set(\"tea\", 7)", prices);
+    Receipt asked =
+        story.run(story.entry(1, "import quote from \"quote.rho\"\nquote!(\"tea\")", quote));
+    assertThat(asked.effects().events()).map(it -> it.value()).containsExactly("7");
+  }
+
+  @Test
+  void earlierVersionsOfProgramsHaveNoViews() {
+    byte[] bytes =
+        Prover.prove("emit(service(deployer(), \"s\").v())").orThrow().program().bytes().clone();
+    assertThat(bytes[0]).isEqualTo((byte) ProgramCodec.VIEWING_VERSION);
+    bytes[0] = ProgramCodec.NONLINEAR_VERSION;
+    assertThat(Checker.check(bytes)).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void aPlainImportOfAServiceSaysWhatToWrite() {
+    Options files =
+        Options.DEFAULT.withImports(Imports.fromSources(_ -> "service \"s\" ends never {}"));
+    assertThat(Prover.prove("import s from \"s.rho\"\ns!(1)", files))
+        .isInstanceOfSatisfying(
+            Unproved.class, it -> assertThat(it.message()).startsWith("s.rho is a service"));
+  }
+
+  @Test
+  void aSendLeavesAfterTheCommitInTheServicesNameWithAReceiptOfItsOwn() {
+    Published shop = shop();
+    long before = exchange.ledger.balance(shop.name().publisher());
+    Receipt call = story.call(1, "shop.buy(5, draw(wallet, 30))", shop);
+    Receipt letter = exchange.receipts.getLast();
+
+    assertThat(call.effects().events().getFirst().value())
+        .isEqualTo("(\"sent\", " + letter.id() + ")");
+    assertThat(letter.status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(letter.effects().events().getFirst().value())
+        .isEqualTo(
+            "(5, "
+                + exchange
+                    .ledger
+                    .published(shop.name())
+                    .orElseThrow()
+                    .service()
+                    .orElseThrow()
+                    .address()
+                + ")");
+    assertThat(call.reductions() + letter.reductions()).isLessThanOrEqualTo(call.bound());
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 30);
+    assertThat(exchange.ledger.balance(shop.name().publisher())).isEqualTo(before + 30);
+  }
+
+  @Test
+  void anAbortedCallSendsNothing() {
+    Published shop = shop();
+    Receipt call = story.call(1, "shop.buy(5, draw(wallet, 30)); shop.buy(13, ())", shop);
+
+    assertThat(Exchange.faults(call)).containsExactly("aborted");
+    assertThat(exchange.receipts.getLast()).isEqualTo(call);
+    assertThat(exchange.money(1)).isEqualTo(MONEY);
+  }
+
+  @Test
+  void aTimerSendsAndASendToARetiredNameFailsWithItsStackInHand() {
+    Published shop = shop();
+    story.call(1, "shop.later(draw(wallet, 4))", shop);
+    exchange.runOut();
+    assertThat(exchange.receipts.getLast().effects().events().getFirst().value())
+        .startsWith("(2, ");
+    story.call(1, "shop.buy(0, ())", shop);
+
+    assertThat(Exchange.faults(story.call(1, "shop.buy(1, draw(wallet, 9))", shop)))
+        .containsExactly("no-contract");
+    story.call(1, "shop.offer(draw(wallet, 6))", shop);
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 6);
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 10);
+  }
+
+  @Test
+  void everyLetterOfAFullCutRuns() {
+    Published shop = shop();
+    String many = "shop.many(" + IntStream.rangeClosed(1, 100).boxed().toList() + ")";
+    int before = exchange.receipts.size();
+    exchange.cut(
+        IntStream.range(0, 40)
+            .mapToObj(i -> story.block(1 + i % 3, many, shop))
+            .toArray(CheckedCut.Entry[]::new));
+    exchange.runOut();
+
+    List<String> events =
+        exchange.receipts.stream()
+            .skip(before)
+            .filter(it -> it.status().isFinal())
+            .flatMap(it -> it.effects().events().stream())
+            .map(it -> it.value())
+            .toList();
+    assertThat(events.stream().filter(it -> it.startsWith("(\"sent\"")).count())
+        .isGreaterThanOrEqualTo(200)
+        .isEqualTo(events.size() / 2);
+  }
+
+  private Published shop() {
+    return story.deploy("shop", SHOP, story.deployPlain("till", TILL));
+  }
+
+  private CheckedCut.Entry reading(Published service, String call) {
+    return story.entry(
+        1,
+        "new out(`rho:io:stdout`) in { try { out!(service(\"%s\".hexToBytes()).%s) } else { out!(\"none\") } }"
+            .formatted(service.entry().authorized().id(), call));
+  }
+}
