@@ -76,11 +76,7 @@ final class Branch extends Node {
   }
 
   long summary() {
-    long total = Summary.EMPTY;
-    for (int digit = 0; digit < FAN_OUT; digit++) {
-      total = Summary.plus(total, summaryOf(digit));
-    }
-    return total;
+    return Summary.sum(summaryOf(0), summaryOf(1), summaryOf(2), summaryOf(3));
   }
 
   /** Says that a child changed at a height, unless it is known to have done so later. */
@@ -104,7 +100,7 @@ final class Branch extends Node {
   Branch branchAt(int digit, NodeLog log) {
     Node node = peek(digit, log);
     if (node instanceof Page page) {
-      return new Hasher().branchOf(page, changedHeightOf(digit));
+      return Hasher.ofThisThread().branchOf(page, changedHeightOf(digit));
     }
     return node instanceof Branch branch ? branch : new Branch();
   }

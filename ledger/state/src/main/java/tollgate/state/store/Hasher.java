@@ -12,10 +12,17 @@ import tollgate.protocol.StateTree;
 
 /** Works out the hashes of nodes, including those of the branches that a page stands for. */
 final class Hasher {
+  private static final ThreadLocal<Hasher> OWN = ThreadLocal.withInitial(Hasher::new);
 
   private final byte[] leaf = new byte[1 + LEAF_ENTRIES_MAX * Section.RECORDS.hashedBytes];
   private final List<byte[]> branchByLevel = new ArrayList<>();
   private int[] offsets = new int[32];
+
+  private Hasher() {}
+
+  static Hasher ofThisThread() {
+    return OWN.get();
+  }
 
   /** Brings up to date all that is stale below a branch. */
   void refresh(Branch branch, long height) {
@@ -28,22 +35,24 @@ final class Hasher {
       if ((branch.staleChildren & 1 << digit) == 0) {
         continue;
       }
-      if (branch.loaded(digit) instanceof Branch child) {
-        refresh(child);
+      Node child = Objects.requireNonNull(branch.loaded(digit));
+      if (child instanceof Branch below) {
+        refresh(below);
+        describe(branch, digit, below, below.summary());
+      } else {
+        describe(branch, digit, (Page) child);
       }
-      describe(branch, digit);
     }
   }
 
-  /** Notes the hash and summary of a loaded child that is up to date. An empty page goes. */
-  void describe(Branch parent, int digit) {
-    Node child = Objects.requireNonNull(parent.loaded(digit));
-    if (child instanceof Branch branch) {
-      digest(branch.body, Branch.HASHED_BYTES, parent.body, Branch.hashAt(digit));
-      parent.note(digit, branch.summary());
-      return;
-    }
-    Page page = (Page) child;
+  /** Notes the hash and summary of a child that is up to date. */
+  void describe(Branch parent, int digit, Branch child, long summary) {
+    digest(child.body, Branch.HASHED_BYTES, parent.body, Branch.hashAt(digit));
+    parent.note(digit, summary);
+  }
+
+  /** The same for a page. An empty one goes. */
+  void describe(Branch parent, int digit, Page page) {
     long summary = page.summary();
     hashPage(page, summary, parent.body, Branch.hashAt(digit));
     parent.note(digit, summary);
@@ -55,7 +64,7 @@ final class Hasher {
   /** Of a page that no other thread sees yet. */
   static Hash hashOf(Page page) {
     byte[] hash = new byte[Hash.BYTES];
-    new Hasher().hashPage(page, page.summary(), hash, 0);
+    ofThisThread().hashPage(page, page.summary(), hash, 0);
     return Hash.read(hash, 0);
   }
 
@@ -126,8 +135,11 @@ final class Hasher {
     }
     int hashedBytes = page.section.hashedBytes;
     leaf[0] = StateTree.LEAF_TAG;
-    for (int i = from; i < to; i++) {
-      System.arraycopy(page.body, offsets[i], leaf, 1 + (i - from) * hashedBytes, hashedBytes);
+    // Purses are hashed whole, so they are copied in one go.
+    int step = page.section == Section.PURSES ? to - from : 1;
+    for (int i = from; i < to; i += step) {
+      System.arraycopy(
+          page.body, offsets[i], leaf, 1 + (i - from) * hashedBytes, step * hashedBytes);
     }
     digest(leaf, 1 + (to - from) * hashedBytes, out, outAt);
   }

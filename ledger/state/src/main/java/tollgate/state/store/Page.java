@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
-import tollgate.protocol.StateTree;
 
 /**
  * A whole subtree, as its {@linkplain Entry entries} in the order of their keys. An entry is named
@@ -125,8 +124,8 @@ final class Page extends Node {
     return at;
   }
 
-  void noteChange(Hash key) {
-    staleQuarters |= 1 << StateTree.digit(key, depth);
+  void noteChange(int quarter) {
+    staleQuarters |= 1 << quarter;
   }
 
   Hash keyAt(int at) {

@@ -60,9 +60,9 @@ record Replay(NodeLog log, List<Run> runs) {
     }
     Hash[] keys = last.keySet().toArray(Hash[]::new);
     Change[] changes = last.values().toArray(Change[]::new);
-    new Batch(tree, cache, position.section(), keys)
-        .change(
-            Workers.NONE, i -> changes[i].height, (page, i) -> changes[i].makeIn(page, keys[i]));
+    long[] heights = Arrays.stream(changes).mapToLong(Change::height).toArray();
+    new Batch(tree, cache, new SortedKeys(position.section(), keys, 0, heights))
+        .change(Workers.NONE, (page, i) -> changes[i].makeIn(page, keys[i]));
     tree.commit();
   }
 }

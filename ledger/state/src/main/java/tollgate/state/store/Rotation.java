@@ -23,7 +23,6 @@ final class Rotation {
 
   private final NodeLog log;
   private final List<Step> path = new ArrayList<>();
-  private final Hasher hasher = new Hasher();
   private long stopAtOffset;
 
   Rotation(NodeLog log) {
@@ -61,7 +60,7 @@ final class Rotation {
       }
       step.written.attach(digit, done);
       step.written.date(digit, live.changedHeightOf(digit));
-      hasher.describe(step.written, digit);
+      Hasher.ofThisThread().describe(step.written, digit, done, done.summary());
     } else if (log.end() >= stopAtOffset) {
       return false;
     } else {

@@ -121,10 +121,7 @@ public final class Store {
   public void moveAllAt(Hash[] keys, long[] debits, long[] credits, Workers workers) {
     long[] after = new long[keys.length];
     batch(PURSES, keys)
-        .change(
-            workers,
-            _ -> height,
-            (page, i) -> after[i] = moveIn(page, keys[i], debits[i], credits[i]));
+        .change(workers, (page, i) -> after[i] = moveIn(page, keys[i], debits[i], credits[i]));
     for (int i = 0; i < keys.length; i++) {
       journal.noteBalance(keys[i], after[i]);
       purseTotal = Math.addExact(purseTotal, credits[i] - debits[i]);
@@ -237,8 +234,7 @@ public final class Store {
     Hash[] keys = new Hash[writes.length];
     Arrays.setAll(keys, i -> writes[i].treeKey());
     boolean[] wasFollowed = new boolean[writes.length];
-    batch(RECORDS, keys)
-        .change(workers, _ -> height, (page, i) -> wasFollowed[i] = writeIn(page, writes[i]));
+    batch(RECORDS, keys).change(workers, (page, i) -> wasFollowed[i] = writeIn(page, writes[i]));
     for (int i = 0; i < writes.length; i++) {
       writeRest(writes[i], wasFollowed[i]);
     }
@@ -306,7 +302,7 @@ public final class Store {
   }
 
   private Batch batch(Section section, Hash[] keys) {
-    return new Batch(tree, cache, section, keys);
+    return new Batch(tree, cache, new SortedKeys(section, keys, height, null));
   }
 
   private void moveAt(Hash key, long debit, long credit) {

@@ -43,7 +43,6 @@ public final class StoreLoader {
   private final long height;
   private final long keepFromOffset;
   private final Branch root;
-  private final Hasher hasher = new Hasher();
   private final @Nullable Version base;
   private final List<Target> chunks = new ArrayList<>();
   private final Map<Position, Held> heldByPosition = new HashMap<>();
@@ -113,7 +112,7 @@ public final class StoreLoader {
     Target target = chunks.get(index);
     int digit = target.position.digit();
     Branch trial = read(new Decoder(chunk), target);
-    hasher.refresh(trial, height);
+    Hasher.ofThisThread().refresh(trial, height);
     if (!trial.hashOf(digit).equals(target.parent.hashOf(digit))) {
       throw new MalformedException("the chunk is not the one that the manifest names");
     }
@@ -132,7 +131,7 @@ public final class StoreLoader {
   /** The store, whose balances are known to add up to so much. */
   public Store finish(long purseTotal) {
     Invariant.check(isComplete(), "every chunk was added");
-    hasher.refresh(root, height);
+    Hasher.ofThisThread().refresh(root, height);
     Invariant.check(root.hash().equals(stateRoot), "verified chunks rebuild their root");
     return new Store(storage, root, keepFromOffset, purseTotal);
   }

@@ -114,7 +114,7 @@ public final class StoreView implements AutoCloseable {
       branches.add(new BalanceProof.Branch(branch.largeChildren(), siblings));
       node = branch.peek(taken, log);
       if (node instanceof Page page && !Summary.isLeaf(branch.summaryOf(taken))) {
-        node = new Hasher().branchOf(page, 0);
+        node = Hasher.ofThisThread().branchOf(page, 0);
       }
     }
     List<BalanceProof.Entry> leaf = new ArrayList<>();

@@ -19,8 +19,11 @@ final class Summary {
     return (weight << COUNT_BITS | Math.min(count, MANY)) << KIND_BITS | kinds;
   }
 
-  static long plus(long a, long b) {
-    return of(weight(a) + weight(b), count(a) + count(b), kinds(a) | kinds(b));
+  static long sum(long a, long b, long c, long d) {
+    return of(
+        weight(a) + weight(b) + weight(c) + weight(d),
+        count(a) + count(b) + count(c) + count(d),
+        kinds(a | b | c | d));
   }
 
   /** About the bytes that it takes in a snapshot. */

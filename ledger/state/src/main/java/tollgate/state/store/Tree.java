@@ -61,14 +61,8 @@ final class Tree {
 
   /** Lets a caller change the page where a key belongs. */
   void change(Section section, Hash key, long height, Consumer<Page> change) {
-    change(writableRoot(), Section.ROOT_DEPTH, section, key, height, change);
-  }
-
-  /** The same, from a writable branch on the key's path. */
-  void change(
-      Branch top, int topDepth, Section section, Hash key, long height, Consumer<Page> change) {
-    Branch parent = top;
-    int depth = topDepth;
+    Branch parent = writableRoot();
+    int depth = Section.ROOT_DEPTH;
     int slot = section.slotOf(key, depth);
     Node node = open(parent, slot, section, ++depth, height);
     while (node instanceof Branch branch) {
@@ -79,7 +73,12 @@ final class Tree {
     Page page = (Page) node;
     int bytesBefore = page.loadedBytes();
     change.accept(page);
-    page.noteChange(key);
+    page.noteChange(digit(key, depth));
+    fit(parent, slot, page, bytesBefore);
+  }
+
+  /** Follows changes to a page that was {@linkplain #open opened}, and took so much memory. */
+  void fit(Branch parent, int slot, Page page, int bytesBefore) {
     Node fitted = page.fitted();
     if (fitted instanceof Branch split) {
       split.dateStale(parent.changedHeightOf(slot));
@@ -92,7 +91,7 @@ final class Tree {
 
   /** Hashes what has changed. */
   void commit() {
-    refresh(root, 0, new Hasher());
+    refresh(root, 0, Hasher.ofThisThread());
   }
 
   /** Keeps the present nodes as they are, until what this returns is run. */
@@ -113,7 +112,10 @@ final class Tree {
 
   /** Makes the child of a writable node writable, and unsaved. */
   Node rewrite(Node parent, int index) {
-    Node child = Objects.requireNonNull(cache.load(parent, index));
+    return rewrite(parent, index, Objects.requireNonNull(cache.load(parent, index)));
+  }
+
+  private Node rewrite(Node parent, int index, Node child) {
     Node written = writable(child);
     if (written != child) {
       parent.attach(index, written);
@@ -124,15 +126,16 @@ final class Tree {
 
   /** Makes the child of a writable branch writable, and its hash stale. */
   Node open(Branch parent, int slot, Section section, int childDepth, long height) {
-    if (cache.child(parent, slot) == null) {
-      Page empty = new Page(section, childDepth);
-      empty.generation = generation;
-      cache.grow(empty.heapBytes());
-      parent.attach(slot, empty);
+    Node child = cache.child(parent, slot);
+    if (child == null) {
+      child = new Page(section, childDepth);
+      child.generation = generation;
+      cache.grow(child.heapBytes());
+      parent.attach(slot, child);
     }
     parent.staleChildren |= 1 << slot;
     parent.date(slot, height);
-    return rewrite(parent, slot);
+    return rewrite(parent, slot, child);
   }
 
   private Node writable(Node node) {
@@ -160,18 +163,21 @@ final class Tree {
 
   /** Hashes what has changed below a writable branch. */
   void refresh(Branch branch, int childDepth, Hasher hasher) {
-    for (int digit = 0; digit < FAN_OUT; digit++) {
-      if ((branch.staleChildren & 1 << digit) == 0) {
-        continue;
-      }
+    while (branch.staleChildren != 0) {
+      int digit = Integer.numberOfTrailingZeros(branch.staleChildren);
       Node child = Objects.requireNonNull(branch.loaded(digit));
       if (child instanceof Branch below) {
         refresh(below, childDepth + 1, hasher);
-        child = Page.shouldAbsorb(below.summary()) ? merge(below, childDepth) : below;
+        long summary = below.summary();
+        if (!Page.shouldAbsorb(summary)) {
+          hasher.describe(branch, digit, below, summary);
+          continue;
+        }
+        child = merge(below, childDepth);
         branch.attach(digit, child);
       }
-      hasher.describe(branch, digit);
-      cache.grow(branch.loaded(digit) == null ? -child.heapBytes() : 0);
+      hasher.describe(branch, digit, (Page) child);
+      cache.grow(child.length == 0 ? -child.heapBytes() : 0);
     }
   }
 
