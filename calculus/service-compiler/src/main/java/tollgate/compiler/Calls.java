@@ -72,6 +72,9 @@ final class Calls {
       body.effects.change(call, "the method `" + call.name() + "`");
       body.frame.moves.fillCells();
     }
+    if (method.type().result().has(Kind.STACK)) {
+      body.frame.moves.take(Moves.Origin.CALL);
+    }
     return new Value(
         new Term.Call(Terms.at(call), method.index(), arguments), method.type().result());
   }

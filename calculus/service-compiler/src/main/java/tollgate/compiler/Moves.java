@@ -1,10 +1,13 @@
 package tollgate.compiler;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
 
 /**
@@ -13,12 +16,36 @@ import tollgate.syntax.Position;
  */
 final class Moves {
   /** What is known at one point of one path. */
-  record Path(Map<Variable.Single, Position> moved, Set<Variable.Single> unsettled) {}
+  record Path(
+      Map<Variable.Single, Position> moved,
+      Map<Variable.Single, Origin> unsettled,
+      @Nullable Position inHand) {}
+
+  /** Where tokens that the service kept have come from. */
+  enum Origin {
+    ROW("the row stays removed", "Test with `get` before you `take`, or `put` the row back."),
+    CELL("the cell stays short", "Test before you take from it."),
+    CALL("what the method gave is not kept", "Test before you call it.");
+
+    private final String result;
+    private final String advice;
+
+    Origin(String result, String advice) {
+      this.result = result;
+      this.advice = advice;
+    }
+  }
 
   private Map<Variable.Single, Position> moved = new LinkedHashMap<>();
 
-  /** Those that were taken from a row, and have not been moved or split since. */
-  private Set<Variable.Single> unsettled = new LinkedHashSet<>();
+  /** The locals with tokens that the service kept, which have not been moved or split since. */
+  private Map<Variable.Single, Origin> unsettled = new LinkedHashMap<>();
+
+  /** One for each place so far that takes up such tokens. */
+  private final List<Origin> takings = new ArrayList<>();
+
+  /** An operand with such tokens, whose operation is yet to come. */
+  @Nullable Position inHand;
 
   private final Set<Variable.Single> used = new HashSet<>();
 
@@ -37,9 +64,16 @@ final class Moves {
     read(stack, at);
     used.add(stack);
     unsettled.remove(stack);
+    if (stack.isCell()) {
+      take(Origin.CELL);
+    }
   }
 
   void move(Variable.Single stack, Position at) {
+    Origin origin = unsettled.get(stack);
+    if (origin != null) {
+      take(origin);
+    }
     takeFrom(stack, at);
     moved.put(stack, at);
   }
@@ -59,21 +93,44 @@ final class Moves {
     unsettled.remove(stack);
   }
 
-  void takenFromRow(Variable.Single stack) {
-    unsettled.add(stack);
+  void take(Origin origin) {
+    takings.add(origin);
   }
 
-  /** Where its scope ends, or the routine does, a row's stack must not go home unsaid. */
+  int takings() {
+    return takings.size();
+  }
+
+  /** Notes that a place got a value which was worked out after so many takings. */
+  void receive(Variable place, int takingsBefore) {
+    if (place instanceof Variable.Columns row) {
+      row.columns().forEach(it -> receive(it, takingsBefore));
+    } else if (place instanceof Variable.Single it
+        && it.type().is(Kind.STACK)
+        && !it.isCell()
+        && takings() > takingsBefore) {
+      unsettled.put(it, takings.getLast());
+    }
+  }
+
+  void requireEmptyHands(Position exit) {
+    if (inHand != null) {
+      throw Rejected.stack(
+          exit,
+          "on this path the stack of " + inHand + " is taken, and would go back to its home",
+          "Work this out before you take the stack: `let x = ... else return`.");
+    }
+  }
+
+  /** Where its scope ends, or the routine does, kept tokens must not go home unsaid. */
   void requireSettled(Variable.Single stack, Position at) {
-    if (unsettled.remove(stack)) {
+    Origin origin = unsettled.remove(stack);
+    if (origin != null) {
       throw Rejected.stack(
           at,
-          "on this path the row stays removed, and `"
-              + stack.name()
-              + "` would go back to its home",
-          "Test with `get` before you `take`, or `put` the row back. If you mean it, write `refund("
-              + stack.name()
-              + ")`.");
+          "on this path %s, and `%s` would go back to its home"
+              .formatted(origin.result, stack.name()),
+          "%s If you mean it, write `refund(%s)`.".formatted(origin.advice, stack.name()));
     }
   }
 
@@ -92,17 +149,18 @@ final class Moves {
   }
 
   Path snapshot() {
-    return new Path(new LinkedHashMap<>(moved), new LinkedHashSet<>(unsettled));
+    return new Path(new LinkedHashMap<>(moved), new LinkedHashMap<>(unsettled), inHand);
   }
 
   void restore(Path path) {
     moved = path.moved();
     unsettled = path.unsettled();
+    inHand = path.inHand();
   }
 
   /** Where two paths meet, a local is moved if either moved it, and a cell if both did. */
   void meet(Path other) {
-    unsettled.addAll(other.unsettled());
+    unsettled.putAll(other.unsettled());
     moved.keySet().removeIf(it -> it.isCell() && !other.moved().containsKey(it));
     other
         .moved()

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.service.Node;
 
 /** One call of a table's operation. */
@@ -29,6 +30,9 @@ final class Rows {
   Value compile() {
     if (List.of("put", "remove", "take", "takeFirst").contains(call.name())) {
       body.effects.change(call, "`" + call.name() + "`");
+    }
+    if (call.name().startsWith("take") && table.row().has(Kind.STACK)) {
+      body.frame.moves.take(Moves.Origin.ROW);
     }
     SourceType row = table.row();
     return switch (call.name()) {

@@ -141,6 +141,7 @@ final class Variables {
   }
 
   private Term bound(Node.Let let) {
+    int takings = body.frame.moves.takings();
     SourceType stated = let.type() == null ? null : body.globals.types.resolve(let.type());
     Value value =
         stated == null ? body.value(let.value()) : body.expressions.expect(let.value(), stated);
@@ -163,9 +164,7 @@ final class Variables {
     }
     int older = body.frame.stacks().size();
     Binder binder = bind(let.pattern(), type, access);
-    if (Rows.isTaking(value.term())) {
-      body.frame.stacks().stream().skip(older).forEach(body.frame.moves::takenFromRow);
-    }
+    body.frame.stacks().stream().skip(older).forEach(it -> body.frame.moves.receive(it, takings));
     Variable variable = find(let.pattern());
     if (!let.isVariable() && variable != null && value.formula() != null) {
       body.frame.formulas.put(variable, value.formula());
@@ -243,7 +242,13 @@ final class Variables {
 
   Value assign(Node.Assign node) {
     SourceType type = typeOfTarget(node.target());
-    return Value.statement(store(node.target(), body.expressions.expect(node.value(), type)));
+    int takings = body.frame.moves.takings();
+    Term term = store(node.target(), body.expressions.expect(node.value(), type));
+    Variable target = find(node.target());
+    if (target != null) {
+      body.frame.moves.receive(target, takings);
+    }
+    return Value.statement(term);
   }
 
   private SourceType typeOfTarget(Node target) {

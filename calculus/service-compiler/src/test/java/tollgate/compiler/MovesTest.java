@@ -1,0 +1,66 @@
+package tollgate.compiler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tokens that have left a row or a cell do not go home unless the code says so. */
+class MovesTest {
+  private static List<String> errorsOf(String code) {
+    String source =
+        """
+        purse owner
+        service "s" ends by 9000 to owner {
+          cell pot: Stack
+          table jobs: Nat -> (worker: Address, pay: Stack)
+          table held: Nat -> Stack
+          table payees: Nat -> Address
+          private method settle(pay: Stack, to: Address) { deposit(pay, to) }
+          private method next(): Stack { return held.take(1) else () }
+          method go(given: Stack) { %s; refund(given) }
+        }"""
+            .formatted(code.replace("PAYEE", "payees.get(1) else return"));
+    return Sources.compile(source) instanceof Compilation.Failed(var errors)
+        ? errors.stream().map(Diagnostic::message).toList()
+        : List.of();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "let job = jobs.take(1) else return; settle(job.pay, PAYEE)",
+        "deposit(held.take(1) else return, PAYEE)",
+        "settle(pot, PAYEE)",
+        "deposit(pot.split(5) else return, PAYEE)",
+        "deposit(next(), PAYEE)",
+        "let s = next(); deposit(s, PAYEE)",
+        "let s = pot; deposit(s, PAYEE)",
+        "let job = jobs.take(1) else return; let s = job.pay; deposit(s, PAYEE)",
+        "var s: Stack = (); s = held.take(1) else return; deposit(s, PAYEE)",
+        "let s = if (now() > 5) { held.take(1) else return } else { next() }; deposit(s, PAYEE)",
+        "let s = join(held.take(1) else (), held.take(2) else (), owner); deposit(s, PAYEE)",
+        "var job = jobs.take(1) else return; job.pay = rehome(job.pay, owner); deposit(job.pay, PAYEE)"
+      })
+  void aReturnThatWouldSendThemHomeIsRefused(String code) {
+    assertThat(errorsOf(code)).singleElement().asString().contains("go back to its home");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "let to = PAYEE; deposit(held.take(1) else return, to)",
+        "jobs.put(1, (PAYEE, pot))",
+        "deposit(pot, PAYEE)",
+        "deposit(given.split(5) else return, PAYEE)",
+        "let s = given.split(5) else return; deposit(s, PAYEE)",
+        "let s = pot; let to = payees.get(1) else { refund(s); return }; deposit(s, to)",
+        "deposit(if (now() > 5) { next() } else { held.take(2) else return }, owner)",
+        "settle(pot, payees.get(1) else abort \"who?\")",
+        "settle(pot, owner) at 5 else return"
+      })
+  void anyOtherIsNot(String code) {
+    assertThat(errorsOf(code)).isEmpty();
+  }
+}
