@@ -34,7 +34,8 @@ export interface Offer {
 }
 
 export function readOffer(json: Json): Offer {
-  const listed = json.get("program").find("service")?.get("methods").list();
+  const program = json.find("upgradeProgram") ?? json.get("program");
+  const listed = program.find("service")?.get("methods").list();
   return {
     pin: json.get("deployment").hash(),
     methods: listed?.map((each) => Decoder.whole(each.get("signature").base64(), readSignature)),

@@ -1,6 +1,7 @@
 package tollgate.prover;
 
 import java.util.List;
+import tollgate.kernel.Program;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.draft.Places;
 import tollgate.syntax.Parser;
@@ -27,6 +28,11 @@ public final class Prover {
               ? marked(proof, source, options)
               : attempt;
         });
+  }
+
+  /** Proves the code that is to replace a service's. It can be posted, and not deployed. */
+  public static Attempt proveUpgrade(String source, Options options, Program last) {
+    return DeepStack.call(() -> new ServiceProver(options).proveUpgrade(source, last));
   }
 
   /** The names of the parameters of a source that parses, which a look-up of its imports needs. */

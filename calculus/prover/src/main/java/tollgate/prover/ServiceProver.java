@@ -15,6 +15,7 @@ import tollgate.compiler.ServiceCompiler;
 import tollgate.compiler.ServiceImport;
 import tollgate.compiler.ServiceInterface;
 import tollgate.kernel.ChannelType;
+import tollgate.kernel.Program;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
@@ -41,7 +42,15 @@ final class ServiceProver implements ServiceImport.Resolver {
   }
 
   Attempt prove(String text) {
-    return switch (ServiceCompiler.compile(text, this)) {
+    return attempt(ServiceCompiler.compile(text, this), text);
+  }
+
+  Attempt proveUpgrade(String text, Program last) {
+    return attempt(ServiceCompiler.compileUpgrade(text, this, last), text);
+  }
+
+  private Attempt attempt(Compilation compilation, String text) {
+    return switch (compilation) {
       case Compilation.Failed failed -> unproved(failed.errors());
       case Compilation.Compiled compiled -> checked(compiled, text);
     };

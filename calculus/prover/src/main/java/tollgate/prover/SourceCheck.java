@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
@@ -7,6 +8,8 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Service;
 
 /** Whether the text that a program carries is its source. No validator looks at that. */
 public enum SourceCheck {
@@ -38,6 +41,44 @@ public enum SourceCheck {
                     Prover.prove(program.source(), options) instanceof Proof proof
                         && proof.program().hash().equals(built.hash()));
     return matches ? MATCHES : DIFFERS;
+  }
+
+  /**
+   * The same for an upgrade, whose costs are those before it, and whose entry sets its new cells.
+   */
+  public static SourceCheck ofUpgrade(VerifiedProgram built, Imports ledger) {
+    Program program = built.program();
+    if (program.source().isEmpty()) {
+      return ABSENT;
+    }
+    Options options =
+        Options.DEFAULT.withImports(ledger.orLookup(spec -> typeOf(spec, program.header())));
+    for (int kept = Objects.requireNonNull(program.service()).cells().size(); kept >= 0; kept--) {
+      if (Prover.proveUpgrade(program.source(), options, withCells(program, kept))
+              instanceof Proof proof
+          && proof.program().hash().equals(built.hash())) {
+        return MATCHES;
+      }
+    }
+    return DIFFERS;
+  }
+
+  private static Program withCells(Program program, int count) {
+    Direct code = Objects.requireNonNull(program.direct());
+    Service all = Objects.requireNonNull(code.service());
+    Service some =
+        new Service(
+            all.assets(),
+            all.cells().subList(0, count),
+            all.tables(),
+            all.methods(),
+            all.ending(),
+            all.upgrading());
+    return new Program(
+        program.header(),
+        new Direct(
+            code.parameters(), code.draws(), code.imports(), some, code.entry(), code.loops()),
+        "");
   }
 
   private static Optional<ChannelType> typeOf(ImportSpec spec, Header header) {

@@ -53,7 +53,7 @@ final class Lifecycle {
         service.at(),
         SourceType.UNIT,
         body -> {
-          List<Term> terms = firstValues(service, body);
+          List<Term> terms = firstValues(service, 0, body);
           Term last = handler(service, Declaration.Kind.START, body);
           body.effects.refuseCallers(
               errors,
@@ -79,10 +79,19 @@ final class Lifecycle {
     return new Routine(Terms.at(at), Signature.unnamed(output.erased()), 0, term);
   }
 
-  private List<Term> firstValues(Declaration.Service service, Body body) {
+  /** What an upgrade runs in place of the start: the first values of the cells that it adds. */
+  Routine upgrade(Declaration.Service service, Service last) {
+    Body body = new Body(globals, SourceType.UNIT, globals.draws.all.size());
+    Term term = Terms.sequence(firstValues(service, last.cells().size(), body), Term.UNIT);
+    body.effects.refuseAborts(globals, "the upgrade", "");
+    return new Routine(Terms.at(service.at()), Signature.unnamed(Type.UNIT), 0, term);
+  }
+
+  private List<Term> firstValues(Declaration.Service service, int firstCell, Body body) {
+    int index = 0;
     List<Node.Assign> assignments = new ArrayList<>();
     for (Declaration member : service.members()) {
-      if (member instanceof Declaration.Cell cell && cell.first() != null) {
+      if (member instanceof Declaration.Cell cell && index++ >= firstCell && cell.first() != null) {
         assignments.add(new Node.Assign(cell.name().at(), cell.name(), cell.first()));
         body.frame.blankCells.add(cell.name().text());
       }
@@ -143,18 +152,23 @@ final class Lifecycle {
    * Anyone can pay a service's address, and no key spends it. So one that never ends has a public
    * method that collects: its own, or else one that pays its publisher.
    */
-  void provideWayOut(Position at) {
+  void provideWayOut(Position at, @Nullable Service last) {
     if (globals.hasEnd) {
       return;
     }
     if (globals.collectsAt == null) {
       refuseOwnPayments();
-      globals.methods.supply(PAY_PUBLISHER, at, payPublisher(Terms.at(at)));
+      globals.methods.supply(PAY_PUBLISHER, List.of(), at, payPublisher(Terms.at(at)));
     } else if (errors.rejections() == 0 && !globals.methods.collectsOnRequest()) {
       throw Rejected.stack(
           globals.collectsAt,
           "no public method leads to a `collect()`, so later payments to this service would be locked",
           "Add one, such as `method sweep() { deposit(collect(), owner) }`.");
+    } else if (last != null
+        && last.method(PAY_PUBLISHER) != null
+        && !globals.methods.declared.containsKey(PAY_PUBLISHER)) {
+      // An upgrade drops no method, and what is paid to the service is now its own.
+      globals.methods.supply(PAY_PUBLISHER, List.of(), at, Term.UNIT);
     }
   }
 
@@ -176,7 +190,7 @@ final class Lifecycle {
     }
   }
 
-  private Term.Given given(Node node, SourceType type) {
+  Term.Given given(Node node, SourceType type) {
     Value value = new Body(globals, null, 0).expressions.value(node, type);
     Expressions.requireMatch(value.type(), type, node.at());
     if (value.term() instanceof Term.Given given) {
@@ -185,7 +199,7 @@ final class Lifecycle {
     if (value.formula() == null) {
       throw Rejected.invalid(
           node.at(),
-          "signers are shown the latest end and the heir, so both must follow from the arguments",
+          "signers are shown the terms of ending and upgrading, so they must follow from the arguments",
           "Use a parameter, such as `closeAt: Int`. To end sooner, write `on start { endAt(now() + ...) }`.");
     }
     return new Term.Input(globals.draws.input(value.formula(), node.at()));

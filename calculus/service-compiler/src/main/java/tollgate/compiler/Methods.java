@@ -113,18 +113,18 @@ final class Methods {
     return reached.stream().anyMatch(it -> it.effects().collects);
   }
 
-  /** Adds a public method that the source does not have. It takes and gives nothing. */
-  void supply(String name, Position at, Term body) {
+  /** Adds a public method that the source does not have. It gives nothing. */
+  void supply(String name, List<Field> parameters, Position at, Term body) {
     Declaration.Method own = declared.get(name);
     if (own != null) {
       throw Rejected.invalid(
           own.name().at(),
-          "a service that neither ends nor collects is given a `" + name + "` of its own",
-          "Choose another name, or `collect()` in a public method.");
+          "this service is given a method `" + name + "` of its own",
+          "Choose another name.");
     }
     Globals.requireRoom(
-        declared.size(), ServiceLimits.MEMBERS_MAX, "methods and views, with `" + name + "`", at);
-    Signature signature = new Signature(name, true, false, List.of(), Type.UNIT, Cost.ZERO);
+        compiled.size(), ServiceLimits.MEMBERS_MAX, "methods and views, with `" + name + "`", at);
+    Signature signature = new Signature(name, true, false, parameters, Type.UNIT, Cost.ZERO);
     Routine routine = new Routine(Terms.at(at), signature, 0, body);
     compiled.put(
         name, new Compiled(compiled.size(), MethodType.of(signature), routine, new Effects()));

@@ -14,6 +14,7 @@ import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Succession;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Declaration;
 import tollgate.syntax.service.ServiceParser;
@@ -27,22 +28,38 @@ public final class ServiceCompiler {
   private final Declarations declarations;
   private final List<Header.Publication> publications = new ArrayList<>();
 
-  private ServiceCompiler(ServiceSource source, ServiceImport.Resolver resolver) {
+  private final Upgradability upgradability;
+
+  /** The program that this one is to replace, if any. */
+  private final @Nullable Program last;
+
+  private ServiceCompiler(
+      ServiceSource source, ServiceImport.Resolver resolver, @Nullable Program last) {
+    this.last = last;
     this.source = source;
     this.errors = new Diagnostics(source);
     this.globals = new Globals(errors);
+    this.upgradability = new Upgradability(globals, last == null ? null : last.service());
     this.declarations = new Declarations(globals, resolver);
   }
 
   /** It recurses through nesting and calls, so a hostile source needs a deep stack. */
   public static Compilation compile(String text, ServiceImport.Resolver resolver) {
-    return new ServiceCompiler(ServiceParser.parse(text), resolver).compile();
+    return new ServiceCompiler(ServiceParser.parse(text), resolver, null).compile();
+  }
+
+  /**
+   * The same for the code that is to replace a service's, which keeps the costs published there.
+   */
+  public static Compilation compileUpgrade(
+      String text, ServiceImport.Resolver resolver, Program last) {
+    return new ServiceCompiler(ServiceParser.parse(text), resolver, last).compile();
   }
 
   /** The types of a source's methods, without their costs. They do not depend on its imports. */
   static ServiceInterface declaredIn(String text) {
     ServiceCompiler compiler =
-        new ServiceCompiler(ServiceParser.parse(text), _ -> new ServiceInterface(List.of()));
+        new ServiceCompiler(ServiceParser.parse(text), _ -> new ServiceInterface(List.of()), null);
     compiler.errors.passes(compiler::code);
     return compiler.declared();
   }
@@ -58,12 +75,24 @@ public final class ServiceCompiler {
       return new Compilation.Failed(errors.inOrder());
     }
     try {
-      Program priced = Checker.price(new Program(header(), code.orElseThrow(), ""));
+      Program priced =
+          Checker.price(new Program(header(), code.orElseThrow(), ""), upgradability::stated);
+      String difference = last == null ? null : Succession.difference(last, priced);
+      if (difference != null) {
+        throw Rejected.of(
+            "unfit-upgrade",
+            Position.START,
+            "this cannot replace the service's code: " + difference,
+            "");
+      }
       Service service = priced.service();
       return new Compilation.Compiled(
           priced,
           globals.imports.values().stream().map(ImportedService::source).toList(),
           service == null ? declared() : ServiceInterface.of(service, declared()));
+    } catch (Rejected rejected) {
+      errors.report(rejected);
+      return new Compilation.Failed(errors.inOrder());
     } catch (Refused refused) {
       return new Compilation.Failed(List.of(explained(refused.refusal())));
     }
@@ -110,7 +139,16 @@ public final class ServiceCompiler {
     globals.methods.compileAll();
     Service.Ending ending = lifecycle.ending(service).orElse(null);
     Routine start = lifecycle.start(service);
-    errors.passes(() -> lifecycle.provideWayOut(service.at()));
+    Service before = last == null ? null : last.service();
+    if (before != null) {
+      start = lifecycle.upgrade(service, before);
+    }
+    Declaration.Upgradable upgradable = service.upgradable();
+    Service.Upgrading upgrading =
+        upgradable == null
+            ? null
+            : errors.attempt(() -> upgradability.terms(upgradable, lifecycle)).orElse(null);
+    errors.passes(() -> lifecycle.provideWayOut(service.at(), before));
     lifecycle.checkEnd();
     globals.methods.checkTimers();
     if (errors.rejections() == 0) {
@@ -127,7 +165,7 @@ public final class ServiceCompiler {
                 .toList(),
             globals.methods.compiled.values().stream().map(Methods.Compiled::routine).toList(),
             ending,
-            null),
+            upgrading),
         start);
   }
 

@@ -155,7 +155,7 @@ final class TypeNames {
     return value;
   }
 
-  private int limit(TypeName written) {
+  int limit(TypeName written) {
     BigInteger limit =
         switch (written) {
           case TypeName.Limit it -> it.value();

@@ -10,8 +10,9 @@ import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.storage.Records;
 
 /**
- * The services that have a timer or an end to come, each once, by when its turn is. One that has
- * had a turn goes behind all others that are due, so no service's timers can hold up another's.
+ * The services that have a timer, an upgrade or an end to come, each once, by when its turn is. One
+ * that has had a turn goes behind all others that are due, so no service's timers can hold up
+ * another's.
  */
 final class Agenda {
   private final Records records;
@@ -42,7 +43,9 @@ final class Agenda {
   void file(Deployed service, long soonestMs) {
     OrderedMap.Entry timer = Layout.firstTimer(service.state());
     long timerMs = timer == null ? Charter.NEVER : new Decoder(timer.value()).nat();
-    long turnMs = Math.max(soonestMs, Math.min(timerMs, service.endMs()));
+    Upgrade posted = service.posted();
+    long dueMs = Math.min(timerMs, posted == null ? Charter.NEVER : posted.dueMs());
+    long turnMs = Math.max(soonestMs, Math.min(dueMs, service.endMs()));
     byte[] old = service.state().get(Layout.TURN_KEY);
     if (old != null && Math.max(soonestMs, timeOf(old)) == turnMs) {
       return;

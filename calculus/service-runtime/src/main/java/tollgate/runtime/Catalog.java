@@ -63,9 +63,16 @@ final class Catalog {
     if (decoded == null) {
       return null;
     }
-    Hash hash = decoded.charter().program();
     return new Deployed(
-        decoded.charter(), programs.getOrAdd(hash, () -> load(hash)), decoded.state());
+        decoded.charter(), kept(decoded.charter().runningProgram()), decoded.state());
+  }
+
+  VerifiedProgram firstProgram(Deployed service) {
+    return kept(service.charter().program());
+  }
+
+  private VerifiedProgram kept(Hash program) {
+    return programs.getOrAdd(program, () -> load(program));
   }
 
   /** Overlaps the reads that calls of some services will need. */
@@ -80,29 +87,47 @@ final class Catalog {
   }
 
   @Nullable VerifiedProgram program(Hash hash) {
-    return records.get(Family.PROGRAM_USERS.key(hash)) == null
-        ? null
-        : programs.getOrAdd(hash, () -> load(hash));
+    return records.get(Family.PROGRAM_USERS.key(hash)) == null ? null : kept(hash);
   }
 
   Deployed add(Charter charter, VerifiedProgram program) {
     Deployed added = new Deployed(charter, program, stateOf(charter));
     records.put(Family.CHARTER.key(added.id()), charter.toBytes());
-    if (records.add(Family.PROGRAM_USERS.key(program.hash()), 1) == 1) {
-      records.put(Family.PROGRAM.key(program.hash()), program.bytes());
-    }
+    retain(program);
     Listing listing = new Listing(added.id(), sizeOf(added));
     records.put(Family.LABEL.key(charter.labelKey()), listing.toBytes());
     return added;
   }
 
-  void remove(Deployed gone, long timeMs) {
-    Hash program = gone.program().hash();
-    records.remove(Family.CHARTER.key(gone.id()));
-    records.remove(Family.LABEL.key(gone.charter().labelKey()));
+  Deployed upgrade(Deployed service, Upgrade next, VerifiedProgram program) {
+    releaseUpgrade(service);
+    return add(service.charter().upgraded(next), program);
+  }
+
+  /** Keeps a program for one more user. */
+  void retain(VerifiedProgram program) {
+    if (records.add(Family.PROGRAM_USERS.key(program.hash()), 1) == 1) {
+      records.put(Family.PROGRAM.key(program.hash()), program.bytes());
+    }
+  }
+
+  void release(Hash program) {
     if (records.add(Family.PROGRAM_USERS.key(program), -1) == 0) {
       records.remove(Family.PROGRAM.key(program));
     }
+  }
+
+  private void releaseUpgrade(Deployed service) {
+    if (service.upgrade() != null) {
+      release(service.program().hash());
+    }
+  }
+
+  void remove(Deployed gone, long timeMs) {
+    records.remove(Family.CHARTER.key(gone.id()));
+    records.remove(Family.LABEL.key(gone.charter().labelKey()));
+    release(gone.charter().program());
+    releaseUpgrade(gone);
     records.add(retiredKey(gone.id()), 1);
     Encoder key = new Encoder().fixed64(timeMs + RETIRED_MEMORY_MS).hash(gone.id());
     retirements.put(key.toArray(), new byte[0]);

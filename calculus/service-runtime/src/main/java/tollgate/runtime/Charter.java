@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -19,8 +20,10 @@ import tollgate.machine.state.Directory;
 import tollgate.runtime.value.Functions;
 
 /**
- * The part of a service that never changes.
+ * The part of a service that only an upgrade changes.
  *
+ * @param program its first, which stays so that its terms can be read
+ * @param upgrade the one in force, if any
  * @param heir zero if it never ends
  * @param latestMs {@link #NEVER} if it never ends
  * @param units the deposit of its payer for this, its cells and its program
@@ -36,7 +39,9 @@ record Charter(
     long units,
     List<Hash> importAddresses,
     List<Hash> footprint,
-    Bytes intent) {
+    Bytes intent,
+    long height,
+    @Nullable Upgrade upgrade) {
   static final long NEVER = Long.MAX_VALUE;
 
   private static final int ADDRESS_TAG = 'S';
@@ -74,7 +79,28 @@ record Charter(
             + DirectCall.storageUnits(call.instance(), call.intent()),
         addresses,
         List.copyOf(footprint),
-        call.intent());
+        call.intent(),
+        height,
+        null);
+  }
+
+  Charter upgraded(Upgrade next) {
+    return new Charter(
+        bindings,
+        program,
+        address,
+        heir,
+        latestMs,
+        units,
+        importAddresses,
+        footprint,
+        intent,
+        height,
+        next);
+  }
+
+  Hash runningProgram() {
+    return upgrade == null ? program : upgrade.program();
   }
 
   static Hash addressOf(Hash id, long height, Hash heir) {
@@ -91,14 +117,18 @@ record Charter(
         in.nat(),
         in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash),
         in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash),
-        Bytes.wrap(in.bytes(in.remaining())));
+        Bytes.wrap(in.bytes(in.remaining())),
+        in.nat(),
+        in.bool() ? Upgrade.decode(in) : null);
   }
 
   byte[] toBytes() {
     Encoder out = bindings.encode(new Encoder(1024));
     out.hash(program).hash(address).hash(heir).nat(latestMs).nat(units);
     out.list(importAddresses, (each, next) -> next.hash(each));
-    return out.list(footprint, (id, next) -> next.hash(id)).bytes(intent.array()).toArray();
+    out.list(footprint, (id, next) -> next.hash(id)).bytes(intent.array()).nat(height);
+    out.bool(upgrade != null);
+    return (upgrade == null ? out : upgrade.encode(out)).toArray();
   }
 
   Hash labelKey() {

@@ -1,12 +1,17 @@
 package tollgate.runtime;
 
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Term;
 import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.value.Value;
 
 /** A service in the ledger. */
 public final class Deployed {
@@ -30,6 +35,29 @@ public final class Deployed {
     return charter.address();
   }
 
+  /** That of its birth, which its address depends on. */
+  public long height() {
+    return charter.height();
+  }
+
+  /** The upgrade that is in force, if any. */
+  public @Nullable Upgrade upgrade() {
+    return charter.upgrade();
+  }
+
+  /** The upgrade whose notice is running, if any. */
+  public @Nullable Upgrade posted() {
+    byte[] record = service().upgrading() == null ? null : state.get(Layout.POSTED_KEY);
+    return record == null ? null : Decoder.whole(record, Upgrade::decode);
+  }
+
+  /** Of one that is upgradable. */
+  public long noticeMs() {
+    Term.Given notice = Objects.requireNonNull(service().upgrading()).noticeMs();
+    return ((Value.Int) charter.bindings().valueOf(notice)).value();
+  }
+
+  /** The code that it runs now. */
   public VerifiedProgram program() {
     return program;
   }
@@ -47,6 +75,27 @@ public final class Deployed {
   public long endMs() {
     byte[] moved = service().ending() == null ? null : state.get(Layout.END_KEY);
     return moved == null ? charter.latestMs() : new Decoder(moved).nat();
+  }
+
+  /** In the order by which its timers know them. */
+  List<String> methodNames() {
+    Upgrade upgrade = upgrade();
+    return upgrade != null
+        ? upgrade.methods()
+        : service().methods().stream().map(it -> it.signature().name()).toList();
+  }
+
+  /** What a timer keeps for a method. No upgrade changes it, though one may reorder the methods. */
+  int timerNumber(int method) {
+    return upgrade() == null
+        ? method
+        : methodNames().indexOf(service().methods().get(method).signature().name());
+  }
+
+  Routine timed(int number) {
+    return upgrade() == null
+        ? service().methods().get(number)
+        : Objects.requireNonNull(service().method(methodNames().get(number)));
   }
 
   Charter charter() {

@@ -21,6 +21,9 @@ final class Layout {
   /** When the service ends, if that was moved. */
   static final byte[] END_KEY = {0};
 
+  /** The {@link Upgrade} whose notice is running, if any. */
+  static final byte[] POSTED_KEY = {0, 0};
+
   /** Its key in the {@link Agenda}, if it has one. */
   static final byte[] TURN_KEY = {1};
 

@@ -31,6 +31,11 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
         scope.state().endAt(x[0]);
         yield Value.Items.UNIT;
       }
+      case UPGRADE -> {
+        byte[] code = ((Value.Octets) x[0]).bytes();
+        new Upgrades(transaction, scope.state().deployed).post(code, caller, scope);
+        yield Value.Items.UNIT;
+      }
       case ANNOUNCE -> emit(ownTopic(), x[0]);
       case COUNT -> new Value.Int(stack(x[0]).count());
       case HOME -> stack(x[0]).count() == 0 ? null : Value.of(stack(x[0]).home());

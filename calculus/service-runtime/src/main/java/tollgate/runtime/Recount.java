@@ -5,6 +5,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import tollgate.codec.Hash;
 import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
 import tollgate.machine.Census;
 import tollgate.runtime.storage.Family;
@@ -46,6 +47,14 @@ final class Recount {
     boolean holdsEnd = state.get(Layout.WINDING_UP_KEY) == null;
     Cost end = ending != null && holdsEnd ? ending.onEnd().cost() : Cost.ZERO;
     published++;
+    Upgrade inForce = service.upgrade();
+    if (inForce != null) {
+      add(inForce.payer(), 0, inForce.units());
+    }
+    Upgrade posted = service.posted();
+    if (posted != null) {
+      add(posted.payer(), Prices.UPGRADE_ENTRY.steps(), posted.roomWhilePosted());
+    }
     add(service.charter().payer(), end.steps(), service.charter().units() + end.room());
     for (OrderedMap.Entry entry = state.ceiling(Layout.CONTENTS);
         entry != null;

@@ -68,6 +68,9 @@ public final class ServiceCut {
       long untilTicks = ticks + QUANTUM_TICKS;
       do {
         new Turn(this, service).take().ifPresent(results::add);
+        if (service.service().upgrading() != null) {
+          service = Objects.requireNonNullElse(services.catalog.find(id), service);
+        }
       } while (ticks < untilTicks && !hasFullReceipt && services.agenda.isDue(service, timeMs));
     }
     forgettable += results.size();

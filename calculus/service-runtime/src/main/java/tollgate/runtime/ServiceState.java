@@ -53,7 +53,7 @@ final class ServiceState {
 
   private final long storedEndMs;
   private OptionalLong movedEndMs = OptionalLong.empty();
-  private boolean hasNewTimer;
+  private boolean isToRefile;
 
   ServiceState(Transaction transaction, Deployed deployed) {
     this.transaction = transaction;
@@ -112,7 +112,12 @@ final class ServiceState {
   void add(Layout.Timer timer) {
     map.put(timer.key(map.records().takeSerial()), timer.toBytes());
     accounts.store(timer.arguments(), deployed.id());
-    hasNewTimer = true;
+    isToRefile = true;
+  }
+
+  /** Has the commit work out again when the service's next turn is. */
+  void refile() {
+    isToRefile = true;
   }
 
   long endMs() {
@@ -139,7 +144,7 @@ final class ServiceState {
     }
     freed.values().forEach(it -> accounts.refund(it.depositor(), 0, it.units(), deployed.id()));
     movedEndMs.ifPresent(end -> map.put(Layout.END_KEY, new Encoder(10).nat(end).toArray()));
-    if (hasNewTimer || movedEndMs.isPresent()) {
+    if (isToRefile || movedEndMs.isPresent()) {
       transaction.cut.services.agenda.file(deployed, transaction.cut.timeMs);
     }
   }

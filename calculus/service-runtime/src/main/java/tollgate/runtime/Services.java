@@ -116,6 +116,19 @@ public final class Services {
     return Optional.ofNullable(catalog.find(id)).filter(found -> found.id().equals(id));
   }
 
+  /** What it was deployed with, which no upgrade changes. */
+  public VerifiedProgram firstProgram(Deployed service) {
+    return catalog.firstProgram(service);
+  }
+
+  /** Who may post new code for an upgradable service now. Ask between cuts. */
+  public Hash adminOf(Deployed service) {
+    Transaction reading =
+        new Transaction(
+            begin(0, 0, _ -> 0), service.id(), Hash.ZERO, tollgate.kernel.service.Cost.ZERO);
+    return Upgrades.adminOf(reading.visit(service));
+  }
+
   /** The program of some service. */
   public Optional<VerifiedProgram> program(Hash hash) {
     return Optional.ofNullable(catalog.program(hash)).filter(found -> found.hash().equals(hash));

@@ -47,7 +47,13 @@ record Timers(Transaction transaction, Scope scope) {
         .state()
         .add(
             new Layout.Timer(
-                Math.max(0, dueMs), cause, payer, held.steps(), held.room(), method, stored));
+                Math.max(0, dueMs),
+                cause,
+                payer,
+                held.steps(),
+                held.room(),
+                service.timerNumber(method),
+                stored));
     return null;
   }
 }

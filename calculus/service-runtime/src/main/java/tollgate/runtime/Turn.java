@@ -13,9 +13,10 @@ import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Value;
 
 /**
- * The next thing that a service has to do by itself. Its timers fire in order. Once it has ended
- * and those due by then have fired, {@code on end} runs. Then all that it holds goes home in
- * slices, which run none of its code, and last its balance goes to its heir.
+ * The next thing that a service has to do by itself. Its timers fire in order, and an upgrade takes
+ * its place among them. Once it has ended and those due by then have fired, {@code on end} runs.
+ * Then all that it holds goes home in slices, which run none of its code, and last its balance goes
+ * to its heir.
  */
 final class Turn {
   private static final int SLICE_TICKS = 100_000;
@@ -59,17 +60,34 @@ final class Turn {
   private Result runCode() {
     OrderedMap.Entry entry = Layout.firstTimer(state);
     Layout.Timer timer = entry == null ? null : Layout.Timer.of(entry.value());
-    if (entry != null && timer != null && timer.dueMs() <= Math.min(cut.timeMs, service.endMs())) {
+    Upgrade posted = service.posted();
+    long untilMs = Math.min(cut.timeMs, service.endMs());
+    long upgradeMs = posted == null ? Charter.NEVER : posted.dueMs();
+    if (entry != null && timer != null && timer.dueMs() <= Math.min(untilMs, upgradeMs)) {
       state.remove(entry.key());
       cut.count(Prices.rowTicks(timer.arguments().size()));
-      Routine method = service.service().methods().get(timer.method());
+      Routine method = service.timed(timer.method());
       Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
       return run(method, timer.arguments(), prepaid(timer.cause(), timer.payer(), held));
+    }
+    if (posted != null && upgradeMs <= untilMs) {
+      return upgrade(posted);
     }
     Invariant.check(cut.timeMs >= service.endMs(), "a service has a turn only when one is due");
     state.put(Layout.WINDING_UP_KEY, new byte[0]);
     Routine onEnd = Objects.requireNonNull(service.service().ending()).onEnd();
-    return run(onEnd, Value.Items.UNIT, prepaid(service.id(), charter.payer(), onEnd.cost()));
+    Transaction transaction = prepaid(service.id(), charter.payer(), onEnd.cost());
+    new Upgrades(transaction, service).withdraw();
+    return run(onEnd, Value.Items.UNIT, transaction);
+  }
+
+  private Result upgrade(Upgrade due) {
+    Cost entry = Prices.UPGRADE_ENTRY;
+    Cost held = new Cost(entry.steps(), due.roomWhilePosted(), entry.work());
+    Transaction transaction = prepaid(due.deployment(), due.payer(), held);
+    cut.countLoad(service);
+    new Upgrades(transaction, service).apply(due);
+    return transaction.finish(Progress.Phase.LATER);
   }
 
   private Result run(Routine routine, Value arguments, Transaction transaction) {
@@ -104,6 +122,7 @@ final class Turn {
     Transaction transaction =
         prepaid(service.id(), charter.payer(), new Cost(0, charter.units(), 0));
     transaction.pay(transaction.accounts.collect(charter.address()), charter.heir());
+    new Upgrades(transaction, service).refundLast();
     state.remove(Layout.END_KEY);
     state.remove(Layout.WINDING_UP_KEY);
     cut.services.catalog.remove(service, cut.timeMs);

@@ -21,6 +21,7 @@ import tollgate.schema.Terms;
  * @param signers the addresses of those who signed that deployment
  * @param intent what they signed, which hashes to its id. Empty if it began before rules 6
  * @param upgrade the deployment whose code now answers in place of {@code code}, if any does
+ * @param upgradeCode what an upgraded service runs now, or else empty
  */
 public record Published(
     Hash deployment,
@@ -28,7 +29,20 @@ public record Published(
     Bytes code,
     List<Hash> signers,
     Optional<Intent> intent,
-    Optional<Hash> upgrade) {
+    Optional<Hash> upgrade,
+    Bytes upgradeCode,
+    Optional<Upgradable> upgradable) {
+  /** A service's admin can replace its code after so long, and then take all that it holds. */
+  public record Upgradable(Hash admin, long noticeMs, Optional<Posted> posted) {}
+
+  /** A program that replaces a service's at that time, unless its admin withdraws it. */
+  public record Posted(Hash program, long dueMs) {}
+
+  /** The program, or for an upgraded service the code that it runs now. */
+  public Optional<VerifiedProgram> running() {
+    return upgradeCode.length() == 0 ? program() : checked(upgradeCode);
+  }
+
   /** Empty if it began before rules 6. */
   public Optional<Terms> terms() {
     return intent.flatMap(signed -> program().map(program -> new Terms(signed, program)));
@@ -36,6 +50,10 @@ public record Published(
 
   /** The publisher's program, if it was given and checks. */
   public Optional<VerifiedProgram> program() {
+    return checked(code);
+  }
+
+  private static Optional<VerifiedProgram> checked(Bytes code) {
     return Checker.check(code.array()) instanceof VerifiedProgram program
         ? Optional.of(program)
         : Optional.empty();

@@ -52,7 +52,7 @@ public final class ServiceMethod {
   private static Signature signatureIn(Published found, String method) {
     Service service =
         found
-            .program()
+            .running()
             .map(it -> it.program().service())
             .orElseThrow(() -> new MalformedException("that name is no service's"));
     int index = service.indexOf(method);

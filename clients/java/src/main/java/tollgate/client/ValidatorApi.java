@@ -307,7 +307,17 @@ public final class ValidatorApi {
         json.find("code").map(it -> Bytes.wrap(it.base64())).orElse(Bytes.EMPTY),
         json.find("signers").map(it -> it.list(JsonValue::hash)).orElse(List.of()),
         json.find("intent").map(_ -> intentIn(json, id)),
-        json.find("upgrade").map(JsonValue::hash));
+        json.find("upgrade").map(JsonValue::hash),
+        json.find("upgradeCode").map(it -> Bytes.wrap(it.base64())).orElse(Bytes.EMPTY),
+        json.find("upgradable").map(ValidatorApi::upgradableIn));
+  }
+
+  private static Published.Upgradable upgradableIn(JsonValue json) {
+    return new Published.Upgradable(
+        json.get("admin").hash(),
+        json.get("noticeMs").nat(),
+        json.find("posted")
+            .map(it -> new Published.Posted(it.get("program").hash(), it.get("dueMs").nat())));
   }
 
   /** They hash to the id. That the contract runs is this validator's word. */

@@ -37,6 +37,7 @@ import tollgate.runtime.Deployed;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.Services;
+import tollgate.runtime.Upgrade;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
@@ -171,7 +172,7 @@ record Books(
                     found.signers(),
                     machine.upgradeOf(found),
                     Optional.empty()))
-        .or(() -> service(name).map(Books::nameOf));
+        .or(() -> service(name).map(this::nameOf));
   }
 
   private Optional<Deployed> service(Name name) {
@@ -179,18 +180,27 @@ record Books(
         .map(services::find);
   }
 
-  private static PublishedName nameOf(Deployed service) {
+  private PublishedName nameOf(Deployed service) {
     Parties parties = Parties.of(Decoder.whole(service.intent().array(), Intent::decode));
     return new PublishedName(
         service.id(),
         ChannelType.PLAIN,
-        service.program(),
+        services.firstProgram(service),
         parties.signers(),
-        Optional.empty(),
+        Optional.ofNullable(service.upgrade()).map(Upgrade::deployment),
         Optional.of(
             new PublishedName.Standing(
                 service.address(),
-                Optional.ofNullable(service.service().ending()).map(_ -> service.endMs()))));
+                service.height(),
+                Optional.ofNullable(service.service().ending()).map(_ -> service.endMs()),
+                service.program(),
+                Optional.ofNullable(service.service().upgrading())
+                    .map(
+                        _ ->
+                            new PublishedName.Upgradable(
+                                services.adminOf(service),
+                                service.noticeMs(),
+                                Optional.ofNullable(service.posted()))))));
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.runtime.Upgrade;
 
 /**
  * What stands behind a live published name: the id to pin, its type, and the code.
@@ -20,6 +21,19 @@ public record PublishedName(
     List<Hash> signers,
     Optional<Hash> upgrade,
     Optional<Standing> service) {
-  /** A service's own address, and the time from which it takes no call, if it ever ends. */
-  public record Standing(Hash address, Optional<Long> endsAtMs) {}
+  /**
+   * A service as it stands.
+   *
+   * @param endsAtMs from when it takes no call, if it ever ends
+   * @param running its code, which is the name's program unless it has been upgraded
+   */
+  public record Standing(
+      Hash address,
+      long bornAtHeight,
+      Optional<Long> endsAtMs,
+      VerifiedProgram running,
+      Optional<Upgradable> upgradable) {}
+
+  /** Who can replace a service's code now, and what is posted. */
+  public record Upgradable(Hash admin, long noticeMs, Optional<Upgrade> posted) {}
 }

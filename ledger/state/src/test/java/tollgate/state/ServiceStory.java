@@ -6,11 +6,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.value.Printer;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
+import tollgate.prover.Attempt;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
@@ -37,7 +39,7 @@ final class ServiceStory {
 
   /** The service {@code label rest}, whose {@code owner} is user 0's wallet. */
   Published draft(String label, String rest, Published... imports) {
-    String source = "purse owner\n%sservice \"%s\" %s".formatted(importing(imports), label, rest);
+    String source = sourceOf(label, rest, imports);
     sources.put(label + ".rho", source);
     proved.clear();
     return new Published(label, entry(0, source, imports));
@@ -56,6 +58,20 @@ final class ServiceStory {
     Published name = new Published(label, entry(0, source));
     assertThat(run(name.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);
     return name;
+  }
+
+  /** The code that is to replace what a service runs now. Later blocks still assume the first. */
+  Attempt successor(Published service, String rest, Published... imports) {
+    Program last =
+        exchange
+            .ledger
+            .published(service.name())
+            .orElseThrow()
+            .service()
+            .orElseThrow()
+            .running()
+            .program();
+    return Prover.proveUpgrade(sourceOf(service.label(), rest, imports), options(), last);
   }
 
   /** A block that speaks for a user's {@code wallet}. */
@@ -90,16 +106,23 @@ final class ServiceStory {
   }
 
   CheckedCut.Entry entry(int user, String source, Published... imports) {
-    Options options = Options.DEFAULT.withImports(Imports.fromSources(sources::get));
     return exchange.deploy(
         user,
-        proved.computeIfAbsent(source, _ -> Prover.prove(source, options).orThrow().program()),
+        proved.computeIfAbsent(source, _ -> Prover.prove(source, options()).orThrow().program()),
         intent -> {
           for (Published each : imports) {
             intent.importing(new Import(each.name(), each.entry().authorized().id()));
           }
           return intent;
         });
+  }
+
+  String sourceOf(String label, String rest, Published... imports) {
+    return "purse owner\n%sservice \"%s\" %s".formatted(importing(imports), label, rest);
+  }
+
+  private Options options() {
+    return Options.DEFAULT.withImports(Imports.fromSources(sources::get));
   }
 
   private String importing(Published... imports) {

@@ -65,7 +65,10 @@ final class ServiceRoute {
 
   private static Reply cells(Ledger ledger, Name name, List<String> wanted) {
     PublishedName published = ledger.published(name).orElse(null);
-    Service service = published == null ? null : published.program().program().service();
+    Service service =
+        published == null
+            ? null
+            : published.service().map(it -> it.running().program().service()).orElse(null);
     if (published == null || service == null) {
       return Reply.Failure.NO_SERVICE;
     }

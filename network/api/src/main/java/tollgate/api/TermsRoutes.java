@@ -1,10 +1,12 @@
 package tollgate.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
@@ -15,6 +17,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Name;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Interfaces;
+import tollgate.schema.Json;
 import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 import tollgate.schema.Terms;
@@ -70,7 +73,10 @@ final class TermsRoutes {
                 .ifPresentOrElse(
                     found ->
                         reply(
-                            found.published().program(),
+                            Stream.concat(
+                                    Stream.of(found.published().program()),
+                                    upgradedCode(found.published()).stream())
+                                .toList(),
                             found.terms(),
                             exchange,
                             () -> at(reading, toJson(name, found))),
@@ -82,6 +88,13 @@ final class TermsRoutes {
     Map<String, @Nullable Object> json = Interfaces.of(name, published.type(), published.upgrade());
     json.put("address", published.service().map(PublishedName.Standing::address));
     json.put("endsAtMs", published.service().flatMap(PublishedName.Standing::endsAtMs));
+    json.put("bornAtHeight", published.service().map(PublishedName.Standing::bornAtHeight));
+    json.put(
+        "upgradable",
+        published.service().flatMap(PublishedName.Standing::upgradable).map(TermsRoutes::toJson));
+    Optional<VerifiedProgram> upgraded = upgradedCode(published);
+    json.put("upgradeProgram", upgraded.map(Interfaces::of));
+    json.put("upgradeCode", upgraded.map(it -> Shapes.base64(it.bytes())));
     json.putAll(
         found
             .terms()
@@ -91,6 +104,31 @@ final class TermsRoutes {
                     Terms.outline(
                         published.deployment(), published.signers(), published.program())));
     return json;
+  }
+
+  private static Optional<VerifiedProgram> upgradedCode(PublishedName published) {
+    return published
+        .upgrade()
+        .flatMap(_ -> published.service())
+        .map(PublishedName.Standing::running);
+  }
+
+  private static Object toJson(PublishedName.Upgradable terms) {
+    return Json.object(
+        "admin", terms.admin(),
+        "noticeMs", terms.noticeMs(),
+        "posted",
+            terms
+                .posted()
+                .map(
+                    it ->
+                        Json.object(
+                            "deployment",
+                            it.deployment(),
+                            "program",
+                            it.program(),
+                            "dueMs",
+                            it.dueMs())));
   }
 
   private void terms(Request request, Exchange exchange) {
@@ -106,7 +144,7 @@ final class TermsRoutes {
                 .ifPresentOrElse(
                     found ->
                         reply(
-                            found.program(),
+                            List.of(found.program()),
                             reading.value(),
                             exchange,
                             () -> at(reading, found.toJson())),
@@ -149,7 +187,7 @@ final class TermsRoutes {
 
   private static void reply(VerifiedProgram program, Exchange exchange) {
     reply(
-        program,
+        List.of(program),
         Optional.empty(),
         exchange,
         () -> {
@@ -160,17 +198,20 @@ final class TermsRoutes {
   }
 
   private static void reply(
-      VerifiedProgram program, Optional<Terms> terms, Exchange exchange, Supplier<Object> json) {
-    long bytes = program.bytes().length;
+      List<VerifiedProgram> programs,
+      Optional<Terms> terms,
+      Exchange exchange,
+      Supplier<Object> json) {
     long intentBytes = terms.map(it -> it.intent().toBytes().length()).orElse(0);
-    Weight weight =
-        Weight.sum(
-            List.of(
-                Weight.of(
-                    program,
-                    PROGRAM_BYTES_PER_BYTE * bytes,
-                    Weights.DECODED_BYTES_PER_BYTE * (bytes + intentBytes)),
-                Weight.of(intentBytes, 0)));
-    exchange.reply(Replies.json(weight, json));
+    List<Weight> weights = new ArrayList<>(List.of(Weight.of(intentBytes, 0)));
+    for (VerifiedProgram program : programs) {
+      long bytes = program.bytes().length;
+      weights.add(
+          Weight.of(
+              program,
+              PROGRAM_BYTES_PER_BYTE * bytes,
+              Weights.DECODED_BYTES_PER_BYTE * (bytes + intentBytes)));
+    }
+    exchange.reply(Replies.json(Weight.sum(weights), json));
   }
 }

@@ -10,6 +10,10 @@ public final class Console {
   /** Programs print what they like, and must not be able to steer the reader's terminal. */
   private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
 
+  /** Nor to reorder or break a line with a character that is not seen. */
+  private static final Pattern REORDERING =
+      Pattern.compile("[\\u061C\\u200E\\u200F\\u2028-\\u202E\\u2066-\\u2069]");
+
   private final PrintStream out;
   private final PrintStream err;
   private final boolean json;
@@ -62,6 +66,8 @@ public final class Console {
   }
 
   private static String printable(String text) {
-    return CONTROLS.matcher(text).replaceAll("\uFFFD");
+    return REORDERING
+        .matcher(CONTROLS.matcher(text).replaceAll("\uFFFD"))
+        .replaceAll(it -> "\\\\u{%X}".formatted((int) it.group().charAt(0)));
   }
 }

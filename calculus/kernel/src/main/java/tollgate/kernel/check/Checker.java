@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Function;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Header;
 import tollgate.kernel.Limits;
@@ -17,7 +18,9 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Sort.Basic;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Refusal.Cause;
+import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.check.DirectChecker;
 
 /** Checks that no activation of a program can need more tokens than it starts with. */
@@ -61,7 +64,13 @@ public final class Checker {
    * the sizes of its frames. It throws {@link Refused} if the code breaks a rule.
    */
   public static Program price(Program program) {
-    Direct priced = DirectChecker.price(program.header(), Objects.requireNonNull(program.direct()));
+    return price(program, Signature::cost);
+  }
+
+  /** The same, but that each method and {@code on end} states what is made of its least cost. */
+  public static Program price(Program program, Function<Signature, Cost> stated) {
+    Direct priced =
+        DirectChecker.price(program.header(), Objects.requireNonNull(program.direct()), stated);
     return new Program(program.header(), priced, program.source());
   }
 

@@ -8,6 +8,7 @@ import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
+import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 
 /** What a service or a block asks of its arguments, beyond their sorts. */
@@ -36,6 +37,14 @@ final class DirectArguments {
                 && Type.ADDRESS.admits(instance.valueOf(ending.heir()))),
         Cause.ARGUMENTS,
         "a service's latest end must be an Int, and its heir an address");
+    Service.Upgrading upgrading = direct.service() == null ? null : direct.service().upgrading();
+    Refuse.unless(
+        upgrading == null
+            || (Type.NAT.admits(instance.valueOf(upgrading.noticeMs()))
+                && !(upgrading.admin() instanceof Term.Given admin
+                    && !Type.ADDRESS.admits(instance.valueOf(admin)))),
+        Cause.ARGUMENTS,
+        "a service's notice must be a Nat, and its admin an address");
     Refuse.atMost(
         direct.cost(arguments).work(), ServiceLimits.WORK_MAX, "ticks of work for these arguments");
   }

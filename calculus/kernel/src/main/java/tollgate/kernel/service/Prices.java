@@ -26,6 +26,9 @@ public final class Prices {
   /** The steps of setting a timer. */
   public static final int SCHEDULE = 1;
 
+  /** The most that the entry of an upgrade may take. Whoever posts it pays. */
+  public static final Cost UPGRADE_ENTRY = new Cost(256, 16, ServiceLimits.WORK_MAX);
+
   /** The steps of handing a message to the machine. */
   public static final int SEND = 1;
 
@@ -52,6 +55,10 @@ public final class Prices {
 
   /** About what a small call adds to the history for each of its steps. */
   private static final int OUTPUT_BYTES_PER_STEP = 64;
+
+  /** The records of an upgrade, with the name of each method. */
+  private static final int UPGRADE_BYTES =
+      1024 + ServiceLimits.MEMBERS_MAX * Limits.LABEL_BYTES_MAX;
 
   /** More than the program that sends one message has. */
   private static final int LETTER_BYTES = 512;
@@ -101,7 +108,7 @@ public final class Prices {
       case CONCAT, SLICE, CONTAINS, TO_UTF8_BYTES -> 1;
       case TO_BYTE_ARRAY, TO_TEXT, SHA_256, VERIFY_ED25519, VERIFY_SECP256K1 -> 4;
       case KECCAK_256, BLAKE2B_256 -> 8;
-      case EMIT, ANNOUNCE -> 128;
+      case EMIT, ANNOUNCE, UPGRADE -> 128;
       default -> 0;
     };
   }
@@ -148,6 +155,12 @@ public final class Prices {
     return new Cost(fuel, Tariff.units(LETTER_ROOM_BYTES + 2 * bytes), LETTER_TICKS + 4 * bytes);
   }
 
+  /** What a posted program of so many bytes holds, if its cells take so many bytes more. */
+  public static Cost upgrade(long programBytes, long cellBytes) {
+    long units = Tariff.units(UPGRADE_BYTES + programBytes + cellBytes);
+    return new Cost(UPGRADE_ENTRY.steps(), UPGRADE_ENTRY.room() + units, 0);
+  }
+
   /** The deposit for a service's own record, with its arguments and its cells. */
   public static long serviceRoom(List<Type> parameters, Service service) {
     return Tariff.units(recordBytes(parameters, service));
@@ -184,6 +197,7 @@ public final class Prices {
       case MULTIPLY, DIVIDE, REMAINDER -> 3 * PRIMITIVE_TICKS;
       case TO_TEXT, SHA_256, KECCAK_256, BLAKE2B_256 -> 128;
       case EMIT, ANNOUNCE -> 1_000;
+      case UPGRADE -> 4 * ROW_TICKS;
       case VERIFY_ED25519 -> 6_000;
       case VERIFY_SECP256K1 -> 24_000;
       case MOVE, SPLIT, JOIN, REHOME, DEPOSIT, BURN -> PAYMENT_TICKS;

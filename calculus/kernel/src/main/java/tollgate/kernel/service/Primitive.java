@@ -100,7 +100,13 @@ public enum Primitive {
    */
   ESTATE(3),
   /** The address under which the service is published. */
-  PUBLISHER(0);
+  PUBLISHER(0),
+  /**
+   * Posts a program that replaces this one once the notice has passed, in place of any posted
+   * before. No bytes post none. It aborts unless the caller is the admin, and the program checks
+   * and is a {@link Succession} of this one.
+   */
+  UPGRADE(1);
 
   public static final int ANY_ARITY = -1;
 

@@ -21,6 +21,9 @@ public record Service(
     @Nullable Upgrading upgrading) {
   public static final int NO_METHOD = -1;
 
+  /** The method by which the compiler lets an admin post new code. */
+  public static final String UPGRADE = "upgrade";
+
   public record Asset(String name, boolean isFreezable) {}
 
   /**
@@ -52,6 +55,14 @@ public record Service(
       }
     }
     return NO_METHOD;
+  }
+
+  /** The method or view of that name, public or private. */
+  public @Nullable Routine method(String name) {
+    return methods.stream()
+        .filter(it -> it.signature().name().equals(name))
+        .findFirst()
+        .orElse(null);
   }
 
   /** What others may call. */

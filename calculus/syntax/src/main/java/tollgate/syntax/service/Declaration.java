@@ -24,7 +24,12 @@ public sealed interface Declaration {
       implements Declaration {}
 
   /** With no end, it says {@code ends never}. */
-  record Service(Position at, Label label, @Nullable End end, List<Declaration> members)
+  record Service(
+      Position at,
+      Label label,
+      @Nullable End end,
+      @Nullable Upgradable upgradable,
+      List<Declaration> members)
       implements Declaration {}
 
   record Atomic(Position at, @Nullable Node speaker, Block body) implements Declaration {}
@@ -50,6 +55,9 @@ public sealed interface Declaration {
 
   /** {@code "text" ++ suffix} */
   record Label(String text, @Nullable Name suffix) {}
+
+  /** {@code upgradable<factor> by admin after notice} */
+  record Upgradable(Position at, @Nullable TypeName factor, Node admin, Node notice) {}
 
   /** {@code ends by time to heir} */
   record End(Node time, Node heir) {}

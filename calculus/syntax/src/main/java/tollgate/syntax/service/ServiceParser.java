@@ -162,9 +162,7 @@ public final class ServiceParser {
     if (cursor.at("{")) {
       recovery.report(cursor.expected("a label and an end, as in `service \"shop\" ends never {`"));
     } else {
-      recovery.attempt(
-          () -> heading.add(new Declaration.Service(at, label(), end(), members)),
-          () -> cursor.at("{"));
+      recovery.attempt(() -> heading.add(heading(at, members)), () -> cursor.at("{"));
     }
     if (!cursor.accept("{")) {
       recovery.report(cursor.expected("`{`"));
@@ -179,7 +177,7 @@ public final class ServiceParser {
       }
     }
     return heading.isEmpty()
-        ? new Declaration.Service(at, new Label("?", null), unparsedEnd(), members)
+        ? new Declaration.Service(at, new Label("?", null), unparsedEnd(), null, members)
         : heading.getFirst();
   }
 
@@ -187,8 +185,18 @@ public final class ServiceParser {
     return new Declaration.End(new Node.Broken(cursor.here()), new Node.Broken(cursor.here()));
   }
 
+  private Declaration heading(Position at, List<Declaration> members) {
+    Label label = label();
+    Declaration.Upgradable upgradable = upgradable();
+    Declaration.End end = end();
+    upgradable = upgradable != null ? upgradable : upgradable();
+    if (!cursor.at("{")) {
+      throw cursor.expected("`{`");
+    }
+    return new Declaration.Service(at, label, end, upgradable, members);
+  }
+
   private Declaration.@Nullable End end() {
-    refuseUpgrades();
     Declaration.End end = null;
     boolean ends = cursor.acceptWord("ends");
     if (ends && cursor.acceptWord("by")) {
@@ -200,18 +208,24 @@ public final class ServiceParser {
     } else if (!ends || !cursor.acceptWord("never")) {
       throw cursor.expected("`ends never` or `ends by TIME to HEIR`");
     }
-    refuseUpgrades();
-    if (!cursor.at("{")) {
-      throw cursor.expected("`{`");
-    }
     return end;
   }
 
-  private void refuseUpgrades() {
-    if (cursor.peek().isWord("upgradable")) {
-      throw new SyntaxException(
-          cursor.here(), "upgrading a service is not available; leave `upgradable` out");
+  private Declaration.@Nullable Upgradable upgradable() {
+    Position at = cursor.here();
+    if (!cursor.acceptWord("upgradable")) {
+      return null;
     }
+    TypeName factor = cursor.accept("<") ? values.type() : null;
+    if (factor != null) {
+      cursor.expect(">");
+    }
+    Node admin = cursor.acceptWord("by") ? values.operand() : null;
+    if (admin == null || !cursor.acceptWord("after")) {
+      throw cursor.expected(
+          "the admin and the notice, as in `upgradable by owner after 86_400_000`");
+    }
+    return new Declaration.Upgradable(at, factor, admin, values.operand());
   }
 
   private Declaration member() {

@@ -21,7 +21,9 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Term;
 import tollgate.schema.Json;
 
-/** Tells a signer whom a block speaks for and to whom, and when a service ends. */
+/**
+ * Tells a signer whom a block speaks for and to whom, when a service ends, and who can upgrade it.
+ */
 public final class ServiceTerms {
   private final Program program;
   private final @Nullable Instance instance;
@@ -55,8 +57,27 @@ public final class ServiceTerms {
     Service service = program.service();
     if (service != null) {
       rows.add(ReceiptText.row("ends", end(service.ending(), shown)));
+      Service.Upgrading terms = service.upgrading();
+      if (terms != null) {
+        rows.add(
+            ReceiptText.row(
+                "upgradable",
+                upgrading(admin(service, terms, shown), given(terms.noticeMs(), shown))));
+      }
     }
     return rows;
+  }
+
+  /** Each of the two is a value, or the name of a parameter. */
+  public static String upgrading(Object admin, Object noticeMs) {
+    return "by %s, %s ms after posting new code, which can take all that it holds"
+        .formatted(admin, noticeMs);
+  }
+
+  private Object admin(Service service, Service.Upgrading terms, UnaryOperator<String> shown) {
+    return terms.admin() instanceof Term.Cell(int cell)
+        ? "whoever its cell " + shown.apply(service.cells().get(cell).name()) + " names"
+        : given((Term.Given) terms.admin(), shown);
   }
 
   private String end(Service.@Nullable Ending ending, UnaryOperator<String> shown) {
@@ -75,7 +96,16 @@ public final class ServiceTerms {
     Service service = program.service();
     if (service != null) {
       Service.Ending end = service.ending();
+      Service.Upgrading terms = service.upgrading();
       return Json.object(
+          "upgradableBy",
+          terms == null
+              ? null
+              : Json.object(
+                  "admin",
+                  admin(service, terms, it -> it),
+                  "noticeMs",
+                  given(terms.noticeMs(), it -> it)),
           "ends",
           end == null
               ? "never"

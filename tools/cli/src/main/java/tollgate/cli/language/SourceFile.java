@@ -10,7 +10,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tollgate.cli.Failure;
 import tollgate.cli.OwnFormat;
-import tollgate.prover.Imports;
+import tollgate.kernel.Program;
+import tollgate.prover.Attempt;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
 import tollgate.prover.Prover;
@@ -38,8 +39,20 @@ public record SourceFile(Path path, String text) {
 
   /** The files that it imports from are found beside it. */
   Proof prove(Options options) {
-    Imports imports = options.imports().withSources(this::sibling);
-    return switch (Prover.prove(text, options.withImports(imports))) {
+    return proved(Prover.prove(text, withSiblings(options)));
+  }
+
+  /** The same for the code that is to replace a service's. */
+  public Proof proveUpgrade(Options options, Program last) {
+    return proved(Prover.proveUpgrade(text, withSiblings(options), last));
+  }
+
+  private Options withSiblings(Options options) {
+    return options.withImports(options.imports().withSources(this::sibling));
+  }
+
+  private Proof proved(Attempt attempt) {
+    return switch (attempt) {
       case Proof proof -> proof;
       case Unproved why -> {
         List<String> lines = lines();

@@ -10,6 +10,7 @@ public final class Commands {
           new Entry("demo", DemoCommand.class),
           new Entry("deploy", DeployCommand.class),
           new Entry("call", CallCommand.class),
+          new Entry("upgrade", UpgradeCommand.class),
           new Entry("build", BuildCommand.class),
           new Entry("transfer", TransferCommand.class),
           new Entry("sign", SignCommand.class),

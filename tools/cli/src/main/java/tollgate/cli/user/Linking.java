@@ -61,7 +61,7 @@ final class Linking {
     Imports onNetwork =
         Imports.NONE
             .orLookup(spec -> published.apply(spec).map(Published::type))
-            .withPublishers(spec -> published.apply(spec).flatMap(Published::program))
+            .withPublishers(spec -> published.apply(spec).flatMap(Published::running))
             .withOpenNames(once(name -> typeBy(target, each -> each.openName(name))))
             .withRegistry(once(uri -> typeBy(target, each -> each.registered(uri))));
     return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
@@ -105,7 +105,10 @@ final class Linking {
                 each ->
                     Optional.ofNullable(names.get(each.name()))
                         .filter(
-                            it -> it.deployment().equals(each.pin()) && !it.type().isUpgradable())
+                            it ->
+                                it.deployment().equals(each.pin())
+                                    && !it.type().isUpgradable()
+                                    && it.upgradable().isEmpty())
                         .flatMap(Published::program)
                         .map(VerifiedProgram::program))
             .toList();

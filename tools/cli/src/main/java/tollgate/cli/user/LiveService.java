@@ -2,13 +2,16 @@ package tollgate.cli.user;
 
 import static tollgate.cli.ReceiptText.row;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import tollgate.cli.Failure;
+import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
@@ -28,7 +31,7 @@ record LiveService(Name name, Hash id, Service declared, long minHeight, Session
 
   static Service declaredBy(Published found) {
     return found
-        .program()
+        .running()
         .map(it -> it.program().service())
         .orElseThrow(
             () ->
@@ -55,6 +58,34 @@ record LiveService(Name name, Hash id, Service declared, long minHeight, Session
               .formatted(kind, wanted, names.isEmpty() ? "none" : others));
     }
     return members.get(names.indexOf(wanted));
+  }
+
+  /** Who can replace a service's code as it stands, and what is posted. */
+  static List<String> upgradeRows(String opening, Published found) {
+    List<String> rows = new ArrayList<>();
+    found
+        .upgradable()
+        .ifPresent(
+            terms -> {
+              rows.add(
+                  row(
+                      "upgradable",
+                      opening
+                          + ServiceTerms.upgrading(
+                              TextForm.ADDRESS.format(terms.admin()), terms.noticeMs())));
+              terms
+                  .posted()
+                  .ifPresent(
+                      it ->
+                          rows.add(
+                              row(
+                                  "posted",
+                                  "program "
+                                      + it.program()
+                                      + " replaces its code at "
+                                      + Instant.ofEpochMilli(it.dueMs()))));
+            });
+    return rows;
   }
 
   /** A row for each cell, table, method and view. */

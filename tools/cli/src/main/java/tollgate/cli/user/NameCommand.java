@@ -61,7 +61,7 @@ final class NameCommand implements Action {
       Optional<TermsReport> upgrade =
           found
               .upgrade()
-              .flatMap(id -> RunningContract.find(id, 0, session))
+              .flatMap(id -> RunningContract.upgradeOf(found, id, session))
               .map(it -> TermsReport.of(it, session));
       Map<String, @Nullable Object> json = new LinkedHashMap<>(answer.json().fields());
       json.putAll(first.toJson());
@@ -91,7 +91,12 @@ final class NameCommand implements Action {
         .json()
         .find("endsAtMs")
         .ifPresent(it -> lines.add(row("open until", Instant.ofEpochMilli(it.nat()))));
+    answer
+        .json()
+        .find("bornAtHeight")
+        .ifPresent(it -> lines.add(row("born at", "height " + it.nat())));
     lines.add(first.rows());
+    LiveService.upgradeRows("now ", found).forEach(lines::add);
     if (found.type().isUpgradable()) {
       lines.add(row("upgradable", "its publisher can replace its code, and so take what it holds"));
     }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tollgate.cli.ReceiptText;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
@@ -47,12 +48,15 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   static List<String> warningsAbout(String label, Published name, Session session) {
     List<Optional<RunningContract>> versions =
         new ArrayList<>(List.of(RunningContract.behind(name)));
-    name.upgrade().ifPresent(id -> versions.add(RunningContract.find(id, 0, session)));
-    return versions.stream()
-        .map(version -> version.map(it -> of(it, session)).orElse(UNFINISHED))
-        .flatMap(review -> review.warnings().stream())
-        .distinct()
-        .map(warning -> ReceiptText.row("warning", Shown.quoted(label) + ": " + warning))
+    name.upgrade().ifPresent(id -> versions.add(RunningContract.upgradeOf(name, id, session)));
+    Stream<String> warnings =
+        versions.stream()
+            .map(version -> version.map(it -> of(it, session)).orElse(UNFINISHED))
+            .flatMap(review -> review.warnings().stream())
+            .distinct()
+            .map(warning -> ReceiptText.row("warning", Shown.quoted(label) + ": " + warning));
+    return Stream.concat(
+            LiveService.upgradeRows(Shown.quoted(label) + ": ", name).stream(), warnings)
         .toList();
   }
 
@@ -96,7 +100,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   private static Review check(RunningContract contract, Session session) {
     VerifiedProgram program = contract.program();
     List<Hash> pins =
-        contract.terms().stream()
+        contract.terms().or(contract::replaced).stream()
             .flatMap(it -> it.intent().imports().stream())
             .map(Import::pin)
             .toList();
@@ -116,7 +120,11 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
                         session.client().borneOut(it -> it.registered(uri), Function.identity())));
     List<VerifiedProgram> imported =
         callees.size() == imports.size() ? List.copyOf(callees.values()) : List.of();
-    Optional<SourceCheck> source = Optional.of(SourceCheck.of(program, ledger));
+    Optional<SourceCheck> source =
+        Optional.of(
+            contract.replaced().isPresent()
+                ? SourceCheck.ofUpgrade(program, ledger)
+                : SourceCheck.of(program, ledger));
     Optional<Unproved> flaw =
         contract
             .terms()

@@ -19,9 +19,26 @@ import tollgate.schema.Terms;
  *
  * @param signers their addresses, or none if they are not known
  * @param terms absent if it began before rules 6, or has ended
+ * @param replaced for a service's new code, the terms that the service was deployed with
  */
 record RunningContract(
-    Hash id, VerifiedProgram program, List<Hash> signers, Optional<Terms> terms) {
+    Hash id,
+    VerifiedProgram program,
+    List<Hash> signers,
+    Optional<Terms> terms,
+    Optional<Terms> replaced) {
+  RunningContract(Hash id, VerifiedProgram program, List<Hash> signers, Optional<Terms> terms) {
+    this(id, program, signers, terms, Optional.empty());
+  }
+
+  /** The code that now answers a name, which that deployment brought. */
+  static Optional<RunningContract> upgradeOf(Published name, Hash id, Session session) {
+    return name.upgradable().isEmpty()
+        ? find(id, 0, session)
+        : name.running()
+            .map(it -> new RunningContract(id, it, List.of(), Optional.empty(), name.terms()));
+  }
+
   static Optional<RunningContract> behind(Published name) {
     return name.program()
         .map(

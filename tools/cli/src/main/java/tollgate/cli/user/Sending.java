@@ -50,7 +50,9 @@ final class Sending {
     Receipt receipt = Session.await(target.session().client().dryRun(deployment));
     String verdict =
         receipt.status() == Receipt.Status.RUNNING ? CANNOT_TELL : "dry run: would be ";
-    console.result(Shapes.ofDryRun(receipt), verdict + ReceiptText.ofDryRun(receipt));
+    console.result(
+        Shapes.ofDryRun(receipt),
+        verdict + ReceiptText.ofDryRun(receipt) + sites(receipt, target.session(), console));
     return exitCode(receipt);
   }
 
@@ -89,12 +91,19 @@ final class Sending {
   }
 
   static int report(CertifiedReceipt proof, Session session, Console console) {
+    String sites = sites(proof.receipt(), session, console);
     session
         .runOf(proof, console)
         .ifPresentOrElse(
-            run -> console.result(Shapes.of(run), ReceiptText.of(run.whole()) + certified(proof)),
-            () -> console.result(Shapes.of(proof), describe(proof)));
+            run ->
+                console.result(
+                    Shapes.of(run), ReceiptText.of(run.whole()) + sites + certified(proof)),
+            () -> console.result(Shapes.of(proof), describe(proof) + sites));
     return exitCode(proof.receipt());
+  }
+
+  private static String sites(Receipt receipt, Session session, Console console) {
+    return console.isJson() ? "" : FaultSites.of(receipt, session);
   }
 
   static String describe(CertifiedReceipt proof) {

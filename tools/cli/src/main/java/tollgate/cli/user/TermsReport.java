@@ -40,7 +40,7 @@ record TermsReport(RunningContract contract, Review review) {
       DeploymentFile.inputsOf(call).forEach(lines::add);
       ServiceTerms.of(call.instance()).rows(Shown::name).forEach(lines::add);
       lines.add(row("verified", "these terms and the program hash to the deployment's id"));
-    } else {
+    } else if (contract.replaced().isEmpty()) {
       String unknown = contract.signers().isEmpty() ? "signers and arguments" : "arguments";
       lines.add(
           row(

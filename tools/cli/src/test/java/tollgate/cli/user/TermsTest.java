@@ -232,6 +232,53 @@ class TermsTest {
   }
 
   @Test
+  void callersAreToldWhoCanUpgradeAServiceAndReadItsNewCode() throws IOException {
+    String operator = TextForm.ADDRESS.format(address(0));
+    assertThat(desk.run("deploy examples/services/meter.rho --arg noticeMs=0 --dry-run").err())
+        .contains("upgradable  by whoever its cell operator names, 0 ms after");
+    deploy("examples/services/meter.rho --arg noticeMs=0");
+    String park = "call dev:0 meter park --arg plate=A1 --arg hours=1 --arg pay=100 --from dev:2";
+    assertThat(desk.run(park).err()).contains("upgradable  \"meter\": by " + operator);
+
+    String upgrade = "upgrade dev:0 meter examples/services/meter-2.rho";
+    assertThat(desk.run(upgrade + " --from dev:2").out()).contains("only the service's admin");
+    assertThat(desk.run("upgrade dev:0 meter examples/services/registry.rho --json").errorCode())
+        .isEqualTo("unfit-upgrade");
+    assertThat(desk.run(upgrade).exitCode()).isZero();
+    deploy(write("Nil"));
+
+    assertThat(desk.run(park).out()).contains("an hour costs 120");
+    assertThat(desk.run("call dev:0 meter setPrice --arg price=7").exitCode()).isZero();
+    deploy(write("Nil"));
+    assertThat(desk.run("state dev:0 meter").out()).containsPattern("hourly.*7");
+    assertThat(desk.run("name dev:0 meter").out())
+        .contains(
+            "born at     height ",
+            "It has been upgraded",
+            "setPrice(price: Nat)",
+            "| // An upgrade")
+        .doesNotContain("warning", "NOT verified");
+  }
+
+  @Test
+  void anAbortNamesItsServiceAndCannotReorderItsLine() throws IOException {
+    deploy(write("service \"inner\" ends never { method m() { abort \"no\u202Epe\" } }"));
+    deploy(
+        write("import service inner\nservice \"outer\" ends never { method m() { inner.m() } }"));
+
+    assertThat(
+            desk.run(
+                    "deploy " + write("purse me\nimport service outer\natomic as me { outer.m() }"))
+                .out())
+        .contains(
+            "no\\u{202E}pe",
+            "the code of service \"inner\" of " + TextForm.ADDRESS.format(address(0)))
+        .doesNotContain("\u202E", "\"outer\" of");
+    assertThat(desk.run("deploy " + write("import outer\nouter!(1)")).err())
+        .contains("\"outer\" is a service");
+  }
+
+  @Test
   void aTableIsReadByKeyAndInPages() throws IOException {
     deploy(
         write(

@@ -8,6 +8,7 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
 import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.check.Refuse;
+import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Signature;
@@ -18,7 +19,7 @@ import tollgate.kernel.service.Type.Kind;
 /** The rules of calls and timers. A call adds its callee's constants, and never looks inside. */
 final class CallRules {
   /** What the walk found of a method. */
-  private record Defined(Signature signature, int depth, boolean readsCaller) {}
+  private record Defined(Signature signature, Cost need, int depth, boolean readsCaller) {}
 
   private final TermRules terms;
   private final Declarations declared;
@@ -37,8 +38,8 @@ final class CallRules {
   }
 
   /** Lets what follows call the method that was just walked. */
-  void define(Signature signature) {
-    defined.add(new Defined(signature, scope.depthMax(), scope.readsCaller()));
+  void define(Signature signature, Cost need) {
+    defined.add(new Defined(signature, need, scope.depthMax(), scope.readsCaller()));
   }
 
   void finish() {
@@ -58,7 +59,8 @@ final class CallRules {
     }
     scope.descend(method.depth());
     scope.ascend(method.depth());
-    return run(method.signature(), call.arguments());
+    // What a method states beyond its need is room for upgrades, which replace its callers too.
+    return run(method.signature().withCost(method.need()), call.arguments());
   }
 
   Type invoke(Term.Invoke invoke) {

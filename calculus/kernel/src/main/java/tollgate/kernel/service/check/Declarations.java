@@ -189,7 +189,6 @@ final class Declarations {
 
   private void checkMembers() {
     unsupportedIf(!members.assets().isEmpty(), "assets");
-    unsupportedIf(members.upgrading() != null, "upgrades of services");
     checkNamed(members.methods(), it -> it.signature().name(), "methods");
     checkNamed(members.tables(), Service.Table::name, "tables");
     checkFields(members.cells());

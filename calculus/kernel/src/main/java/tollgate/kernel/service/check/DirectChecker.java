@@ -14,6 +14,8 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 
 /** Finds what each routine of a program needs, and holds the program to what it states. */
@@ -43,10 +45,15 @@ public final class DirectChecker {
     }
   }
 
-  /** The same code with the least costs that {@link #check} accepts, and its frames' sizes. */
-  public static Direct price(Header header, Direct direct) {
+  /**
+   * The same code with its costs and its frames' sizes.
+   *
+   * @param stated the cost to state for a method or {@code on end}, given its signature with the
+   *     least that {@link #check} accepts
+   */
+  public static Direct price(Header header, Direct direct, Function<Signature, Cost> stated) {
     DirectChecker checker = new DirectChecker(header, direct);
-    return checker.eachRoutine(checker::priced);
+    return checker.eachRoutine(it -> checker.priced(it, stated));
   }
 
   private Direct eachRoutine(Function<Routine, Routine> walk) {
@@ -67,7 +74,7 @@ public final class DirectChecker {
     for (Routine method : service.methods()) {
       scope.enterMethod(method);
       methods.add(walk.apply(method));
-      terms.calls().define(methods.getLast().signature());
+      terms.calls().define(methods.getLast().signature(), tally.total());
     }
     Service.Ending ending = service.ending();
     if (ending != null) {
@@ -75,6 +82,18 @@ public final class DirectChecker {
       terms.expect(Kind.WIDE, ending.latestMs());
       terms.expect(Kind.BYTES, ending.heir());
       ending = new Service.Ending(ending.latestMs(), ending.heir(), walk.apply(ending.onEnd()));
+    }
+    Service.Upgrading upgrading = service.upgrading();
+    if (upgrading != null) {
+      Term admin = upgrading.admin();
+      Refuse.unless(
+          admin instanceof Term.Given
+              || (admin instanceof Term.Cell(int cell)
+                  && Declarations.member(service.cells(), cell).type().equals(Type.ADDRESS)),
+          Cause.TYPE,
+          "an admin is fixed by the deployment, or is a cell that holds an address");
+      terms.expect(Kind.BYTES, admin);
+      terms.expect(Kind.WIDE, upgrading.noticeMs());
     }
     return new Service(
         service.assets(), service.cells(), service.tables(), methods, ending, service.upgrading());
@@ -90,8 +109,9 @@ public final class DirectChecker {
     return routine;
   }
 
-  private Routine priced(Routine routine) {
-    Signature signature = routine.signature().withCost(need(routine));
+  private Routine priced(Routine routine, Function<Signature, Cost> stated) {
+    Signature least = routine.signature().withCost(need(routine));
+    Signature signature = scope.isEntry() ? least : least.withCost(stated.apply(least));
     return new Routine(routine.at(), signature, scope.slotsMax(), routine.body());
   }
 

@@ -6,6 +6,7 @@ import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.check.Refuse;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
@@ -61,6 +62,12 @@ final class PrimitiveRules {
       case CALLER -> scope.readCaller();
       case SELF, PUBLISHER ->
           Refuse.unless(declared.isService(), Cause.SCOPE, "only a service has self()");
+      case UPGRADE -> {
+        Refuse.unless(
+            declared.members().upgrading() != null, Cause.SCOPE, "this is no upgradable service");
+        scope.readCaller();
+        scope.change();
+      }
       case ENDS_AT -> needEnding();
       case END_AT -> {
         needEnding();
@@ -114,6 +121,10 @@ final class PrimitiveRules {
         yield event(of[1]);
       }
       case ANNOUNCE -> event(of[0]);
+      case UPGRADE -> {
+        tally.add(Prices.upgrade(of[0].bytesMax(), ServiceLimits.FIELDS_BYTES_MAX));
+        yield gives(Type.UNIT, of, 0, Kind.BYTES);
+      }
       case MOVE, SPLIT -> gives(ANY_STACK, of, 1, Kind.WIDE);
       case JOIN, REHOME, COLLECT -> gives(ANY_STACK, of, op.places(), Kind.BYTES);
       case DEPOSIT, BURN -> gives(Type.UNIT, of, 1, Kind.BYTES);

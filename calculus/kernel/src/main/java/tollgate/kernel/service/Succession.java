@@ -1,0 +1,88 @@
+package tollgate.kernel.service;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Header;
+import tollgate.kernel.Program;
+
+/**
+ * What an upgrade must keep, so that all that is stored still has its type, and every caller's
+ * proof and every stored timer still holds. It may add cells, tables and methods.
+ */
+public final class Succession {
+  private Succession() {}
+
+  /** The first thing that the next program does not keep, or null. Both have been checked. */
+  public static @Nullable String difference(Program last, Program next) {
+    Direct old = Objects.requireNonNull(last.direct());
+    Service was = Objects.requireNonNull(old.service());
+    Direct code = next.direct();
+    Service service = next.service();
+    if (code == null || service == null) {
+      return "it is no service";
+    }
+    if (!old.parameters().equals(code.parameters()) || !isKept(last.header(), next.header())) {
+      return "its label, parameters, purses, imports or computed amounts differ";
+    }
+    if (!Objects.equals(was.upgrading(), service.upgrading())
+        || !isKept(was.ending(), service.ending())) {
+      return "its terms of ending or upgrading differ";
+    }
+    if (!Prices.UPGRADE_ENTRY.covers(code.entry().cost()) || !code.loops().isEmpty()) {
+      return "its new cells' first values cost too much";
+    }
+    String members = lost("cell", was.cells(), service.cells(), Field::name);
+    if (members == null) {
+      members = lost("table", was.tables(), service.tables(), Service.Table::name);
+    }
+    for (int i = 0; members == null && i < was.methods().size(); i++) {
+      members = changed(was.methods().get(i).signature(), service);
+    }
+    return members;
+  }
+
+  private static boolean isKept(Header last, Header next) {
+    return last.parameters().equals(next.parameters())
+        && last.formulas().equals(next.formulas())
+        && last.purses().equals(next.purses())
+        && last.publications().equals(next.publications())
+        && kindsOfImports(last).equals(kindsOfImports(next));
+  }
+
+  private static List<String> kindsOfImports(Header header) {
+    return header.imports().stream().map(it -> it.isSentOn() + it.name()).toList();
+  }
+
+  /** The fuel and the room of {@code on end} are held already. */
+  private static boolean isKept(Service.@Nullable Ending last, Service.@Nullable Ending next) {
+    if (last == null || next == null) {
+      return last == null && next == null;
+    }
+    return last.latestMs().equals(next.latestMs())
+        && last.heir().equals(next.heir())
+        && last.onEnd().cost().equals(next.onEnd().cost());
+  }
+
+  private static <T> @Nullable String lost(
+      String kind, List<T> last, List<T> next, Function<T, String> nameOf) {
+    for (int i = 0; i < last.size(); i++) {
+      if (i == next.size() || !last.get(i).equals(next.get(i))) {
+        return "the %s `%s` must keep its type and its place, and new ones come last"
+            .formatted(kind, nameOf.apply(last.get(i)));
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String changed(Signature last, Service service) {
+    Routine next = service.method(last.name());
+    if (next == null || !next.signature().withCost(last.cost()).equals(last)) {
+      return "the method `" + last.name() + "` must stay, with its parameters and its result";
+    }
+    return last.cost().covers(next.cost())
+        ? null
+        : "the method `" + last.name() + "` costs more than it has published";
+  }
+}

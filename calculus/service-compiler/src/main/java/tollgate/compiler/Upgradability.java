@@ -1,0 +1,107 @@
+package tollgate.compiler;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
+import tollgate.syntax.Position;
+import tollgate.syntax.service.Declaration;
+import tollgate.syntax.service.Node;
+
+/** A service's terms of upgrading, and the costs that it publishes to leave room for that. */
+final class Upgradability {
+  /** A deployment has room for this beside its block and its signatures. */
+  private static final int CODE_BYTES_MAX = 48 * 1024;
+
+  private static final int FACTOR_DEFAULT = 2;
+  private static final int FACTOR_MAX = 16;
+
+  /** For each multiple past the first, so that the smallest method can gain a row or a payment. */
+  private static final Cost SLACK = new Cost(16, 2, 4000);
+
+  private final Globals globals;
+  private final @Nullable Service last;
+  private Position at = Position.START;
+  private int factor = 1;
+
+  /** {@code last} is the code that this one is to replace, if any. */
+  Upgradability(Globals globals, @Nullable Service last) {
+    this.globals = globals;
+    this.last = last;
+  }
+
+  Service.Upgrading terms(Declaration.Upgradable written, Lifecycle lifecycle) {
+    at = written.at();
+    factor = written.factor() == null ? FACTOR_DEFAULT : globals.types.limit(written.factor());
+    if (factor > FACTOR_MAX) {
+      throw Rejected.tooLarge(
+          at, "costs can grow at most " + FACTOR_MAX + " times", "Write a smaller number.");
+    }
+    globals.methods.supply(
+        Service.UPGRADE,
+        List.of(new Field("code", Type.bytes(CODE_BYTES_MAX))),
+        at,
+        new Term.Apply(Terms.at(at), Primitive.UPGRADE, List.of(new Term.Local(0)), null));
+    Variable.Single cell =
+        written.admin() instanceof Node.Name name ? globals.cells.get(name.text()) : null;
+    if (cell != null) {
+      Expressions.requireMatch(cell.type(), SourceType.ADDRESS, written.admin().at());
+    }
+    return new Service.Upgrading(
+        cell != null ? cell.place() : lifecycle.given(written.admin(), SourceType.ADDRESS),
+        lifecycle.given(written.notice(), SourceType.NAT));
+  }
+
+  /** What to publish for a method or {@code on end}, whose signature has the cost that it needs. */
+  Cost stated(Signature least) {
+    Cost need = least.cost();
+    Routine before = before(least.name());
+    if (before != null) {
+      if (!before.cost().covers(need)) {
+        throw outgrown(least, before.cost());
+      }
+      return before.cost();
+    }
+    if (factor == 1 || least.name().equals(Service.UPGRADE)) {
+      return need;
+    }
+    Cost grown = need.times(factor).plus(SLACK.times(factor - 1L));
+    return new Cost(
+        Math.min(grown.steps(), ServiceLimits.COUNT_MAX),
+        least.isView() ? 0 : Math.min(grown.room(), ServiceLimits.COUNT_MAX),
+        // A caller adds work of its own, which must still fit one call.
+        Math.max(need.work(), Math.min(grown.work(), ServiceLimits.WORK_MAX / 2)));
+  }
+
+  private @Nullable Routine before(String name) {
+    if (last == null) {
+      return null;
+    }
+    Service.Ending ending = last.ending();
+    return name.isEmpty() && ending != null ? ending.onEnd() : last.method(name);
+  }
+
+  private Rejected outgrown(Signature least, Cost published) {
+    Declaration.Method method = globals.methods.declared.get(least.name());
+    return Rejected.of(
+        "unfit-upgrade",
+        method == null ? at : method.name().at(),
+        "`%s` needs %s, and has published %s"
+            .formatted(
+                least.name().isEmpty() ? "on end" : least.name(),
+                shown(least.cost()),
+                shown(published)),
+        "Callers' proofs rest on that. Put the dearer work in a new method.");
+  }
+
+  private static String shown(Cost cost) {
+    return "%d steps, room %d and work %d".formatted(cost.steps(), cost.room(), cost.work());
+  }
+}

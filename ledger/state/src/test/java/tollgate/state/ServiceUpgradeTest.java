@@ -1,0 +1,226 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.MONEY;
+
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.TextForm;
+import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.machine.Budget;
+import tollgate.protocol.Effects;
+import tollgate.protocol.Receipt;
+import tollgate.prover.Prover;
+import tollgate.prover.Unproved;
+import tollgate.runtime.Query;
+import tollgate.state.ServiceStory.Published;
+
+class ServiceUpgradeTest {
+  private static final long NOTICE_MS = 100_000;
+  private static final String FIRST =
+      """
+      ends by 5000000 to owner upgradable by admin after 100000 {
+        cell admin: Address = owner
+        cell pot: Stack
+        table notes: Nat -> String<8>
+        private method ring(n: Nat) { emit(("old", n)) }
+        method set(n: Nat, due: Int) { ring(n) at due }
+        method put(pay: Stack) { pot = pay; notes.put(1, "kept") }
+        method handOver(next: Address) { admin = next }
+        view version(): Nat { return 1 }
+      }
+      """;
+
+  /** Its methods come in another order. */
+  private static final String SECOND =
+      FIRST
+          .replace("table notes", "cell fee: Nat = max(count(pot), 5)\n table notes")
+          .replace(
+              "private method ring",
+              "table more: Nat -> ()\n method added(a: Address) { more.put(fee); emit(a) }\n private method ring")
+          .replace("\"old\"", "\"new\"")
+          .replace("return 1", "return 2");
+
+  private final Exchange exchange =
+      new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
+  private final ServiceStory story = new ServiceStory(exchange);
+  private final long keptAtFirst = exchange.ledger.keptBytes();
+  private final Published service = story.deploy("s", FIRST);
+
+  @Test
+  void newCodeTakesOverAfterTheNoticeWithTheRowsTimersAndCallersOfTheOld() {
+    Published caller =
+        story.deploy("caller", "ends never { view ask(): Nat { return s.version() } }", service);
+    story.call(
+        1, "s.put(draw(wallet, 30)); s.set(1, now() + 50000); s.set(2, now() + 150000)", service);
+    VerifiedProgram second = successor(SECOND);
+    Receipt posted = post(0, second.bytes());
+    assertThat(standing().upgradable().orElseThrow().posted().orElseThrow().dueMs())
+        .isEqualTo(posted.timeMs() + NOTICE_MS);
+    assertThat(exchange.ledger.storedProgram(second.hash())).isPresent();
+
+    exchange.nowMs = posted.timeMs() + NOTICE_MS - 1 - Exchange.CUT_MS;
+    exchange.cut();
+    assertThat(story.read(caller, new Query.View("ask", List.of()))).isEqualTo("1");
+    exchange.cut();
+    assertThat(story.read(caller, new Query.View("ask", List.of()))).isEqualTo("2");
+    assertThat(exchange.ledger.published(service.name()).orElseThrow().upgrade())
+        .contains(posted.id());
+    assertThat(story.read(service, new Query.Cell("fee"))).isEqualTo("30");
+    assertThat(story.read(service, new Query.Rows("notes", List.of(), null, 9))).contains("kept");
+
+    story.call(1, "s.set(3, now() + 200000)", service);
+    exchange.runOut();
+    assertThat(events().stream().filter(it -> !it.contains("upgrade")))
+        .containsExactly("(\"old\", 1)", "(\"new\", 2)", "(\"new\", 3)");
+    assertThat(exchange.money(1)).isEqualTo(MONEY);
+    assertThat(exchange.ledger.storedProgram(second.hash())).isEmpty();
+  }
+
+  @Test
+  void onlyThePresentAdminPostsAndMayWithdraw() {
+    byte[] second = successor(SECOND).bytes();
+    assertThat(Exchange.faults(post(1, second))).containsExactly("no-right");
+    post(0, second);
+    story.call(
+        0,
+        "s.handOver(\"%s\".toAddress())"
+            .formatted(TextForm.ADDRESS.format(Exchange.wallet(1).address())),
+        service);
+    assertThat(Exchange.faults(post(0, new byte[0]))).containsExactly("no-right");
+    assertThat(standing().upgradable().orElseThrow().admin())
+        .isEqualTo(Exchange.wallet(1).address());
+    post(1, new byte[0]);
+
+    pass(2 * NOTICE_MS);
+    assertThat(version()).isEqualTo("1");
+  }
+
+  @Test
+  void postingAgainStartsTheNoticeAgainAndEveryDepositComesHome() {
+    post(0, successor(SECOND).bytes());
+    pass(NOTICE_MS / 2);
+    post(0, successor(SECOND.replace("return 2", "return 3")).bytes());
+    pass(NOTICE_MS / 2);
+    assertThat(version()).isEqualTo("1");
+    pass(NOTICE_MS / 2);
+    assertThat(version()).isEqualTo("3");
+    post(0, successor(SECOND).bytes());
+    pass(NOTICE_MS);
+    assertThat(version()).isEqualTo("2");
+
+    exchange.nowMs = 5_000_000 - NOTICE_MS / 2;
+    post(0, successor(SECOND.replace("return 2", "return 4")).bytes());
+    exchange.runOut();
+    assertThat(events()).filteredOn(it -> it.startsWith("(\"upgraded")).hasSize(2);
+    assertThat(exchange.ledger.held(Exchange.main(0).address())).isZero();
+    assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
+  }
+
+  /** The compiler says so, and the machine refuses the same code if it is built another way. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          cell pot: Stack | cell first: Nat; cell pot: Stack | the cell `pot`
+          String<8> | String<9> | the table `notes`
+          view version(): Nat | view version(): Int | the method `version`
+          private method ring | method ring | the method `ring`
+          method handOver | method passOn | the method `handOver`
+          after 100000 | after 1 | terms of ending or upgrading
+          upgradable by admin | upgradable by owner | terms of ending or upgrading
+          by 5000000 | by 6000000 | terms of ending or upgrading
+          admin = next | each n in [1, 2, 3, 4, 5, 6] { notes.put(n, "") } | `handOver`
+          """)
+  void codeThatKeepsTooLittleIsRefusedWithTheDifference(String old, String other, String named) {
+    String changed = FIRST.replace(old, other);
+    assertThat(story.successor(service, changed))
+        .isInstanceOfSatisfying(Unproved.class, it -> assertThat(it.message()).contains(named));
+    Receipt posted =
+        post(0, Prover.prove(story.sourceOf("s", changed)).orThrow().program().bytes());
+    assertThat(posted.effects().faults())
+        .map(Effects.Fault::message)
+        .singleElement()
+        .asString()
+        .contains(named);
+  }
+
+  @Test
+  void whatIsNoServiceIsRefused() {
+    assertThat(Exchange.faults(post(0, new byte[] {3, 1, 2}))).containsExactly("wrong-type");
+    assertThat(Exchange.faults(post(0, Prover.prove("Nil").orThrow().program().bytes())))
+        .containsExactly("wrong-type");
+  }
+
+  @Test
+  void newCodeMayAssumeOnlyWhatItsImportsHave() {
+    String terms = "ends never upgradable by owner after 0 { view ask(): Nat { return %s } }";
+    Published caller = story.deploy("caller", terms.formatted("s.version()"), service);
+    story.draft("s", FIRST.replace("view version", "view other"));
+    byte[] code =
+        story.successor(caller, terms.formatted("s.other()"), service).orThrow().program().bytes();
+    story.draft("s", FIRST);
+
+    Receipt posted = story.call(0, upgrade("caller", code), caller);
+    assertThat(posted.effects().faults().getFirst().message()).contains("what `s` does not have");
+  }
+
+  @Test
+  void anUpgradeThatCollectsLeavesThePublisherNothing() {
+    String terms = "ends never upgradable by owner after 0 { %s }";
+    Published box = story.deploy("box", terms.formatted(""));
+    String collecting = terms.formatted("method sweep() { deposit(collect(), owner) }");
+    story.call(
+        0, upgrade("box", story.successor(box, collecting).orThrow().program().bytes()), box);
+    story.call(1, "deposit(draw(wallet, 9), address(box))", box);
+    story.call(1, "box.payPublisher()", box);
+
+    assertThat(
+            exchange.ledger.balance(
+                exchange
+                    .ledger
+                    .published(box.name())
+                    .orElseThrow()
+                    .service()
+                    .orElseThrow()
+                    .address()))
+        .isEqualTo(9);
+  }
+
+  private VerifiedProgram successor(String rest) {
+    return story.successor(service, rest).orThrow().program();
+  }
+
+  private Receipt post(int user, byte[] code) {
+    return story.call(user, upgrade("s", code), service);
+  }
+
+  private static String upgrade(String label, byte[] code) {
+    return "%s.upgrade(\"%s\".hexToBytes())".formatted(label, HexFormat.of().formatHex(code));
+  }
+
+  private void pass(long ms) {
+    exchange.nowMs += ms;
+    exchange.cut();
+  }
+
+  private String version() {
+    return story.read(service, new Query.View("version", List.of()));
+  }
+
+  private PublishedName.Standing standing() {
+    return exchange.ledger.published(service.name()).orElseThrow().service().orElseThrow();
+  }
+
+  private List<String> events() {
+    return exchange.receipts.stream()
+        .flatMap(it -> it.effects().events().stream())
+        .map(Effects.Event::value)
+        .toList();
+  }
+}
