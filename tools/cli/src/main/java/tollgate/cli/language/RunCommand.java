@@ -271,7 +271,14 @@ final class RunCommand implements Action {
           .distinct()
           .forEach(it -> lines.add(ReceiptText.row("fault is in", it)));
     }
-    sandbox.followUps().forEach(it -> lines.add(fileOf.get(it.id()) + ": " + ReceiptText.of(it)));
+    sandbox
+        .followUps()
+        .forEach(
+            it ->
+                lines.add(
+                    Objects.toString(fileOf.get(it.id()), "a sent message")
+                        + ": "
+                        + ReceiptText.of(it)));
     if (!isFinished) {
       lines.add("stopped with timers left, after " + count(Sandbox.TIMERS_MAX) + " rounds of them");
     }

@@ -56,6 +56,7 @@ public final class Sandbox {
   private final List<Receipt> followUps = new ArrayList<>();
   private final List<Receipt> run = new ArrayList<>();
   private final long cutMs;
+  private Hash deployed = Hash.ZERO;
   private long timeMs;
   private boolean hasCarriedWork;
 
@@ -86,6 +87,7 @@ public final class Sandbox {
     Admitted.check(authorized, program).orThrow();
     programs.add(program);
     run.clear();
+    deployed = intent.id();
     Optional<Receipt> receipt =
         cut(List.of(new CheckedCut.Lane(0, List.of(new CheckedCut.Entry(authorized, program)))));
     while (receipt.isEmpty()) {
@@ -155,17 +157,19 @@ public final class Sandbox {
     return ledger;
   }
 
-  /** Applies a cut, and returns the final receipt in it, if any. */
+  /** Applies a cut, and returns the final receipt of the last deployment, if it has one. */
   private Optional<Receipt> cut(List<CheckedCut.Lane> lanes) {
     long height = ledger.checkpoint().height() + 1;
     CheckedCut cut = new CheckedCut(height, new Encoder().nat(height).digest(), timeMs, lanes);
     timeMs += cutMs;
     Applied applied = ledger.apply(cut);
     hasCarriedWork = applied.hasCarriedWork();
-    List<Receipt> receipts = applied.receipts();
-    receipts.stream().filter(it -> it.status() == Receipt.Status.FOLLOW_UP).forEach(followUps::add);
-    receipts.stream().filter(it -> it.status() != Receipt.Status.FOLLOW_UP).forEach(run::add);
-    return receipts.stream().filter(it -> it.status().isFinal()).findFirst();
+    for (Receipt receipt : applied.receipts()) {
+      boolean isOfRun =
+          receipt.id().equals(deployed) && receipt.status() != Receipt.Status.FOLLOW_UP;
+      (isOfRun ? run : followUps).add(receipt);
+    }
+    return run.stream().filter(it -> it.status().isFinal()).findFirst();
   }
 
   /** Newest first. Those that have been retired stay, so that a late caller gets its refusal. */
@@ -193,6 +197,7 @@ public final class Sandbox {
         .withEveryProgram(List.copyOf(programs));
   }
 
+  /** With the receipts of the messages that services have sent. */
   public List<Receipt> followUps() {
     return followUps;
   }
