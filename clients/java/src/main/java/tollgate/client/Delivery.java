@@ -23,8 +23,9 @@ import tollgate.schema.Problem;
  * Carries one deployment to its fate. It keeps one timer, for the next thing to do if nothing is
  * heard. Attempts that it has moved on from stay open, and may still bring the receipt.
  *
- * <p>An answer that is overdue by what the client has seen gets an <i>early</i> copy, if the budget
- * for copies allows. Otherwise, and with nothing seen, the options' times apply.
+ * <p>A receipt that is merely slow is also awaited by id at the next validator, which costs that
+ * one little. An answer that is overdue by what the client has seen gets an <i>early</i> copy, if
+ * the budget for copies allows. Otherwise, and with nothing seen, the options' times apply.
  */
 final class Delivery implements Dispatch.Job {
   private static final String LATER_RULES = "later-rules";
@@ -66,6 +67,8 @@ final class Delivery implements Dispatch.Job {
   private int attempts;
   private int setbacks;
   private int rebuffs;
+  private int refusalsOfRoom;
+  private boolean isWatched;
   private boolean isLate;
   private boolean hasCopiedEarly;
   private boolean isCheckedLocally;
@@ -85,6 +88,10 @@ final class Delivery implements Dispatch.Job {
     this.startNanos = dispatch.clock().nanos();
     this.deadlineNanos =
         startNanos + TimeUnit.MILLISECONDS.toNanos(dispatch.options().patienceMs());
+  }
+
+  Hash id() {
+    return id;
   }
 
   ReceiptForm form() {
@@ -187,6 +194,7 @@ final class Delivery implements Dispatch.Job {
     if (problem.reason().equals("busy")) {
       dispatch.onBusy();
     }
+    refusalsOfRoom += NO_ROOM.contains(problem.reason()) ? 1 : 0;
     // A window that is open by our clock will soon be so by a ledger's that lags.
     boolean isRebuff =
         REBUFFS.contains(problem.reason())
@@ -381,7 +389,31 @@ final class Delivery implements Dispatch.Job {
         });
   }
 
+  /** Asking for all would double the receipts that are sent, and shorten only short waits. */
   private void awaitReceipt(Attempt attempt) {
+    long slowMs = dispatch.waitsAt(attempt.peer()).receipt().slowMs();
+    long watchMs = slowMs == Long.MAX_VALUE ? hedgeMs / 3 : slowMs;
+    if (isWatched || watchMs >= hedgeMs) {
+      awaitOverdue(attempt);
+    } else {
+      atAge(attempt, watchMs, () -> watchElsewhere(attempt));
+    }
+  }
+
+  private void watchElsewhere(Attempt slow) {
+    isWatched = true;
+    itinerary
+        .peek()
+        .filter(Peer::mayWatch)
+        .ifPresent(
+            peer ->
+                peer.send(
+                    new Attempt(
+                        this, peer, Attempt.Kind.WATCH, Bytes.EMPTY, false, slow.sentNanos())));
+    awaitOverdue(slow);
+  }
+
+  private void awaitOverdue(Attempt attempt) {
     long overdueMs = dispatch.waitsAt(attempt.peer()).receipt().overdueMs();
     if (overdueMs < hedgeMs && !isLate) {
       atAge(
@@ -433,8 +465,11 @@ final class Delivery implements Dispatch.Job {
     current = peer;
     door = attempts++ == 0 ? peer.index() : door;
     Bytes bytes = Bytes.wrap(copy.toBytes());
+    boolean isRetry = refusalsOfRoom >= 2 && NO_ROOM.contains(lastProblem.reason());
+    Attempt.Kind kind = isRetry ? Attempt.Kind.RETRY : Attempt.Kind.SUBMISSION;
     Attempt attempt =
-        new Attempt(this, peer, bytes, copy.programBytes().isPresent(), dispatch.clock().nanos());
+        new Attempt(
+            this, peer, kind, bytes, copy.programBytes().isPresent(), dispatch.clock().nanos());
     newest = attempt;
     awaitAdmission(attempt);
     peer.send(attempt);

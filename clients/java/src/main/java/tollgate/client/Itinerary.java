@@ -29,6 +29,13 @@ final class Itinerary {
 
   /** The best validator that is not in use, which it then is. */
   Optional<Peer> next() {
+    Optional<Peer> best = peek();
+    best.ifPresent(this::use);
+    return best;
+  }
+
+  /** Who would be next. */
+  Optional<Peer> peek() {
     Peer best = null;
     int bestRank = Integer.MAX_VALUE;
     for (int i = 0; i < preference.size() + peers.size() && bestRank > 0; i++) {
@@ -39,9 +46,6 @@ final class Itinerary {
         best = peer;
         bestRank = rank;
       }
-    }
-    if (best != null) {
-      use(best);
     }
     return Optional.ofNullable(best);
   }

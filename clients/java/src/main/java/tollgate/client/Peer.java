@@ -1,14 +1,13 @@
 package tollgate.client;
 
-import io.netty.channel.EventLoop;
-import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import tollgate.client.http.Call;
 import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
-import tollgate.schema.Batch;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
@@ -23,10 +22,6 @@ final class Peer {
     LEFT
   }
 
-  /** Requests to one validator are this far apart, and what comes between shares the next one. */
-  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
-  private static final int BATCH_BYTES_MAX = 128 << 10;
   private static final long PROBE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long PROBE_TIMEOUT_MS = 2_000;
 
@@ -49,10 +44,8 @@ final class Peer {
   private final ValidatorApi api;
   private final Line line;
   private final Threads threads;
-  private List<Attempt> waiting = new ArrayList<>();
-  private int waitingBytes;
-  private boolean isSendScheduled;
-  private long nextSendNanos;
+  private final Map<Attempt.Kind, Outbox> outboxes = new EnumMap<>(Attempt.Kind.class);
+  private long nextWatchNanos;
   private boolean suspected;
   private boolean isArchive;
   private long nextProbeNanos;
@@ -70,10 +63,10 @@ final class Peer {
     this.api = new ValidatorApi(line, threads);
     this.line = line;
     this.threads = threads;
-    this.nextSendNanos = threads.clock().nanos();
-    this.nextProbeNanos = nextSendNanos;
-    this.nextHandoversNanos = nextSendNanos;
-    this.heardNanos = nextSendNanos - TimeUnit.DAYS.toNanos(1);
+    this.nextWatchNanos = threads.clock().nanos();
+    this.nextProbeNanos = nextWatchNanos;
+    this.nextHandoversNanos = nextWatchNanos;
+    this.heardNanos = nextWatchNanos - TimeUnit.DAYS.toNanos(1);
   }
 
   int index() {
@@ -196,41 +189,18 @@ final class Peer {
   }
 
   void send(Attempt attempt) {
-    waiting.add(attempt);
-    waitingBytes += attempt.bytes().array().length;
-    if (waiting.size() == Batch.DEPLOYMENTS_MAX || waitingBytes >= BATCH_BYTES_MAX) {
-      sendWaiting();
-    } else if (!isSendScheduled) {
-      isSendScheduled = true;
-      EventLoop loop = threads.loop();
-      threads
-          .clock()
-          .schedule(
-              loop, this::onSendDue, nextSendNanos - threads.clock().nanos(), TimeUnit.NANOSECONDS);
-    }
+    outboxes
+        .computeIfAbsent(attempt.kind(), _ -> new Outbox(line.submissions(), threads))
+        .add(attempt);
   }
 
-  private void onSendDue() {
-    isSendScheduled = false;
-    if (!waiting.isEmpty()) {
-      sendWaiting();
-    }
+  boolean mayWatch() {
+    return threads.clock().nanos() - nextWatchNanos >= 0;
   }
 
-  private void sendWaiting() {
-    List<Attempt> attempts = waiting;
-    waiting = new ArrayList<>();
-    waitingBytes = 0;
-    nextSendNanos = threads.clock().nanos() + gapNanos(line.submissions().fullness());
-    new Shipment(attempts, threads).sendTo(line.submissions());
-  }
-
-  /**
-   * A request holds its connection until its last receipt, so long waits use them all up. The gap
-   * therefore doubles with each eighth that is in use past the second.
-   */
-  static long gapNanos(double fullness) {
-    return GAP_NANOS << Math.max(0, (int) (8 * fullness) - 2);
+  /** One of release 0.5.0 has no such route. A failed watch says nothing of its door. */
+  void onWatchFailed() {
+    nextWatchNanos = threads.clock().nanos() + IDLER_NANOS;
   }
 
   private void probe() {

@@ -26,6 +26,10 @@ final class Shipment implements Listener {
   private static final long WAIT_MS = 15_000;
   private static final long TIMEOUT_MS = WAIT_MS + 5_000;
   private static final String TARGET = "/v1/batches?waitMs=" + WAIT_MS;
+
+  /** By then a copy has gone out, which waits for itself. */
+  private static final String WATCH_TARGET = "/v1/receipts?waitMs=2000";
+
   private static final Problem FALSE_RECEIPT =
       new Problem(ErrorCode.FALSE_ANSWER, "the validator sent a receipt that does not hold");
 
@@ -50,10 +54,23 @@ final class Shipment implements Listener {
   }
 
   void sendTo(Endpoint endpoint) {
+    Attempt first = attempts.getFirst();
+    String form = first.delivery().form() == ReceiptForm.SHORT ? "&form=short" : "";
+    Call call =
+        switch (first.kind()) {
+          case SUBMISSION -> submission(TARGET + form);
+          case RETRY -> submission(TARGET + form + "&retry=true");
+          case WATCH ->
+              Call.post(
+                  WATCH_TARGET + form,
+                  Batch.encodeIds(attempts.stream().map(each -> each.delivery().id()).toList()));
+        };
+    endpoint.send(call, TIMEOUT_MS, this);
+  }
+
+  private Call submission(String target) {
     List<byte[]> deployments = attempts.stream().map(each -> each.bytes().array()).toList();
-    boolean isShort = attempts.getFirst().delivery().form() == ReceiptForm.SHORT;
-    String target = isShort ? TARGET + "&form=short" : TARGET;
-    endpoint.send(Call.post(target, Batch.encodeRequest(deployments)), TIMEOUT_MS, this);
+    return Call.post(target, Batch.encodeRequest(deployments));
   }
 
   @Override
@@ -148,6 +165,12 @@ final class Shipment implements Listener {
     ended.set(answer.index(), !(answer instanceof Answer.Pending));
     Attempt attempt = attempts.get(answer.index());
     switch (answer) {
+      case Answer.Pending _ when attempt.kind() == Attempt.Kind.WATCH -> {}
+      case Answer.Rejected(_, Problem problem) when attempt.kind() == Attempt.Kind.WATCH -> {
+        if (!problem.equals(Problem.PENDING)) {
+          attempt.peer().onWatchFailed();
+        }
+      }
       case Answer.Pending _ -> attempt.delivery().onAdmitted(attempt);
       case Answer.Rejected(_, Problem problem) -> attempt.delivery().onProblem(attempt, problem);
       case Answer.Certified(_, CertifiedReceipt proof) ->

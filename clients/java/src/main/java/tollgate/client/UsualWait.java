@@ -12,6 +12,7 @@ final class UsualWait {
 
   private final long[] samplesMs = new long[SAMPLES_MAX];
   private long count;
+  private long slowMs = Long.MAX_VALUE;
   private long overdueMs = Long.MAX_VALUE;
 
   void add(long waitMs) {
@@ -19,9 +20,15 @@ final class UsualWait {
     if (count % SAMPLES_MIN == 0) {
       long[] sorted = Arrays.copyOf(samplesMs, (int) Math.min(count, SAMPLES_MAX));
       Arrays.sort(sorted);
+      slowMs = sorted[sorted.length * 4 / 5];
       long highMs = sorted[sorted.length * 19 / 20];
       overdueMs = highMs + highMs / 8 + MARGIN_MS;
     }
+  }
+
+  /** What four in five recent waits did not exceed, once enough are known. */
+  long slowMs() {
+    return slowMs;
   }
 
   /**

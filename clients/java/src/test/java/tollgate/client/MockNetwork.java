@@ -76,6 +76,7 @@ final class MockNetwork implements AutoCloseable {
 
   final class Mock {
     final List<Deployment> received = new CopyOnWriteArrayList<>();
+    final List<String> queries = new CopyOnWriteArrayList<>();
     private final HttpServer server;
     private final Socket portHolder = new Socket();
     volatile Script onSubmit = gives(deployment -> receipt(deployment.id(), quorum()));
@@ -125,6 +126,7 @@ final class MockNetwork implements AutoCloseable {
     }
 
     private void submit(HttpExchange exchange) throws IOException {
+      queries.add(exchange.getRequestURI().getQuery());
       List<Answer> answers = new ArrayList<>();
       for (byte[] bytes : Batch.decodeRequest(exchange.getRequestBody().readAllBytes())) {
         Deployment deployment = Deployment.read(bytes).orThrow();

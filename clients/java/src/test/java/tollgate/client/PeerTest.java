@@ -37,9 +37,15 @@ class PeerTest {
 
   @Test
   void requestsThinOutAsConnectionsRunShortButNeverLookLikeSilence() {
-    assertThat(Peer.gapNanos(0.37)).isEqualTo(Peer.gapNanos(0));
-    assertThat(Peer.gapNanos(0.38)).isEqualTo(2 * Peer.gapNanos(0));
-    assertThat(TimeUnit.NANOSECONDS.toMillis(Peer.gapNanos(1)))
+    assertThat(Outbox.gapNanos(0.37, 1)).isEqualTo(Outbox.gapNanos(0, 1));
+    assertThat(Outbox.gapNanos(0.38, 1)).isEqualTo(2 * Outbox.gapNanos(0, 1));
+    assertThat(TimeUnit.NANOSECONDS.toMillis(Outbox.gapNanos(1, 1)))
         .isLessThan(Options.DEFAULT.silenceMs() / 2);
+  }
+
+  @Test
+  void aBusyValidatorGetsFullerBatches() {
+    assertThat(Outbox.gapNanos(0, 2)).isEqualTo(Outbox.gapNanos(0, 1));
+    assertThat(Outbox.gapNanos(0, 3)).isGreaterThan(2 * Outbox.gapNanos(0, 1));
   }
 }

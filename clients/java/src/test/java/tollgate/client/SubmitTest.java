@@ -30,7 +30,9 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.protocol.Window;
 import tollgate.schema.Answer;
+import tollgate.schema.Batch;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SubmitTest {
@@ -105,6 +107,47 @@ class SubmitTest {
     reopen(PATIENT.withHedgeMs(20));
     network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
     assertThat(submit().validator()).isEqualTo(1);
+  }
+
+  @Test
+  void aSlowReceiptIsFetchedByIdFromTheNextValidatorWithNoCopy() {
+    network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
+    Deployment paid = deployment();
+    answerWatchesAt(1, network.receipt(paid.id(), network.quorum()));
+    reopen(PATIENT.withHedgeMs(30_000));
+    Result result = client.submit(paid, IN_ORDER).join();
+    assertThat(receiptOf(result).receipt().id()).isEqualTo(paid.id());
+    assertThat(result).extracting(Result::validator, Result::attempts).containsExactly(1, 1);
+    assertThat(Batch.decodeIds(network.get(1).lastBody)).containsExactly(paid.id());
+  }
+
+  @Test
+  void aFalseReceiptFromThereIsNotBelieved() {
+    network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
+    Deployment paid = deployment();
+    answerWatchesAt(1, network.receipt(paid.id(), network.quorum() - 1));
+    reopen(PATIENT.withHedgeMs(3_000));
+    Result result = client.submit(paid, IN_ORDER).join();
+    assertThat(receiptOf(result).certified().votes().count()).isEqualTo(network.quorum());
+    assertThat(result.attempts()).isEqualTo(2);
+    assertThat(network.get(1).lastBody).isNotEmpty();
+  }
+
+  private void answerWatchesAt(int validator, CertifiedReceipt proof) {
+    byte[] frame = Batch.encodeFrame(List.of(new Answer.Certified(0, proof)));
+    network.get(validator).routes =
+        uri -> Optional.of(frame).filter(_ -> uri.getPath().equals("/v1/receipts"));
+  }
+
+  @Test
+  void whatWasRefusedRoomTwiceIsMarkedAsARetry() {
+    Problem busy = new Problem(ErrorCode.NOT_ADMITTED, "busy", "no room");
+    for (int validator = 0; validator < 2; validator++) {
+      network.get(validator).onSubmit = _ -> Optional.of(i -> new Answer.Rejected(i, busy));
+    }
+    assertThat(submit().validator()).isEqualTo(2);
+    assertThat(Stream.of(0, 1, 2).map(it -> network.get(it).queries.getFirst().contains("retry")))
+        .containsExactly(false, false, true);
   }
 
   /** The options alone would wait for ever. */
