@@ -11,19 +11,23 @@ import java.util.stream.IntStream;
  */
 final class Aggregators {
   /** With a third of the committee down, all of them are down in one term of 6,500. */
-  private static final int COUNT = 8;
+  static final int COUNT = 8;
 
   private Aggregators() {}
 
   /** Those of the term that holds a view. */
   static int[] of(Terms terms, int committeeSize, long view) {
     long term = terms.termOf(view);
-    int nextLeader = terms.leaderOfTerm(term + 1);
-    IntStream drawn = new SplittableRandom(term).ints(0, committeeSize);
-    return IntStream.concat(IntStream.of(nextLeader), drawn)
+    int nextLeader = terms.scheduledFor(term + 1);
+    return IntStream.concat(IntStream.of(nextLeader), drawn(term, committeeSize))
         .distinct()
         .limit(Math.min(COUNT, committeeSize))
         .toArray();
+  }
+
+  /** Members without end, the same for everyone. */
+  static IntStream drawn(long term, int committeeSize) {
+    return new SplittableRandom(term).ints(0, committeeSize);
   }
 
   static boolean includeUs(Context context, long view) {

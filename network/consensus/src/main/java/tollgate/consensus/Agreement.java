@@ -26,6 +26,7 @@ final class Agreement {
   private final Lanes lanes;
   private final VoteLog voteLog;
   private final Recovery recovery;
+  private final Placement placement;
   private final SafetyWatch safetyWatch;
   private final Consumer<Certificate> onCertified;
   private final Relay relay;
@@ -45,6 +46,7 @@ final class Agreement {
       Lanes lanes,
       VoteLog voteLog,
       Recovery recovery,
+      Placement placement,
       SafetyWatch safetyWatch,
       Consumer<Certificate> onCertified,
       Application application) {
@@ -62,7 +64,8 @@ final class Agreement {
     deferred = new DeferredCheckpoint(context, application::awaitsCheckpoint);
     ownVotes = new OwnVotes(context, certificates, relay, order.clocks());
     voter = new Voter(context, order, voteLog, ownVotes, safetyWatch.record());
-    pacemaker = new Pacemaker(context, order);
+    this.placement = placement;
+    pacemaker = new Pacemaker(context, order, this::isUnwilling);
     attendance = new Attendance(context, certificates);
     proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
     pacemaker.onView(certificates.currentView());
@@ -77,10 +80,6 @@ final class Agreement {
 
   int leader() {
     return context.terms().leaderOf(certificates.currentView());
-  }
-
-  void declineToLead() {
-    pacemaker.giveNotice();
   }
 
   void hurry() {
@@ -103,9 +102,37 @@ final class Agreement {
     attendance.excuse(sender);
   }
 
+  RollCall rollCall() {
+    return pacemaker.rollCall();
+  }
+
+  /** If the next term is ours and we are not fit, its stand-in can be elected beside the skip. */
+  void onCalled(int sender) {
+    rollCall().onCalled(sender);
+    if (wantsExcusing() && context.peers().canAllFollowStandIns()) {
+      pacemaker.declineNext();
+    }
+  }
+
+  void onNomination(int sender, Message.Nomination nomination) {
+    int leader = leader();
+    pacemaker.election().onNomination(sender, nomination);
+    if (leader() != leader) {
+      act();
+    }
+  }
+
   void onProposal(int sender, Proposal proposal) {
     Cut cut = proposal.cut();
-    if (!takeCertificates(sender, proposal.certificates()) || !isWorthHolding(cut)) {
+    int signer = context.terms().scheduledFor(context.terms().termOf(cut.view()));
+    if (proposal.mandate() != null) {
+      pacemaker.election().onNomination(sender, proposal.mandate());
+      signer = proposal.mandate().member();
+    }
+    // An honest sender may not know yet that the signer has been replaced.
+    if (!takeCertificates(sender, proposal.certificates())
+        || signer != context.terms().leaderOf(cut.view())
+        || !isWorthHolding(cut)) {
       return;
     }
     Cut known = order.chain().proposal(cut.view());
@@ -118,7 +145,7 @@ final class Agreement {
       }
       return;
     }
-    if (!isSignedBy(context.terms().leaderOf(cut.view()), proposal)) {
+    if (!isSignedBy(signer, proposal)) {
       context.peers().blame(sender, "a forged proposal");
       return;
     }
@@ -201,10 +228,14 @@ final class Agreement {
   }
 
   void onTick() {
+    if (context.terms().leadsSoon(context.self(), certificates.currentView())
+        && placement.shouldOthersLead()) {
+      pacemaker.giveNotice(placement::isWellPlaced);
+    }
     deferred.takeIfDue().ifPresent(due -> takeCertificates(due.sender(), List.of(due.votes())));
     ownVotes.onTick();
     proposer.onTick();
-    if (lanes.fitness().isInTouch() && !(recovery.mayVote() && lanes.fitness().isFit())) {
+    if (wantsExcusing()) {
       attendance.askToBeExcused();
     }
     if (context.microsSince(newsMicros) > REMIND_MICROS) {
@@ -228,6 +259,17 @@ final class Agreement {
     act();
   }
 
+  /** It must change seldom, or voters who ask at different moments nominate different members. */
+  private boolean isUnwilling() {
+    Fitness fitness = lanes.fitness();
+    return fitness.isInTouch()
+        && (!recovery.mayVote() || fitness.wasBehindLately() || placement.seemsFar());
+  }
+
+  private boolean wantsExcusing() {
+    return lanes.fitness().isInTouch() && !(recovery.mayVote() && lanes.fitness().isFit());
+  }
+
   /** Does whatever the rules now allow. */
   void act() {
     if (!wasVoting || !recovery.mayVote()) {
@@ -247,7 +289,9 @@ final class Agreement {
       voter.voteToSkip();
     }
     lanes.onLeaders(trustedLeaders());
-    proposer.next().ifPresent(this::lead);
+    if (!pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))) {
+      proposer.next().ifPresent(this::lead);
+    }
     if (!isNeglected) {
       voter.voteOnProposals();
     }

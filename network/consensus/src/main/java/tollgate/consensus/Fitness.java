@@ -36,7 +36,11 @@ final class Fitness {
       behindMicros = context.nowMicros();
       return false;
     }
-    return context.microsSince(behindMicros) > RELINK_MICROS || isLinkedToAllPresent();
+    return !wasBehindLately() || isLinkedToAllPresent();
+  }
+
+  boolean wasBehindLately() {
+    return context.microsSince(behindMicros) <= RELINK_MICROS;
   }
 
   /** Whether we have followed the network for a while, if only a few seconds behind it. */

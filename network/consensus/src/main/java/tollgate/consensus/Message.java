@@ -2,11 +2,13 @@ package tollgate.consensus;
 
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
 import tollgate.crypto.PublicKey;
@@ -20,7 +22,7 @@ public sealed interface Message {
   int TAG_END = 0x40;
 
   /** The last tag that this release reads. Frames with later ones are passed over. */
-  int LAST_TAG = 16;
+  int LAST_TAG = 19;
 
   int ITEMS_MAX = 8192;
 
@@ -43,16 +45,55 @@ public sealed interface Message {
    *
    * @param certificates what justifies its parent, at the start of a term
    * @param blocks those of its blocks that voters would otherwise have to fetch
+   * @param mandate of a leader that stands in, so that whoever comes late can tell who leads
    */
   record Proposal(
-      Cut cut, Bytes signature, List<Votes> certificates, List<Block> blocks, boolean shouldForward)
+      Cut cut,
+      Bytes signature,
+      List<Votes> certificates,
+      List<Block> blocks,
+      boolean shouldForward,
+      @Nullable Nomination mandate)
       implements Message {
+    /** Of the leader whose turn it is. */
+    public Proposal(
+        Cut cut,
+        Bytes signature,
+        List<Votes> certificates,
+        List<Block> blocks,
+        boolean shouldForward) {
+      this(cut, signature, certificates, blocks, shouldForward, null);
+    }
+
     public static Hash statement(Cut cut, Domain domain) {
       return domain.statement("cut", cut.hash());
     }
 
     Proposal toForward() {
-      return new Proposal(cut, signature, certificates, blocks, true);
+      return carrying(certificates, blocks, true);
+    }
+
+    /** The same signed cut. */
+    public Proposal carrying(List<Votes> others, List<Block> attached, boolean isToForward) {
+      return new Proposal(cut, signature, others, attached, isToForward, mandate);
+    }
+
+    private Encoder encode(Encoder out) {
+      return cut.encode(mandate == null ? out.u8(2) : mandate.encode(out).bool(true))
+          .bytes(signature.array())
+          .list(certificates, Votes::encode)
+          .list(blocks, Block::encode)
+          .bool(shouldForward);
+    }
+
+    private static Proposal decode(Decoder in, @Nullable Nomination mandate) {
+      return new Proposal(
+          Cut.decode(in),
+          Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES)),
+          in.list(ITEMS_MAX, Votes::decode),
+          in.list(Cut.BLOCKS_MAX, Block::decode),
+          in.bool(),
+          mandate);
     }
   }
 
@@ -118,6 +159,46 @@ public sealed interface Message {
     }
   }
 
+  /** Asks that a member lead from a view to the end of its term. See {@link Election}. */
+  record Nomination(long view, int member, BitSet voters, Bytes signature) implements Message {
+    /** A stand-in's proposal has it too, and so goes to no peer that would call it forged. */
+    static final int TAG = 17;
+
+    public static Nomination of(long view, int member, Votes votes) {
+      return new Nomination(view, member, votes.voters(), votes.signature());
+    }
+
+    /**
+     * Nominations add up as votes do. As a vote this says nothing, since view 0 is final from the
+     * start.
+     */
+    public static Ballot ballot(long view, int member) {
+      return new Ballot(Ballot.Kind.SKIP, 0, new Encoder().nat(view).nat(member).digest());
+    }
+
+    public Votes votes() {
+      return new Votes(ballot(view, member), voters, signature);
+    }
+
+    private Encoder encode(Encoder out) {
+      return out.u8(TAG).nat(view).nat(member).bytes(voters.toByteArray()).bytes(signature.array());
+    }
+
+    private static Nomination decode(Decoder in) {
+      return new Nomination(
+          in.nat(),
+          in.natUpTo(Committee.SIZE_MAX - 1),
+          BitSet.valueOf(in.bytes(Committee.SIZE_MAX / Byte.SIZE)),
+          Bytes.wrap(in.bytes(Votes.SIGNATURE_BYTES_MAX)));
+    }
+  }
+
+  /** Goes with the answer to a poll: what the sender's slowness would add to waits if it led. */
+  record Lag(long micros) implements Message {}
+
+  /** Goes ahead of the answer to a roll call: the sender would make a poor stand-in. */
+  record Unwilling() implements Message {}
+
   default byte[] toFrame() {
     return Encoder.bytesOf(this::encode);
   }
@@ -125,13 +206,7 @@ public sealed interface Message {
   private Encoder encode(Encoder out) {
     return switch (this) {
       case Blocks m -> out.u8(1).tag(m.hop).list(m.blocks, Block::encode);
-      case Proposal m ->
-          m.cut
-              .encode(out.u8(2))
-              .bytes(m.signature.array())
-              .list(m.certificates, Votes::encode)
-              .list(m.blocks, Block::encode)
-              .bool(m.shouldForward);
+      case Proposal m -> m.encode(out);
       case Vote m -> m.votes.encode(out.u8(3));
       case Appeal m ->
           out.u8(4).list(m.certificates, Votes::encode).list(m.votes, Votes::encode).nat(m.clockMs);
@@ -153,6 +228,9 @@ public sealed interface Message {
       case Reach m -> out.u8(14).nat(m.micros);
       case Excuse _ -> out.u8(15);
       case Objection m -> out.u8(16).nat(m.member).nat(m.term).bytes(m.signature.array());
+      case Nomination m -> m.encode(out).bool(false);
+      case Unwilling _ -> out.u8(19);
+      case Lag m -> out.u8(18).nat(m.micros);
     };
   }
 
@@ -164,13 +242,7 @@ public sealed interface Message {
     int tag = in.u8();
     return switch (tag) {
       case 1 -> new Blocks(in.tag(Hop.values()), in.list(ITEMS_MAX, Block::decode));
-      case 2 ->
-          new Proposal(
-              Cut.decode(in),
-              Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES)),
-              in.list(ITEMS_MAX, Votes::decode),
-              in.list(Cut.BLOCKS_MAX, Block::decode),
-              in.bool());
+      case 2 -> Proposal.decode(in, null);
       case 3 -> new Vote(Votes.decode(in));
       case 4 ->
           new Appeal(
@@ -197,6 +269,12 @@ public sealed interface Message {
               in.natUpTo(Committee.SIZE_MAX - 1),
               in.nat(),
               Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES)));
+      case Nomination.TAG -> {
+        Nomination nomination = Nomination.decode(in);
+        yield in.bool() ? Proposal.decode(in, nomination) : nomination;
+      }
+      case 18 -> new Lag(in.nat());
+      case 19 -> new Unwilling();
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

@@ -5,13 +5,14 @@ package tollgate.consensus;
  * being finalized counts against it.
  */
 final class Neglect {
-  private static final long NEGLECT_MICROS = 1_500_000;
+  /** In {@link Patience delays}, as are the next two. */
+  private static final double NEGLECT = 5;
 
   /** For blocks that an earlier leader has left out. Its successor has long had them. */
-  private static final long AGAIN_MICROS = 300_000;
+  private static final double AGAIN = 1;
 
   /** Longer, so that no objection is spent on a leader who neglects many. */
-  private static final long OBJECTION_MICROS = 2_000_000;
+  private static final double OBJECTION = 6.5;
 
   /** A longer gap between finalizations is a stall, in which blocks wait by no one's choice. */
   private static final long STEADY_MICROS = 700_000;
@@ -22,10 +23,7 @@ final class Neglect {
   private static final long NOT_YET = Long.MAX_VALUE / 2;
 
   private final Context context;
-
-  /** A term that ends for neglect casts doubt on this timeout alone. */
-  private final Backoff backoff;
-
+  private final Patience patience;
   private long termStartMicros;
   private long firstFinalMicros = NOT_YET;
   private long finalizedMicros;
@@ -33,13 +31,9 @@ final class Neglect {
   private long unbrokenMicros;
   private boolean wasNeglected;
 
-  Neglect(Context context) {
+  Neglect(Context context, Patience patience) {
     this.context = context;
-    backoff = new Backoff(context);
-  }
-
-  Backoff backoff() {
-    return backoff;
+    this.patience = patience;
   }
 
   void restart() {
@@ -58,19 +52,18 @@ final class Neglect {
     }
     finalizedMicros = context.nowMicros();
     firstFinalMicros = Math.min(firstFinalMicros, isOfThisTerm ? finalizedMicros : NOT_YET);
-    backoff.shrink(finalizedMicros - steadyMicros);
     return finalizedMicros - steadyMicros;
   }
 
   /** Takes how long our oldest block has waited. */
   boolean leavesOut(long waitedMicros) {
     long heldMicros = untilLastFinalization(waitedMicros);
-    wasNeglected &= heldMicros > NEGLECT_MICROS;
+    wasNeglected &= heldMicros > Patience.usualMicros(NEGLECT);
     boolean isNeglected =
-        Math.min(heldMicros, steadySince(termStartMicros)) > backoff.stretch(NEGLECT_MICROS)
+        Math.min(heldMicros, steadySince(termStartMicros)) > patience.micros(NEGLECT)
             || (wasNeglected
                 && context.pace().isLight()
-                && steadySince(firstFinalMicros) > backoff.stretchForLinks(AGAIN_MICROS));
+                && steadySince(firstFinalMicros) > patience.micros(AGAIN));
     wasNeglected |= isNeglected;
     return isNeglected;
   }
@@ -79,7 +72,7 @@ final class Neglect {
   boolean deservesObjection(long waitedMicros) {
     long unbrokenForMicros = finalizedMicros - Math.max(unbrokenMicros, termStartMicros);
     return Math.min(untilLastFinalization(waitedMicros), unbrokenForMicros)
-        > backoff.stretch(OBJECTION_MICROS);
+        > patience.micros(OBJECTION);
   }
 
   /** What has been waited since may be a stall's doing, or that of our own links. */

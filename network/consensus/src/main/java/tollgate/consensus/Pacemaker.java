@@ -5,55 +5,51 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Decline;
 
 /**
- * Says when to give up on the leader. A leader owes cuts at a pace, and finalizations. It runs up a
- * debt while its next cut is overdue, and works it off slowly, so one that stutters goes like one
- * that stops. It runs up another while its cuts are of no use to us. The verdicts cost or save
- * time, and never bear on safety.
+ * Says when to give up on the leader. A leader owes cuts that we can vote for, and finalizations.
+ * It runs up a debt while its next such cut is overdue, and works it off slowly, so one that
+ * stutters goes like one that stops. Every deadline is a number of {@link Patience delays}. The
+ * verdicts cost or save time, and never bear on safety.
  */
 final class Pacemaker {
   private static final System.Logger LOG = System.getLogger(Pacemaker.class.getName());
 
-  /** When the next cut is overdue, after one that held blocks: the slowest pace. */
-  private static final long BUSY_GAP_MICROS = 200_000;
+  /** Until a term's first cut is overdue. With the debt, it is the widest round trip and some. */
+  private static final double FIRST_CUT = 1;
 
-  /** After an empty cut: the idle pace, and some. */
-  private static final long IDLE_GAP_MICROS = 450_000;
+  /** After an empty cut: the idle pace, and some. After any other it is the slowest pace. */
+  private static final double IDLE_CUT = 1.5;
 
-  /** From the start of a term. With the debt, it is the widest round trip and some. */
-  private static final long FIRST_GAP_MICROS = 300_000;
+  /** The most that a leader may owe, and how long a cut's blocks may follow it. */
+  private static final double DEBT = 0.5;
 
-  private static final long DEBT_MICROS_MAX = 150_000;
+  /** How long a term may go without a finalization. Twice that, once it has a notarized cut. */
+  private static final double STALL = 10 / 3.0;
 
-  /** A cut may come this long before we can vote for it, as its blocks follow or are fetched. */
-  private static final long USELESS_GRACE_MICROS = 150_000;
+  /** Until a new leader has had its chance. */
+  private static final double SETTLED = 10;
 
-  /** With the grace, it outlasts an honest leader's going round silent relays. */
-  private static final long USELESS_DEBT_MICROS_MAX = 500_000;
+  /** The most that it may owe for useless cuts. It outlasts going round silent relays. */
+  private static final double USELESS_DEBT = STALL / 2;
 
   /** A longer time between two looks is our own stall, and no fault of the leader's. */
   private static final long STEP_MICROS_MAX = 50_000;
 
-  /** How long a term may go without a finalization. Twice that, once it has a notarized cut. */
-  private static final long STALL_MICROS = 1_000_000;
-
-  private static final long SETTLE_MICROS = 3_000_000;
-
-  /** A skip takes less, over the widest distances and with every vote needed. */
-  private static final long QUICK_SKIP_MICROS = 500_000;
-
-  private static final long LATE_TIME_MICROS = 5_000_000;
-  private static final long REPEAT_MICROS = 250_000;
   private static final int NOTICE_VIEWS = 16;
 
   private final Context context;
   private final Order order;
+  private final Patience patience;
   private final RollCall rollCall;
-  private final Backoff backoff;
+  private final Election election;
   private final Neglect neglect;
   private final Objections objections;
+  private final double busyCut;
 
   /** For cuts that were overdue, and for cuts that came but could not be voted for. */
   private final Debt lateness = new Debt();
@@ -82,17 +78,27 @@ final class Pacemaker {
   private long firstSkippedMicros;
   private long resignedMicros = Peers.LONG_AGO;
 
-  Pacemaker(Context context, Order order) {
+  Pacemaker(Context context, Order order, BooleanSupplier isUnwilling) {
     this.context = context;
     this.order = order;
-    rollCall = new RollCall(context);
-    backoff = new Backoff(context);
-    neglect = new Neglect(context);
+    patience = new Patience(context);
+    rollCall = new RollCall(context, patience, isUnwilling);
+    election = new Election(context, patience, rollCall, this::onAppointed);
+    neglect = new Neglect(context, patience);
     objections = new Objections(context);
+    busyCut = context.tuning().cutMicros() * Pace.SLOWDOWN_MAX / RoundTrips.USUAL_MICROS;
   }
 
   Objections objections() {
     return objections;
+  }
+
+  RollCall rollCall() {
+    return rollCall;
+  }
+
+  Election election() {
+    return election;
   }
 
   /** Starts the clocks again, as when we begin to vote. */
@@ -101,7 +107,11 @@ final class Pacemaker {
     finalizedMicros = termStartMicros;
     lookedMicros = termStartMicros;
     neglect.restart();
-    untilDueMicros = backoff.stretchForCuts(FIRST_GAP_MICROS);
+    untilDueMicros = patience.micros(FIRST_CUT);
+    forgive();
+  }
+
+  private void forgive() {
     lateness.forgiveDownTo(0);
     uselessness.forgiveDownTo(0);
   }
@@ -110,17 +120,19 @@ final class Pacemaker {
     if (context.terms().termOf(view) == term) {
       return;
     }
-    boolean wasGivenUp = abandonedTerms.containsKey(term) && !isStalled(STALL_MICROS / 2);
+    boolean wasGivenUp = isGivenUp(term) && !isStalled(STALL / 2);
     boolean areVotesQuick =
-        skippedMicros == Peers.LONG_AGO
-            || context.microsSince(firstSkippedMicros) < context.forCommittee(QUICK_SKIP_MICROS);
+        !hasSkipped()
+            || context.microsSince(firstSkippedMicros)
+                < context.forCommittee(Patience.usualMicros(STALL / 2));
     if (term >= 0 && !wasGivenUp && (isWithholding || mayHaveBeenHasty())) {
-      (isWithholding ? neglect.backoff() : backoff).grow(hasCut() ? 2 : 1, areVotesQuick);
+      patience.grow(hasCut() && !isWithholding ? 2 : 1, areVotesQuick);
     }
     isLeftOut = false;
     isWithholding = false;
     term = context.terms().termOf(view);
     objections.onTerm(term);
+    election.onTerm(term, hasFailedSinceFinal());
     skippedMicros = Peers.LONG_AGO;
     skippedViews.clear();
     abandonedTerms.headMap(term).clear();
@@ -129,7 +141,7 @@ final class Pacemaker {
 
   void onProposal(Cut cut) {
     if (context.terms().termOf(cut.view()) <= term + 1) {
-      onCut(cut.view(), cut.blocks().isEmpty() ? IDLE_GAP_MICROS : BUSY_GAP_MICROS);
+      onCut(cut.view(), cut.blocks().isEmpty() ? IDLE_CUT : busyCut);
     }
   }
 
@@ -138,16 +150,17 @@ final class Pacemaker {
     notarizedTerm = Math.max(notarizedTerm, context.terms().termOf(view));
     if (view - newestCutView > Terms.NEAR_VIEWS) {
       // The network went on without us, so the stall was our own.
-      finalizedMicros = Math.max(finalizedMicros, context.nowMicros() - BUSY_GAP_MICROS / 2);
+      finalizedMicros =
+          Math.max(finalizedMicros, context.nowMicros() - Patience.usualMicros(busyCut / 2));
     }
-    onCut(view, IDLE_GAP_MICROS);
+    onCut(view, IDLE_CUT);
   }
 
   void onFinalization(long view) {
     onNotarization(view);
     finalizedMicros = context.nowMicros();
     skippedViews.values().removeIf(skipped -> skipped <= view);
-    backoff.shrink(neglect.onFinalization(context.terms().termOf(view) == term));
+    patience.shrink(neglect.onFinalization(context.terms().termOf(view) == term));
     // The others have gone on with it, so we were told wrong, or too late.
     abandonedTerms.values().removeIf(since -> view > since + NOTICE_VIEWS);
   }
@@ -160,15 +173,15 @@ final class Pacemaker {
     }
   }
 
+  void declineNext() {
+    declineIfOurs(term + 1);
+  }
+
   /** The leader has signed two cuts for a view, which may leave neither with a quorum. */
   void onRivalCuts(long view) {
     if (context.terms().termOf(view) == term) {
       abandon(term);
     }
-  }
-
-  private void abandonTerm() {
-    abandon(term);
   }
 
   /** Says in which view we would vote now if we had a cut that we could, or 0 for none. */
@@ -188,6 +201,10 @@ final class Pacemaker {
     }
   }
 
+  boolean isGivenUp(long any) {
+    return abandonedTerms.containsKey(any);
+  }
+
   /**
    * Whether to vote to skip now. A validator that is alone in this repeats it only so often. One
    * that is not {@link Fitness fit} begins no term, and blames no leader for cuts that it misses,
@@ -198,69 +215,56 @@ final class Pacemaker {
       resign();
     }
     if (objections.uphold()) {
-      abandonTerm();
+      abandon(term);
     }
+    boolean awaitsStandIn = !hasCut() && seeToLeader(term, !hasFailedSinceFinal());
     settleDebt();
-    if (!isFit && !(isLeaderAway() && isStalled(STALL_MICROS / 2))) {
-      lateness.forgiveDownTo(0);
-      uselessness.forgiveDownTo(0);
+    if (awaitsStandIn || (!isFit && !(isLeaderAway() && isStalled(STALL / 2)))) {
+      forgive();
     }
-    boolean isInDebt = lateness.micros() > backoff.stretchForCuts(DEBT_MICROS_MAX);
-    boolean isUseless = uselessness.micros() > backoff.stretch(USELESS_DEBT_MICROS_MAX);
-    if (isInDebt
-        || context.microsSince(cutMicros) > backoff.stretch(IDLE_GAP_MICROS + DEBT_MICROS_MAX)) {
-      rollCall.callFrom(term);
-    }
-    boolean hasRunOut =
-        abandonedTerms.containsKey(term)
-            || isInDebt
-            || isUseless
-            || (isLeftOut && isFit)
-            || (!hasCut() && isLeaderAway())
-            || isStalled(notarizedTerm < term ? STALL_MICROS : 2 * STALL_MICROS);
+    String fault = fault(isFit, awaitsStandIn);
+    lookAhead(fault != null);
     // Cuts that were under way may still be notarized, and a skip must follow each at once.
     boolean mayBeAlone = cutMicros > skippedMicros;
-    if (!hasRunOut || (mayBeAlone && context.microsSince(skippedMicros) < REPEAT_MICROS)) {
+    if (fault == null || (mayBeAlone && !isTimeToRepeat(skippedMicros))) {
       return false;
     }
-    if (skippedMicros == Peers.LONG_AGO && !abandonedTerms.containsKey(term)) {
-      String fault = isUseless ? "sends cuts that we cannot vote for" : "finalizes nothing";
-      fault = isLeftOut ? "leaves our blocks out" : fault;
-      String why = isLeaderAway() ? "is away" : isInDebt ? "is late with cuts" : fault;
-      LOG.log(Level.INFO, "voting to skip term " + term + ": validator " + leader() + " " + why);
+    if (!hasSkipped()) {
+      firstSkippedMicros = context.nowMicros();
+      LOG.log(
+          isGivenUp(term) ? Level.DEBUG : Level.INFO,
+          "voting to skip term " + term + ": validator " + leader() + " " + fault);
     }
-    firstSkippedMicros = skippedMicros == Peers.LONG_AGO ? context.nowMicros() : firstSkippedMicros;
     skippedMicros = context.nowMicros();
     return true;
   }
 
   /** Whether finalizations have paused, so that any vote may be the one that they lack. */
   boolean isWaitingForVotes() {
-    return context.microsSince(finalizedMicros) > BUSY_GAP_MICROS;
+    return context.microsSince(finalizedMicros) > Patience.usualMicros(busyCut);
   }
 
   /** Tells everyone to skip the term, if it is ours. They would only learn it by their timeouts. */
   void resign() {
-    if (leader() == context.self()
-        && context.microsSince(resignedMicros) > context.forCommittee(REPEAT_MICROS)) {
+    if (leader() == context.self() && isTimeToRepeat(resignedMicros)) {
       resignedMicros = context.nowMicros();
       context.peers().sendToAll(new Decline(term));
-      abandonTerm();
+      abandon(term);
     }
   }
 
   /**
-   * Gives up our coming terms in the last views before them, so that they cost only the skip. One
-   * that a fault brings on early is served until the network has settled.
+   * Gives up our coming terms in the last views before them, so that the leader before can stand
+   * in. One that is under way is served until the network has settled, and then handed over.
    */
-  void giveNotice() {
-    long soon = context.terms().termOf(order.certificates().currentView() + NOTICE_VIEWS);
-    for (long coming = term + 1; soon > term && coming <= term + Terms.NOTICE_TERMS; coming++) {
-      if (context.terms().leaderOfTerm(coming) == context.self() && abandon(coming)) {
-        context.peers().sendToAll(new Decline(coming));
-      }
+  void giveNotice(IntPredicate isWellPlaced) {
+    for (long coming = term + 1; isTermEnding() && coming <= term + Terms.NOTICE_TERMS; coming++) {
+      declineIfOurs(coming);
     }
-    if (context.microsSince(termStartMicros) > SETTLE_MICROS) {
+    if (hasSettled()
+        && leader() == context.self()
+        && !isTermEnding()
+        && !election.handOver(order.certificates().currentView() + NOTICE_VIEWS, isWellPlaced)) {
       resign();
     }
   }
@@ -277,13 +281,68 @@ final class Pacemaker {
       objections.raise();
     }
     // On slow links the time of a cut is old before it is final.
-    long lateMs = backoff.stretchForLinks(LATE_TIME_MICROS) / 1000;
+    long lateMs = patience.micros(5 * STALL) / 1000;
     isWithholding =
         isLeftOut
             || (finalizedMicros > termStartMicros
-                && context.microsSince(termStartMicros) > SETTLE_MICROS
+                && hasSettled()
                 && order.clocks().havePassed(order.chain().tip().cut().timeMs() + lateMs));
     return isWithholding;
+  }
+
+  /** Why the term should end, if it should. */
+  private @Nullable String fault(boolean isFit, boolean awaitsStandIn) {
+    boolean isUseless = uselessness.micros() > patience.micros(USELESS_DEBT);
+    if (!awaitsStandIn && (isGivenUp(term) || (!hasCut() && isLeaderAway()))) {
+      return "is away";
+    } else if (lateness.micros() > patience.micros(DEBT) || isUseless) {
+      return isLeaderAway() ? "is away" : "is late with cuts that we can vote for";
+    } else if (isLeftOut && isFit) {
+      return "leaves our blocks out";
+    }
+    return isStalled(notarizedTerm < term ? STALL : 2 * STALL) ? "finalizes nothing" : null;
+  }
+
+  /** As a term ends or seems to fail, finds out who can lead the next. */
+  private void lookAhead(boolean hasFailed) {
+    boolean isInDoubt =
+        hasFailed || untilDueMicros < 0 || patience.hasPassed(IDLE_CUT + DEBT, cutMicros);
+    if (isInDoubt || (lateness.micros() > 0 && isLeaderAway())) {
+      rollCall.call(leader());
+      int next = context.terms().leaderOfTerm(term + 1);
+      rollCall.call(next);
+      // If links show the leader's end and not the next one's, that is likely to be up.
+      boolean seemsUp = context.peers().isLinked(next) && !context.peers().isLinked(leader());
+      if (isGivenUp(term + 1) || (!seemsUp && !rollCall.hasAnswered(next))) {
+        election.callCandidates(term + 1);
+      }
+    }
+    if (hasFailed || isTermEnding()) {
+      seeToLeader(term + 1, !hasFailed);
+    }
+  }
+
+  /** Has a stand-in elected if a term needs one, and says whether one may yet come. */
+  private boolean seeToLeader(long coming, boolean isPlanned) {
+    int leader = context.terms().leaderOfTerm(coming);
+    if (coming > term) {
+      rollCall.call(leader);
+    }
+    return (isGivenUp(coming) || rollCall.isAway(leader, 1))
+        && election.fill(coming, isPlanned, this::isGivenUp);
+  }
+
+  private void declineIfOurs(long coming) {
+    if (context.terms().leaderOfTerm(coming) == context.self() && abandon(coming)) {
+      context.peers().sendToAll(new Decline(coming));
+    }
+  }
+
+  private void onAppointed(long filled) {
+    abandonedTerms.remove(filled);
+    if (filled == term && !hasCut()) {
+      restart();
+    }
   }
 
   /** Returns whether that is news. */
@@ -292,15 +351,14 @@ final class Pacemaker {
     return abandonedTerms.putIfAbsent(given, since) == null;
   }
 
-  private void onCut(long view, long gapMicros) {
+  private void onCut(long view, double delaysToNext) {
     if (view > newestCutView) {
       settleDebt();
       newestCutView = view;
       cutMicros = context.nowMicros();
-      untilDueMicros = backoff.stretchForCuts(gapMicros);
+      untilDueMicros = patience.micros(delaysToNext);
       // Its cuts can come through relays while our own link to it is down.
-      lateness.forgiveDownTo(isLeaderAway() ? 0 : backoff.stretchForCuts(DEBT_MICROS_MAX));
-      rollCall.end();
+      lateness.forgiveDownTo(isLeaderAway() ? 0 : patience.micros(DEBT));
     }
   }
 
@@ -310,28 +368,30 @@ final class Pacemaker {
     lookedMicros = context.nowMicros();
     boolean mayCut = newestCutView < context.terms().reachOf(order.certificates().currentView());
     untilDueMicros -= mayCut ? stepMicros : 0;
-    boolean isOverdue = (mayCut && untilDueMicros < 0) || isLeaderAway();
-    lateness.pass(stepMicros, isOverdue);
     boolean isHeldUp = awaitedView > 0 && newestCutView >= awaitedView;
+    // Relays that have lost one cut of a leader that is up may have lost its newest too.
+    boolean mayBeLost =
+        isHeldUp && order.chain().proposal(awaitedView) == null && rollCall.hasAnswered(leader());
+    boolean isOverdue = (mayCut && untilDueMicros < 0 && !mayBeLost) || isLeaderAway();
     usefulMicros = isHeldUp ? usefulMicros : context.nowMicros();
-    uselessness.pass(
-        stepMicros, context.microsSince(usefulMicros) > backoff.stretch(USELESS_GRACE_MICROS));
+    lateness.pass(stepMicros, isOverdue);
+    uselessness.pass(stepMicros, patience.hasPassed(DEBT, usefulMicros));
   }
 
   /** Those who vote to skip cast no other vote. Too few are left: for certain, or it seems so. */
   private boolean isOwnTermLost() {
     return skippedViews.size() > context.committee().faultsMax()
-        || (!skippedViews.isEmpty() && isStalled(STALL_MICROS * 3 / 4));
+        || (!skippedViews.isEmpty() && isStalled(STALL * 3 / 4));
   }
 
   /** Whether the term that is ending failed early, under a leader who may be up. */
   private boolean mayHaveBeenHasty() {
     boolean hasFailed =
         finalizedMicros == termStartMicros
-            || context.microsSince(finalizedMicros) > STALL_MICROS
-            || ((lateness.micros() > DEBT_MICROS_MAX
-                    || uselessness.micros() > USELESS_DEBT_MICROS_MAX)
-                && context.microsSince(termStartMicros) < SETTLE_MICROS);
+            || context.microsSince(finalizedMicros) > Patience.usualMicros(STALL)
+            || ((lateness.micros() > Patience.usualMicros(DEBT)
+                    || uselessness.micros() > Patience.usualMicros(USELESS_DEBT))
+                && !hasSettled());
     return hasFailed && (hasCut() ? context.peers().isLinked(leader()) : !isLeaderAway());
   }
 
@@ -341,17 +401,36 @@ final class Pacemaker {
         > context.terms().reachOf(order.chain().tip().cut().view());
   }
 
+  private boolean hasFailedSinceFinal() {
+    return order.certificates().hasFailedSinceFinal();
+  }
+
+  private boolean isTermEnding() {
+    return context.terms().termOf(order.certificates().currentView() + NOTICE_VIEWS) > term;
+  }
+
+  private boolean hasSettled() {
+    return context.microsSince(termStartMicros) > Patience.usualMicros(SETTLED);
+  }
+
+  private boolean isTimeToRepeat(long lastMicros) {
+    return context.microsSince(lastMicros) > context.forCommittee(Patience.usualMicros(STALL / 4));
+  }
+
+  private boolean hasSkipped() {
+    return skippedMicros != Peers.LONG_AGO;
+  }
+
   private boolean hasCut() {
     return newestCutView > 0 && context.terms().termOf(newestCutView) >= term;
   }
 
-  private boolean isStalled(long micros) {
-    return context.microsSince(finalizedMicros) > backoff.stretch(micros);
+  private boolean isStalled(double delays) {
+    return patience.hasPassed(delays, finalizedMicros);
   }
 
   private boolean isLeaderAway() {
-    return !context.peers().isLinked(leader())
-        || rollCall.isUnanswered(leader(), backoff.stretch(FIRST_GAP_MICROS + DEBT_MICROS_MAX));
+    return rollCall.isAway(leader(), FIRST_CUT + DEBT);
   }
 
   private int leader() {

@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tollgate.host.Host;
@@ -36,6 +37,7 @@ final class Peers {
   private final long[] paidUntilMicros;
   private final int replyBytesPerSecond;
   private final long[] forgivenUntilMicros;
+  private final BitSet older = new BitSet();
   private boolean isMuted;
 
   Peers(Host host, int self, int size, Groups groups, Counters counters) {
@@ -170,6 +172,12 @@ final class Peers {
 
   void onHeard(int peer) {
     heardMicros[peer] = host.loop().nowMicros();
+    older.set(peer, !host.network().understands(peer, Message.Nomination.TAG));
+  }
+
+  /** Asked of those heard from, since every peer seems old for a moment after its link opens. */
+  boolean canAllFollowStandIns() {
+    return older.stream().noneMatch(this::isLinked);
   }
 
   boolean isHeardSince(int peer, long momentMicros) {

@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 import tollgate.crypto.Committee;
 
 /**
- * Whether we lie so far from the rest that others should lead. Only a leader acts on it, by giving
- * up its own term, so nothing needs agreeing.
+ * Whether we are so far from the rest, or so slow, that others should lead. Only a leader acts on
+ * it, by giving up its own term, so nothing needs agreeing.
  */
 final class Placement {
   /** Lets a least round trip follow a route that has grown longer. */
@@ -20,6 +20,12 @@ final class Placement {
   /** The least of fewer round trips may be all jitter, as when an epoch starts on cold caches. */
   private static final int ROUND_TRIPS_MIN = 10;
 
+  private static final double LAG_MARGIN = 2;
+  private static final int SMOOTHING_TICKS = 25;
+
+  /** Longer than a collection, or than a new leader takes to compile its code. */
+  private static final long SLOW_MICROS = 3_000_000;
+
   private static final long UNKNOWN = Long.MAX_VALUE / Committee.SIZE_MAX;
 
   private final Context context;
@@ -27,9 +33,40 @@ final class Placement {
   /** The least to each group, which liars cannot raise while it has an honest member. */
   private final long[] roundTripsMicros;
 
-  private final long[] reportsMicros;
-  private final long[] reportedMicros;
+  private final Reports reaches;
+  private final Reports lags;
   private long roundTrips;
+  private long tickLateMicros;
+  private long quickMicros;
+
+  /** What each peer has lately said of itself. */
+  private final class Reports {
+    final long[] micros = new long[context.committee().size()];
+    final long[] heardMicros = new long[micros.length];
+
+    Reports() {
+      Arrays.fill(heardMicros, Peers.LONG_AGO);
+    }
+
+    void add(int peer, long reported) {
+      micros[peer] = Math.min(reported, UNKNOWN);
+      heardMicros[peer] = context.nowMicros();
+    }
+
+    boolean isKnown(int peer) {
+      return context.microsSince(heardMicros[peer]) < REPORT_LIFE_MICROS
+          && context.peers().isLinked(peer);
+    }
+
+    /** It takes over two-fifths, so some are honest, truly better, and keep their terms. */
+    boolean haveManyUnder(double boundMicros) {
+      long better =
+          IntStream.range(0, micros.length)
+              .filter(peer -> micros[peer] < boundMicros && isKnown(peer))
+              .count();
+      return 5 * better > 2L * micros.length;
+    }
+  }
 
   Placement(Context context) {
     this.context = context;
@@ -38,9 +75,9 @@ final class Placement {
     if (context.groups().members(context.ownGroup()).cardinality() == 1) {
       roundTripsMicros[context.ownGroup()] = 0;
     }
-    reportsMicros = new long[context.committee().size()];
-    reportedMicros = new long[reportsMicros.length];
-    Arrays.fill(reportedMicros, Peers.LONG_AGO);
+    reaches = new Reports();
+    lags = new Reports();
+    quickMicros = context.nowMicros();
   }
 
   void onRoundTrip(int peer, long micros) {
@@ -50,32 +87,63 @@ final class Placement {
   }
 
   void onReport(int peer, long reachMicros) {
-    reportsMicros[peer] = Math.min(reachMicros, UNKNOWN);
-    reportedMicros[peer] = context.nowMicros();
+    reaches.add(peer, reachMicros);
+  }
+
+  void onLag(int peer, long lagMicros) {
+    lags.add(peer, lagMicros);
+  }
+
+  /** Takes how late a timer has run. */
+  void onTick(long lateMicros) {
+    tickLateMicros += (Math.max(0, lateMicros) - tickLateMicros) / SMOOTHING_TICKS;
+    if (!isSlow(lagMicros())) {
+      quickMicros = context.nowMicros();
+    }
+  }
+
+  /** What our leading would add to a wait: our loop's queue, and half a cut of our slower pace. */
+  long lagMicros() {
+    long cutMicros = context.tuning().cutMicros();
+    return tickLateMicros + (context.pace().stretch(cutMicros) - cutMicros) / 2;
   }
 
   /** The round trip within which we reach nearly everyone, once we have timed every group. */
   OptionalLong reachMicros() {
     return Arrays.stream(roundTripsMicros).anyMatch(micros -> micros == UNKNOWN)
         ? OptionalLong.empty()
-        : IntStream.range(0, reportsMicros.length)
+        : IntStream.range(0, context.committee().size())
             .mapToLong(member -> roundTripsMicros[context.groups().of(member)])
             .sorted()
-            .skip(reportsMicros.length * 9L / 10)
+            .skip(context.committee().size() * 9L / 10)
             .findFirst();
   }
 
-  /**
-   * It takes the word of over two-fifths, so some are honest, truly nearer, and keep their terms.
-   */
-  boolean isRemote() {
-    long ownMicros = reachMicros().orElse(0);
-    long nearer =
-        IntStream.range(0, reportsMicros.length)
-            .filter(peer -> context.microsSince(reportedMicros[peer]) < REPORT_LIFE_MICROS)
-            .filter(context.peers()::isLinked)
-            .filter(peer -> reportsMicros[peer] * MARGIN + MARGIN_MICROS < ownMicros)
-            .count();
-    return roundTrips >= ROUND_TRIPS_MIN && 5 * nearer > 2L * reportsMicros.length;
+  boolean shouldOthersLead() {
+    return context.microsSince(quickMicros) > SLOW_MICROS
+        || (roundTrips >= ROUND_TRIPS_MIN && isFar(reachMicros().orElse(0)));
+  }
+
+  /** The same as far as we can tell without asking everyone, as a leader does. */
+  boolean seemsFar() {
+    double boundMicros = (reachMicros().orElse(0) - MARGIN_MICROS) / MARGIN;
+    long[] heard = Arrays.stream(reaches.micros).filter(micros -> micros > 0).toArray();
+    return roundTrips >= ROUND_TRIPS_MIN
+        && 5 * Arrays.stream(heard).filter(micros -> micros < boundMicros).count()
+            > 2L * heard.length;
+  }
+
+  /** Whether, by its own word, a peer would keep a term. */
+  boolean isWellPlaced(int peer) {
+    return reaches.isKnown(peer) && !isFar(reaches.micros[peer]) && !isSlow(lags.micros[peer]);
+  }
+
+  private boolean isFar(long reachMicros) {
+    return reaches.haveManyUnder((reachMicros - MARGIN_MICROS) / MARGIN);
+  }
+
+  private boolean isSlow(long lagMicros) {
+    return lagMicros > MARGIN_MICROS
+        && lags.haveManyUnder((lagMicros - MARGIN_MICROS) / LAG_MARGIN);
   }
 }

@@ -105,7 +105,7 @@ final class Proposer {
     if (small.size() == full.blocks().size()) {
       context.peers().sendToAll(full);
     } else {
-      Proposal lean = new Proposal(full.cut(), full.signature(), full.certificates(), small, false);
+      Proposal lean = full.carrying(full.certificates(), small, false);
       context.peers().sendToAll(full, lean);
     }
   }
@@ -128,7 +128,7 @@ final class Proposer {
               .map(order.blocks()::get)
               .filter(Objects::nonNull)
               .toList();
-      Proposal own = new Proposal(proposal.cut(), proposal.signature(), List.of(), held, false);
+      Proposal own = proposal.carrying(List.of(), held, false);
       context.peers().sendToGroup(own, place);
       boolean isFirstHand = sender == context.terms().leaderOf(view) && sender != context.self();
       if (isFirstHand) {
@@ -137,12 +137,7 @@ final class Proposer {
             .peers()
             .send(
                 roster.elsewhere(context.ownGroup(), Duty.PROPOSAL),
-                new Proposal(
-                    proposal.cut(),
-                    proposal.signature(),
-                    List.of(),
-                    isSmall ? held : List.of(),
-                    true));
+                proposal.carrying(List.of(), isSmall ? held : List.of(), true));
       }
     }
   }
@@ -205,7 +200,9 @@ final class Proposer {
     context.counters().time("cut_pace", paceMicros);
     Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));
     List<Votes> justification = followsSkip ? order.certificates().frontier() : List.of();
-    return Optional.of(new Proposal(cut, signature, justification, picker.toAttach(blocks), false));
+    var mandate = context.terms().mandateAt(view);
+    return Optional.of(
+        new Proposal(cut, signature, justification, picker.toAttach(blocks), false, mandate));
   }
 
   /**

@@ -41,6 +41,7 @@ final class Run implements Recovery.Progress {
   private final ClockWatch clockWatch;
   private final Agreement agreement;
   private long historyGoneMicros = Peers.LONG_AGO;
+  private long tickedMicros;
   private boolean isDelivering;
   private boolean isAfterDisaster;
 
@@ -77,7 +78,15 @@ final class Run implements Recovery.Progress {
     blockServer = new BlockServer(context, chain, order.blocks(), archive);
     agreement =
         new Agreement(
-            context, order, lanes, voteLog, recovery, safetyWatch, this::onCertified, application);
+            context,
+            order,
+            lanes,
+            voteLog,
+            recovery,
+            placement,
+            safetyWatch,
+            this::onCertified,
+            application);
     agreement.restore(votes);
   }
 
@@ -88,6 +97,7 @@ final class Run implements Recovery.Progress {
     if (isUnbroken) {
       recovery.carryOn();
     }
+    tickedMicros = context.nowMicros();
     context.loop().after(0, this::onTick);
   }
 
@@ -103,12 +113,15 @@ final class Run implements Recovery.Progress {
     switch (message) {
       case Message.Vote vote -> agreement.onVotes(peer, vote.votes());
       case Message.Proposal proposal -> agreement.onProposal(peer, proposal);
+      case Message.Nomination nomination -> agreement.onNomination(peer, nomination);
       case Message.Appeal appeal -> {
         order.clocks().onReport(peer, appeal.clockMs());
         agreement.onAppeal(peer, appeal);
       }
       case Message.Sighting sighting -> safetyWatch.onSighting(peer, sighting.votes());
       case Message.Reach reach -> placement.onReport(peer, reach.micros());
+      case Message.Lag lag -> placement.onLag(peer, lag.micros());
+      case Message.Unwilling _ -> agreement.rollCall().onUnwilling(peer);
       case Message.Twin _ -> safetyWatch.twins().onTold(peer);
       case Message.Ask _, Message.WantCuts _, Message.WantBlocks _
           when !context.peers().mayAsk(peer) ->
@@ -265,6 +278,8 @@ final class Run implements Recovery.Progress {
       return;
     }
     context.loop().after(TICK_MICROS, this::onTick);
+    placement.onTick(context.microsSince(tickedMicros) - TICK_MICROS);
+    tickedMicros = context.nowMicros();
     deliver();
     Standing before = recovery.standing();
     recovery.onTick(this);
@@ -272,10 +287,6 @@ final class Run implements Recovery.Progress {
       offer();
     }
     delivery.syncIfDue(recovery.hasPassedFence());
-    if (context.terms().leadsSoon(context.self(), certificates.currentView())
-        && placement.isRemote()) {
-      agreement.declineToLead();
-    }
     agreement.onTick();
     lanes.onTick();
     voteLog.retimeIfSlow();
@@ -290,6 +301,10 @@ final class Run implements Recovery.Progress {
   private void onAsk(int peer, Message.Ask ask) {
     if (ask.equals(Message.Ask.POLL)) {
       placement.reachMicros().ifPresent(it -> context.peers().reply(peer, new Message.Reach(it)));
+      context.peers().reply(peer, new Message.Lag(placement.lagMicros()));
+    }
+    if (ask.equals(Message.Ask.NEWS)) {
+      agreement.onCalled(peer);
     }
     clockWatch.onAsk(peer, ask);
     if (ask.isJoining()) {
@@ -310,6 +325,9 @@ final class Run implements Recovery.Progress {
   private void onAnswer(int peer, Message.Answer answer) {
     context.peers().onAnswer(peer, answer);
     clockWatch.onAnswer(peer, answer);
+    if (answer.nonce() == Message.Ask.NEWS.nonce()) {
+      agreement.rollCall().onAnswer(peer);
+    }
     if (agreement.takeCertificates(peer, answer.certificates())) {
       recovery.onAnswer(peer, answer);
     }

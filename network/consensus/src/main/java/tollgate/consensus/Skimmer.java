@@ -40,7 +40,7 @@ final class Skimmer {
 
   private Proposal skim(Proposal proposal) {
     List<Votes> kept = proposal.certificates().stream().filter(it -> !isSpare(it)).toList();
-    return new Proposal(proposal.cut(), proposal.signature(), kept, proposal.blocks(), false);
+    return proposal.carrying(kept, proposal.blocks(), false);
   }
 
   private boolean isSpare(Votes votes) {

@@ -1,11 +1,20 @@
 package tollgate.consensus;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.consensus.Message.Nomination;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Committee;
 
-/** The arithmetic of views: a term is a run of views with one leader. */
+/**
+ * The arithmetic of views: a term is a run of views with one leader: the one whose turn it is, or a
+ * stand-in that an {@link Election} has found.
+ */
 public final class Terms {
   /** How far past our own view we keep what peers say. */
   static final int NEAR_VIEWS = 64;
@@ -16,6 +25,8 @@ public final class Terms {
   private final int termViews;
   private final int aheadViews;
   private final int[] leaders;
+  private final BitSet inOrder = new BitSet();
+  private final NavigableMap<Long, Nomination> mandatesByTerm = new TreeMap<>();
 
   public Terms(Committee committee, Tuning tuning) {
     termViews = tuning.termViews();
@@ -29,6 +40,7 @@ public final class Terms {
                         .contains(committee.members().get(region.getFirst()).region()))
             .toList();
     leaders = LeaderOrder.spread(regions);
+    Arrays.stream(leaders).forEach(inOrder::set);
   }
 
   public long termOf(long view) {
@@ -36,11 +48,40 @@ public final class Terms {
   }
 
   public int leaderOf(long view) {
-    return leaderOfTerm(termOf(view));
+    Nomination mandate = mandateAt(view);
+    return mandate == null ? scheduledFor(termOf(view)) : mandate.member();
   }
 
+  @Nullable Nomination mandateAt(long view) {
+    Nomination mandate = mandateFor(termOf(view));
+    return mandate != null && mandate.view() <= view ? mandate : null;
+  }
+
+  /** Who leads a term to its end. */
   int leaderOfTerm(long term) {
+    Nomination mandate = mandateFor(term);
+    return mandate == null ? scheduledFor(term) : mandate.member();
+  }
+
+  int scheduledFor(long term) {
     return leaders[(int) (term % leaders.length)];
+  }
+
+  boolean mayLead(int member) {
+    return inOrder.get(member);
+  }
+
+  @Nullable Nomination mandateFor(long term) {
+    return mandatesByTerm.get(term);
+  }
+
+  /** Takes a verified mandate. */
+  void appoint(Nomination mandate) {
+    mandatesByTerm.put(termOf(mandate.view()), mandate);
+  }
+
+  void forgetMandatesBelow(long term) {
+    mandatesByTerm.headMap(term).clear();
   }
 
   /** Whether a member leads the term of a view, or one of those just ahead. */

@@ -28,6 +28,8 @@ final class FormatsTest {
   private static final List<Votes> VOTES =
       List.of(
           Votes.single(new Ballot(Ballot.Kind.FINALIZE, 9, CUT.hash()), 3, Bytes.ofText("sum")));
+  private static final Message.Nomination NOMINATION =
+      Message.Nomination.of(7, 2, VOTES.getFirst());
   private static final List<Message> MESSAGES =
       List.of(
           new Message.Blocks(Message.Hop.TO_BUNDLER, List.of(BLOCK)),
@@ -44,7 +46,11 @@ final class FormatsTest {
           new Message.Sighting(VOTES.getFirst()),
           new Message.Twin(),
           new Message.Reach(5),
-          new Message.Objection(3, 7, Bytes.ofText("signature")));
+          new Message.Objection(3, 7, Bytes.ofText("signature")),
+          NOMINATION,
+          new Message.Proposal(CUT, Bytes.ofText("signature"), VOTES, List.of(), true, NOMINATION),
+          new Message.Lag(5),
+          new Message.Unwilling());
 
   private static Block block(byte[] payload) {
     return Block.sign(1, 2, payload, new Domain(Hash.ZERO, 0), FakeSignatures.signer(1));

@@ -9,7 +9,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Validators that were cut off come back, with lanes full of blocks. Times here are simulated. */
 final class HealingTest {
@@ -56,9 +55,6 @@ final class HealingTest {
 
   /** The term ends just as the next third of the leaders begin to rejoin, link by link. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unexplained-slow-waits.md",
-      withExceptions = AssertionError.class)
   void leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds() {
     Cluster cluster = new Cluster(1, 22, Tuning.STANDARD);
     cluster.awaitReady();

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.consensus.Cluster.SECOND;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times here are simulated. */
 final class LeadersInARowTest {
   @Test
-  @ExpectedToFail(value = "journal/bugs/leaders-in-a-row.md", withExceptions = AssertionError.class)
   void finalityResumesInFiveSecondsThoughTheNextThirdOfTheLeadersAreSilent() {
     Cluster cluster = new Cluster(1, 100, Tuning.STANDARD);
     cluster.awaitReady();

@@ -119,6 +119,24 @@ class PlantedBugsTest {
   }
 
   @Test
+  void aMandateThatNeedsNoQuorum() throws Exception {
+    plant(CONSENSUS + "Election.java", ">= context.committee().quorum()", "> 0");
+    assertFails("StandInTest", "aLiarCannotAppointItself");
+  }
+
+  @Test
+  void aTermThatAnyoneCanHandOver() throws Exception {
+    plant(CONSENSUS + "Election.java", "&& votes.voters().get(terms.scheduledFor(vacant))", "");
+    assertFails("StandInTest", "aLiarCannotAppointItself");
+  }
+
+  @Test
+  void aMandateThatRelaysDrop() throws Exception {
+    plant(CONSENSUS + "Message.java", "isToForward, mandate)", "isToForward, null)");
+    assertFails("StandInTest", "oneThatRestartsFollowsAStandInAndBlamesNoOne");
+  }
+
+  @Test
   void anyValidatorThatCarriesOnAtAHandover() throws Exception {
     plant(
         "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",

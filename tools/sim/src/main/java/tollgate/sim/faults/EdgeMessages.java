@@ -27,7 +27,7 @@ import tollgate.host.fake.Mangler;
  * None proves its sender a liar, who would then only be ignored.
  */
 final class EdgeMessages {
-  private static final int KINDS = 17;
+  private static final int KINDS = 20;
 
   private final Insider insider;
   private final int self;
@@ -83,6 +83,9 @@ final class EdgeMessages {
       case 13 -> new Message.Reach(values.edge());
       case 14 -> new Message.Excuse();
       case 15 -> objection(values.around(terms.termOf(lastVote.number())));
+      case 16 -> nomination(view());
+      case 17 -> new Message.Lag(values.edge());
+      case 18 -> new Message.Unwilling();
       default -> new Message.Twin();
     };
   }
@@ -92,6 +95,14 @@ final class EdgeMessages {
         LongStream.of(0, 1, Long.MAX_VALUE)
             .mapToObj(it -> new Message.Wanted(it, List.of()))
             .toList());
+  }
+
+  private Message nomination(long near) {
+    long view = random.nextBoolean() ? near : near - near % insider.tuning().termViews();
+    int member = random.nextInt(insider.committee().size() + 1);
+    Ballot ballot = Message.Nomination.ballot(view, member);
+    Votes own = Votes.single(ballot, self, signer.vote(ballot.statement(insider.domain())));
+    return Message.Nomination.of(view, member, own);
   }
 
   private Message objection(long term) {

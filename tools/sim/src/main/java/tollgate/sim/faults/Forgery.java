@@ -45,7 +45,8 @@ final class Forgery {
         signer.sign(Message.Proposal.statement(cut, domain)),
         honest.certificates(),
         cut.blocks().isEmpty() ? List.of() : honest.blocks(),
-        honest.shouldForward());
+        honest.shouldForward(),
+        honest.mandate());
   }
 
   private Cut rivalOf(Cut cut, boolean isEmpty, long laterMs) {

@@ -111,6 +111,9 @@ public final class Liar implements Member.Mouth {
       case Message.Vote vote -> rewriteVotes(vote.votes());
       case Message.Blocks blocks -> rewriteBlocks(peer, blocks);
       case Message.Proposal proposal -> rewriteProposal(peer, proposal);
+      case Message.Nomination _ when lie == Lie.WITHHOLD_VOTES -> List.of();
+      case Message.Nomination it when lie == Lie.INVALID_VOTES ->
+          List.of(Message.Nomination.of(it.view(), it.member(), falsified(it.votes())));
       case Message.Appeal _ when lie == Lie.WITHHOLD_VOTES || lie == Lie.INVALID_VOTES -> List.of();
       case Message.Answer _ when lie == Lie.WITHHOLD_ANSWERS -> List.of();
       case Message.Answer answer when lie == Lie.FALSE_ANSWERS ->
@@ -153,7 +156,8 @@ public final class Liar implements Member.Mouth {
   }
 
   private List<Message> rewriteProposal(int peer, Message.Proposal honest) {
-    if (terms.leaderOf(honest.cut().view()) != self) {
+    var mandate = honest.mandate();
+    if ((mandate == null ? terms.leaderOf(honest.cut().view()) : mandate.member()) != self) {
       return lie == Lie.BAD_RELAY ? List.of() : List.of(honest);
     }
     Message.Proposal told =
@@ -161,9 +165,7 @@ public final class Liar implements Member.Mouth {
           case CENSOR -> forgery.rival(honest, true, 1);
           case FUTURE_TIME -> forgery.rival(honest, false, HOUR_MS);
           case EQUIVOCATE -> isDeceived(peer) ? forgery.rival(honest, false, 1) : honest;
-          case WITHHOLD_BLOCKS ->
-              new Message.Proposal(
-                  honest.cut(), honest.signature(), honest.certificates(), List.of(), false);
+          case WITHHOLD_BLOCKS -> honest.carrying(honest.certificates(), List.of(), false);
           default -> honest;
         };
     List<Message> messages = new ArrayList<>();
