@@ -11,7 +11,7 @@ import tollgate.codec.Hash;
  */
 final class Journal {
   /** Each costs a read for each chunk that is served. */
-  private static final int RUNS_MAX = 128;
+  private static final int RUNS_MAX = 256;
 
   /** At this many a turn is finished at once, so that their list fits a frame. */
   private static final int RUNS_LIMIT = 4096;

@@ -38,7 +38,8 @@ record Replay(NodeLog log, List<Run> runs) {
   }
 
   private void all(Position within, int frames, Tree tree, Cache cache) {
-    if (frames <= FRAMES_AT_ONCE) {
+    // Each run has a frame that the next subtree must read again.
+    if (frames <= FRAMES_AT_ONCE + FAN_OUT * runs.size()) {
       within(within, tree, cache);
       cache.trim(tree.root());
       return;
