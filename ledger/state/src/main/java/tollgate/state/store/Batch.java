@@ -29,6 +29,12 @@ record Batch(Tree tree, Cache cache, SortedKeys keys) {
     }
   }
 
+  /** The same on this thread, in a writable branch that is above all the keys. It ends hashed. */
+  void changeBelow(Branch top, int topDepth, ObjIntConsumer<Page> change) {
+    visit(new Subtree(top, topDepth, 0, keys.size()), true, change);
+    tree.refresh(top, topDepth + 1, Hasher.ofThisThread());
+  }
+
   private void visit(
       Branch root, boolean isToChange, Workers workers, ObjIntConsumer<Page> visitor) {
     List<Subtree> subtrees = new ArrayList<>();

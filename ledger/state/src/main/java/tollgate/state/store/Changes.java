@@ -29,12 +29,18 @@ final class Changes {
     return Words.getShort(changes, at + Hash.BYTES);
   }
 
-  static long balance(byte[] changes, int at) {
-    long balance = 0;
-    for (int i = 0; i < valueBytes(changes, at); i++) {
-      balance = balance << Byte.SIZE | (changes[at + VALUE_AT + i] & 0xFF);
+  static Change read(Section section, byte[] changes, int at, long height) {
+    Hash key = Hash.read(changes, at);
+    int from = at + VALUE_AT;
+    int to = from + valueBytes(changes, at);
+    if (section == Section.RECORDS) {
+      return new Change(key, 0, from == to ? null : Arrays.copyOfRange(changes, from, to), height);
     }
-    return balance;
+    long balance = 0;
+    for (int i = from; i < to; i++) {
+      balance = balance << Byte.SIZE | (changes[i] & 0xFF);
+    }
+    return new Change(key, balance, null, height);
   }
 
   int sizeBytes() {

@@ -10,7 +10,7 @@ import tollgate.codec.MalformedException;
 import tollgate.protocol.StateTree;
 
 /**
- * One subtree of a snapshot, in either of two forms.
+ * One subtree of a snapshot, in one of three forms. {@link ChangedKeys} has the third.
  *
  * <p>A <i>whole</i> chunk is the byte 1 and the entries in the order of their keys. A purse is its
  * key and an 8-byte balance, and a record's piece is its blob with a length before it.
@@ -21,6 +21,7 @@ import tollgate.protocol.StateTree;
 final class Chunk {
   static final int WHOLE = 1;
   static final int CHANGES = 2;
+  static final int KEYS = 3;
   static final int WEIGHT_MAX = 512 * 1024;
 
   /** What an entry weighs, beside its blob. */
@@ -76,8 +77,12 @@ final class Chunk {
     return page;
   }
 
+  static byte[] readBlob(Decoder in) {
+    return in.bytes(Part.HEADER_BYTES + Part.PAYLOAD_BYTES_MAX);
+  }
+
   private static Entry readPiece(Decoder in) {
-    byte[] blob = in.bytes(Part.HEADER_BYTES + Part.PAYLOAD_BYTES_MAX);
+    byte[] blob = readBlob(in);
     return Entry.ofPiece(Part.of(blob, 0).treeKey(), blob);
   }
 

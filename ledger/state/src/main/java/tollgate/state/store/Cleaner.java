@@ -28,11 +28,15 @@ final class Cleaner extends Sweep {
     this.cleanOffset = cleanOffset;
   }
 
+  /** Pages take about a quarter more than their weight, so this is twice the saved state. */
+  static long lengthMax(Storage storage, Branch root) {
+    return Summary.weight(root.summary()) * 5 / 2 + storage.slackBytes();
+  }
+
   /** Does the share of the work that falls to a commit which changed so much. */
   void clean(long changedBytes) {
     stopAtChangedBytes = tree.changedBytes() + MOVED_BYTES_MIN + PACE * changedBytes;
-    // Pages take about a quarter more than their weight, so this is twice the saved state.
-    long lengthMax = Summary.weight(tree.root().summary()) * 5 / 2 + storage.slackBytes();
+    long lengthMax = lengthMax(storage, tree.root());
     long length = storage.log().end() - cleanOffset;
     expectedOffset = Math.max(expectedOffset, cleanOffset);
     if (length > lengthMax - stepBytes() && expectedOffset < cleanOffset + 2 * stepBytes()) {

@@ -1,6 +1,5 @@
 package tollgate.state.store;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -14,7 +13,7 @@ final class Journal {
   private static final int RUNS_MAX = 256;
 
   /** At this many a turn is finished at once, so that their list fits a frame. */
-  private static final int RUNS_LIMIT = 4096;
+  private static final int RUNS_LIMIT = 2048;
 
   /** A turn writes this at each commit, and {@link #PACE} bytes for each of that commit's. */
   private static final int TURN_BYTES_MIN = 128 << 10;
@@ -24,13 +23,16 @@ final class Journal {
   private final Storage storage;
   private final NodeLog log;
   private final List<Changes> changes = List.of(new Changes(), new Changes());
-  private final List<Long> runs = new ArrayList<>();
+  private Runs runs = new Runs();
 
   /** Nowhere until the first save, and until then no change needs logging. */
   private long basePlace = Node.NOWHERE;
 
-  private long keepFromOffset;
+  private long baseFromOffset;
   private long height;
+
+  /** The height before the first change that is in no run yet. */
+  private long heightBefore;
 
   /** What changes and evictions have added to the log since the last turn began. */
   private long spentBytes;
@@ -48,9 +50,9 @@ final class Journal {
 
   void goOnFrom(Version version, long keptOffset) {
     basePlace = version.basePlace;
-    runs.addAll(version.runPlaces);
+    runs = version.runs;
     spentBytes = version.spentBytes;
-    keepFromOffset = keptOffset;
+    baseFromOffset = keptOffset;
     countedOffset = log.end();
   }
 
@@ -58,6 +60,8 @@ final class Journal {
   void forget() {
     basePlace = Node.NOWHERE;
     turn = null;
+    runs = new Runs();
+    changes.forEach(Changes::clear);
   }
 
   void beginHeight(long next) {
@@ -83,11 +87,11 @@ final class Journal {
     }
     long evictedBytes = log.end() - countedOffset;
     spentBytes += evictedBytes;
-    if (turn == null && (spentBytes >= spentBytesMax(root) || runs.size() >= RUNS_MAX)) {
+    if (turn == null && (spentBytes >= spentBytesMax(root) || runs.needed().size() >= RUNS_MAX)) {
       beginTurn();
     }
     long bytes = TURN_BYTES_MIN + PACE * uncountedBytes + evictedBytes;
-    advance(root, runs.size() < RUNS_LIMIT ? bytes : Long.MAX_VALUE);
+    advance(root, runs.needed().size() < RUNS_LIMIT ? bytes : Long.MAX_VALUE);
   }
 
   /** The tree must be committed. */
@@ -97,10 +101,9 @@ final class Journal {
       advance(root, Long.MAX_VALUE);
     }
     endRun();
-    if (runs.isEmpty()) {
-      return new SavedRoot(basePlace, keepFromOffset);
-    }
-    return new SavedRoot(Version.write(log, root, basePlace, runs, spentBytes), keepFromOffset);
+    runs.dropBelow(log.end() - Cleaner.lengthMax(storage, root));
+    long place = runs.isEmpty() ? basePlace : Version.write(log, root, basePlace, runs, spentBytes);
+    return new SavedRoot(place, Math.min(baseFromOffset, runs.fromOffset()));
   }
 
   /**
@@ -113,7 +116,7 @@ final class Journal {
   }
 
   private void beginTurn() {
-    turn = new Turn(new Rotation(log), log.end(), runs.size());
+    turn = new Turn(new Rotation(log), log.end(), runs.needed().size());
     spentBytes = 0;
   }
 
@@ -123,11 +126,9 @@ final class Journal {
     if (now != null && base != null) {
       turn = null;
       basePlace = base.place;
-      keepFromOffset = Math.min(now.beganOffset, Frames.offset(base.oldestPlace));
-      runs.subList(0, root.isSaved() ? runs.size() : now.earlierRuns).clear();
-      if (root.isSaved()) {
-        changes.forEach(Changes::clear);
-      }
+      baseFromOffset = Math.min(now.beganOffset, Frames.offset(base.oldestPlace));
+      runs.pass(now.earlierRuns);
+      runs.dropBelow(0);
     }
     countedOffset = log.end();
     uncountedBytes = 0;
@@ -138,14 +139,19 @@ final class Journal {
     if (those.sizeBytes() >= Math.min(Changes.BYTES_MAX, storage.slackBytes() / 16)) {
       endRun();
     }
+    heightBefore = hasChanges() ? heightBefore : height - 1;
     uncountedBytes += Changes.VALUE_AT + valueBytes;
     return those;
   }
 
+  private boolean hasChanges() {
+    return changes.getFirst().sizeBytes() + changes.getLast().sizeBytes() > 0;
+  }
+
   private void endRun() {
-    if (changes.stream().anyMatch(it -> it.sizeBytes() > 0)) {
+    if (hasChanges()) {
       long before = log.end();
-      runs.add(Run.write(log, height, changes));
+      runs.add(new Runs.Listed(Run.write(log, changes), before, height), heightBefore);
       changes.forEach(Changes::clear);
       spentBytes += log.end() - before;
       countedOffset += log.end() - before;

@@ -2,7 +2,6 @@ package tollgate.state.store;
 
 import static tollgate.protocol.StateTree.FAN_OUT;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,19 +15,6 @@ import tollgate.codec.Workers;
 record Replay(NodeLog log, List<Run> runs) {
   /** The pages that so many frames change must fit in memory together. */
   private static final int FRAMES_AT_ONCE = 64;
-
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Change(byte[] bytes, int at, long height) {
-    void makeIn(Page page, Hash key) {
-      if (page.section == Section.PURSES) {
-        page.setBalance(key, Changes.balance(bytes, at));
-        return;
-      }
-      int from = at + Changes.VALUE_AT;
-      int to = from + Changes.valueBytes(bytes, at);
-      page.set(key, from == to ? null : Entry.ofPiece(key, Arrays.copyOfRange(bytes, from, to)));
-    }
-  }
 
   void all(Tree tree, Cache cache) {
     for (Section section : Section.ALL) {
@@ -51,19 +37,25 @@ record Replay(NodeLog log, List<Run> runs) {
 
   /** It leaves the tree committed. */
   void within(Position position, Tree tree, Cache cache) {
+    List<Change> changes = changesIn(position);
+    new Batch(tree, cache, Change.keysOf(changes, position.section(), 0))
+        .change(Workers.NONE, (page, i) -> changes.get(i).makeIn(page));
+    tree.commit();
+  }
+
+  /** Each key's last, in any order. */
+  List<Change> changesIn(Position position) {
     Map<Hash, Change> last = new HashMap<>();
     runs.forEach(run -> run.expect(log, position));
     for (Run run : runs) {
       run.forEach(
           log,
           position,
-          (bytes, at) -> last.put(Hash.read(bytes, at), new Change(bytes, at, run.height)));
+          (bytes, at) -> {
+            Change change = Changes.read(position.section(), bytes, at, run.height);
+            last.put(change.key(), change);
+          });
     }
-    Hash[] keys = last.keySet().toArray(Hash[]::new);
-    Change[] changes = last.values().toArray(Change[]::new);
-    long[] heights = Arrays.stream(changes).mapToLong(Change::height).toArray();
-    new Batch(tree, cache, new SortedKeys(position.section(), keys, 0, heights))
-        .change(Workers.NONE, (page, i) -> changes[i].makeIn(page, keys[i]));
-    tree.commit();
+    return List.copyOf(last.values());
   }
 }

@@ -19,8 +19,8 @@ final class Run {
   private final int[][] starts = new int[Section.ALL.size()][];
   private final long[][] places = new long[Section.ALL.size()][];
 
-  private Run(ByteBuffer in) {
-    height = in.getLong();
+  private Run(ByteBuffer in, long height) {
+    this.height = height;
     for (int section = 0; section < starts.length; section++) {
       int frames = in.getChar();
       starts[section] = new int[frames];
@@ -32,15 +32,15 @@ final class Run {
     }
   }
 
-  static Run load(NodeLog log, long place) {
-    return new Run(Frames.read(log, place, Frames.RUN));
+  static Run load(NodeLog log, Runs.Listed listed) {
+    return new Run(Frames.read(log, listed.place(), Frames.RUN), listed.height());
   }
 
   /** Appends each section's changes, and returns the run's place. */
-  static long write(NodeLog log, long height, List<Changes> bySection) {
+  static long write(NodeLog log, List<Changes> bySection) {
     int framesMax = bySection.stream().mapToInt(it -> 1 + it.sizeBytes() / FRAME_BYTES).sum();
     ByteBuffer index = ByteBuffer.allocate(64 + framesMax * (Integer.BYTES + Long.BYTES));
-    index.put(Frames.RUN).putLong(height);
+    index.put(Frames.RUN);
     for (Section section : Section.ALL) {
       Changes changes = bySection.get(section.ordinal());
       int framesAt = index.position();

@@ -160,7 +160,7 @@ public final class StoreLoader {
   private Branch read(Decoder in, Target target) {
     Position at = target.position;
     int form = in.u8();
-    Branch basis = form == Chunk.CHANGES ? baseOf(target) : new Branch();
+    Branch basis = form == Chunk.WHOLE ? new Branch() : baseOf(target);
     Slot slot = new Slot(new Branch(), basis, at.digit(), at.section(), at.depth());
     switch (form) {
       case Chunk.WHOLE -> readEntries(in, slot);
@@ -169,6 +169,7 @@ public final class StoreLoader {
         readChanges(in, slot);
         in.finish();
       }
+      case Chunk.KEYS -> makeChanges(ChangedKeys.decode(in, at), slot);
       default -> throw new MalformedException("the chunk was written by a later release");
     }
     return slot.parent;
@@ -183,6 +184,17 @@ public final class StoreLoader {
     return base == null || base.weightAt(at) > BASE_WEIGHT_MAX
         ? new Branch()
         : at.parentUnder(base.rootFor(at), storage.log());
+  }
+
+  /** They are made in nodes that were read for this, so wrong ones leave nothing to undo. */
+  private void makeChanges(List<Change> changes, Slot slot) {
+    if (!storage.hasDisk()) {
+      throw new MalformedException("the chunk is for a reader who has an earlier version");
+    }
+    slot.parent.share(slot.digit, slot.base);
+    Cache cache = new Cache(new Storage(storage.log(), Long.MAX_VALUE, 0));
+    new Batch(new Tree(slot.parent, cache), cache, Change.keysOf(changes, slot.section, height))
+        .changeBelow(slot.parent, slot.depth - 1, (page, i) -> changes.get(i).makeIn(page));
   }
 
   private void readChanges(Decoder in, Slot slot) {

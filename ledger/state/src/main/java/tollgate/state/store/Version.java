@@ -3,9 +3,11 @@ package tollgate.state.store;
 import static tollgate.protocol.StateTree.FAN_OUT;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The state at one height as the log has it: a {@linkplain Rotation base}, the {@link Run}s since,
@@ -14,13 +16,13 @@ import java.util.Objects;
  */
 final class Version {
   final long basePlace;
-  final List<Long> runPlaces = new ArrayList<>();
+  final Runs runs;
   final long spentBytes;
 
   private final NodeLog log;
   private final long place;
   private final long outlinePlace;
-  private final Replay replay;
+  private final Map<Runs.Listed, Run> loaded = new HashMap<>();
 
   Version(NodeLog log, SavedRoot saved) {
     this.log = log;
@@ -30,19 +32,15 @@ final class Version {
     basePlace = isBare ? place : in.getLong();
     outlinePlace = isBare ? place : in.getLong();
     spentBytes = isBare ? 0 : in.getLong();
-    for (int left = isBare ? 0 : in.getChar(); left > 0; left--) {
-      runPlaces.add(in.getLong());
-    }
-    Frames.expect(log, runPlaces.stream().mapToLong(Long::longValue).toArray());
-    replay = new Replay(log, runPlaces.stream().map(run -> Run.load(log, run)).toList());
+    runs = isBare ? new Runs() : Runs.read(in);
   }
 
   /** Returns its place. */
-  static long write(NodeLog log, Branch root, long basePlace, List<Long> runs, long spentBytes) {
+  static long write(NodeLog log, Branch root, long basePlace, Runs runs, long spentBytes) {
     long outlinePlace = outlineOf(root, log).place;
     ByteBuffer out = Frames.beginSpare().put(Frames.VERSION);
-    out.putLong(basePlace).putLong(outlinePlace).putLong(spentBytes).putChar((char) runs.size());
-    runs.forEach(out::putLong);
+    out.putLong(basePlace).putLong(outlinePlace).putLong(spentBytes);
+    runs.write(out);
     return Frames.append(log, out);
   }
 
@@ -63,7 +61,7 @@ final class Version {
 
   /** Brings a tree that has the base to this version. */
   void replayInto(Tree tree, Cache cache) {
-    replay.all(tree, cache);
+    replayOf(runs.needed()).all(tree, cache);
     if (!tree.root().hash().equals(outline().hash())) {
       throw damage();
     }
@@ -72,7 +70,7 @@ final class Version {
   /** A root under which all is there that lies above and below a position. It is the caller's. */
   Branch rootFor(Position wanted) {
     Branch root = outline();
-    if (runPlaces.isEmpty()) {
+    if (runs.needed().isEmpty()) {
       return root;
     }
     Branch parent = root;
@@ -85,13 +83,26 @@ final class Version {
     Position chunk = wanted.above(depth);
     Cache cache = new Cache(new Storage(log, Long.MAX_VALUE, 0));
     Tree tree = new Tree(Node.loadRoot(log, basePlace), cache);
-    replay.within(chunk, tree, cache);
+    replayOf(runs.needed()).within(chunk, tree, cache);
     Branch replayed = chunk.parentUnder(tree.root(), log);
     if (!replayed.hashOf(chunk.digit()).equals(parent.hashOf(chunk.digit()))) {
       throw damage();
     }
     parent.share(chunk.digit(), replayed);
     return root;
+  }
+
+  /** The changes after a height, if the log has them all. */
+  Optional<Replay> since(long height) {
+    return runs.reachBackTo(height) ? Optional.of(replayOf(runs.after(height))) : Optional.empty();
+  }
+
+  private Replay replayOf(List<Runs.Listed> some) {
+    return new Replay(log, some.stream().map(this::load).toList());
+  }
+
+  private Run load(Runs.Listed run) {
+    return loaded.computeIfAbsent(run, _ -> Run.load(log, run));
   }
 
   /** Every frame was whole, so one is from another run's log. */

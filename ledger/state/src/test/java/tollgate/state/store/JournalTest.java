@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.protocol.Amount;
 
 /** The log of changes and its bases give back exactly the state, whenever the power goes. */
@@ -67,6 +68,7 @@ class JournalTest {
     Store store = new Store(storage);
     List<Saved> saves = new ArrayList<>(List.of(new Saved(store.save(), roots.getFirst(), 0)));
     int cuts = 0;
+    int servedKeys = 0;
     for (int height = 1; height < roots.size(); height++) {
       run(store, seed, height);
       assertThat(store.commit()).isEqualTo(roots.get(height));
@@ -76,6 +78,7 @@ class JournalTest {
         log.forgetBelow(saves.getFirst().root.keepFromOffset());
         if (random.nextInt(6) == 0) {
           assertServes(saves.getLast(), store);
+          servedKeys += catchUp(saves.getFirst(), saves.getLast());
         }
       }
       if (random.nextInt(16) == 0) {
@@ -89,6 +92,7 @@ class JournalTest {
       }
     }
     assertThat(cuts).isGreaterThan(5);
+    assertThat(servedKeys).isPositive();
   }
 
   /** Peers and clients cannot tell a saved version from the tree in memory. */
@@ -100,6 +104,76 @@ class JournalTest {
         assertThat(Hash.of(fromLog.chunk(i))).isEqualTo(Hash.of(fromMemory.chunk(i)));
       }
       assertThat(fromLog.prove(address(7))).isEqualTo(fromMemory.prove(address(7)));
+    }
+  }
+
+  /** Returns how many chunks came as keys. What the reader writes is dropped. */
+  private int catchUp(Saved from, Saved to) {
+    long endOffset = log.end();
+    ChangedKeys keys = new ChangedKeys(log, to.root);
+    int asKeys = 0;
+    try (StoreView view = StoreView.of(log, to.root)) {
+      Storage own = new Storage(log, 0, SLACK_BYTES);
+      var loader = new StoreLoader(own, from.root, null, to.height, to.hash, view.manifest());
+      for (int i = 0; i < loader.chunkCount(); i++) {
+        byte[] chunk = keys.chunkSince(i, from.height).orElse(view.chunk(i));
+        asKeys += chunk[0] == Chunk.KEYS ? 1 : 0;
+        loader.add(i, chunk);
+      }
+      assertThat(Store.open(own, loader.finish(0).save(), 0).commit()).isEqualTo(to.hash);
+    }
+    log.tearAt(endOffset);
+    return asKeys;
+  }
+
+  @Test
+  void changedKeysOutlastATurnAndEndWhereTheLogDoes() {
+    Store store = funded(new Storage(log, 1 << 30, SLACK_BYTES), 20_000, 9);
+    List<Saved> saves = new ArrayList<>();
+    for (int height = 1; height <= 160; height++) {
+      store.beginHeight(height);
+      int first = height * 500 % 4000;
+      IntStream.range(first, first + 500).forEach(i -> store.move(address(i), 0, 1));
+      Hash root = store.commit();
+      saves.add(new Saved(store.save(), root, height));
+    }
+    Saved last = saves.getLast();
+    int needed = new Version(log, last.root).runs.needed().size();
+    Saved beforeBase = saves.get(saves.size() - needed - 10);
+
+    assertThat(catchUp(beforeBase, last)).isEqualTo(4);
+    log.forgetBelow(last.root.keepFromOffset());
+    ChangedKeys keys = new ChangedKeys(log, last.root);
+    assertThat(keys.chunkSince(0, 1)).isEmpty();
+    IntStream.range(1, 160).forEach(since -> keys.chunkSince(0, since));
+  }
+
+  @Test
+  void falseKeysAreRefusedAndLeaveNothing() {
+    Store store = funded(new Storage(log, 1 << 30, SLACK_BYTES), 20_000, 9);
+    IntStream.range(0, 50).forEach(i -> store.put(RecordKind.MACHINE, address(i), new byte[9]));
+    store.commit();
+    SavedRoot base = store.save();
+    store.beginHeight(1);
+    IntStream.range(0, 12).forEach(i -> store.move(address(i), i % 2 * 9, 1 - i % 2));
+    store.put(RecordKind.MACHINE, address(1), new byte[] {1});
+    store.remove(RecordKind.MACHINE, address(2));
+    Hash root = store.commit();
+    ChangedKeys keys = new ChangedKeys(log, store.save());
+    try (StoreView view = store.view()) {
+      Storage own = new Storage(log, 0, SLACK_BYTES);
+      var loader = new StoreLoader(own, base, null, 1, root, view.manifest());
+      for (int i = 0; i < loader.chunkCount(); i++) {
+        int index = i;
+        byte[] honest = keys.chunkSince(index, 0).orElseThrow();
+        for (int at = 0; at < honest.length; at++) {
+          byte[] chunk = honest.clone();
+          chunk[at] ^= (byte) (1 << (at + 2) % Byte.SIZE);
+          assertThatThrownBy(() -> loader.add(index, chunk)).isInstanceOf(MalformedException.class);
+        }
+        loader.add(index, honest);
+      }
+      assertThat(loader.finish(0).commit()).isEqualTo(root);
     }
   }
 

@@ -14,7 +14,7 @@ public sealed interface Message {
   int FIRST_KIND = 0x40;
 
   /** The last kind that this release reads. Frames of later ones are passed over. */
-  int LAST_KIND = FIRST_KIND + 7;
+  int LAST_KIND = FIRST_KIND + 8;
 
   int VERSION = 1;
   int OFFERS_MAX = 4;
@@ -32,8 +32,16 @@ public sealed interface Message {
    * Asks for a piece of a snapshot: its head, which is piece 0, or chunk {@code piece - 1}.
    *
    * @param sinceHeight the asker has this earlier version and wants only the changes; or 0
+   * @param takesKeys whether those may be the changed keys alone, which 0.5.0 does not read
    */
-  record PieceRequest(long height, int piece, long sinceHeight) implements Message {}
+  record PieceRequest(long height, int piece, long sinceHeight, boolean takesKeys)
+      implements Message {
+    public static final int KIND_FOR_KEYS = FIRST_KIND + 8;
+
+    public PieceRequest(long height, int piece, long sinceHeight) {
+      this(height, piece, sinceHeight, false);
+    }
+  }
 
   /** The bytes are empty if the sender cannot serve them. */
   record Piece(long height, int piece, Bytes bytes) implements Message {}
@@ -54,10 +62,10 @@ public sealed interface Message {
         switch (this) {
           case Offers(var heights, var liveHeight, var asks) ->
               start(0).list(heights, (height, to) -> to.nat(height)).nat(liveHeight).bool(asks);
-          case PieceRequest(var height, var piece, var since) ->
+          case PieceRequest(var height, var piece, var since, var takesKeys) ->
               since == 0
                   ? start(1).nat(height).nat(piece)
-                  : start(7).nat(height).nat(piece).nat(since);
+                  : start(takesKeys ? 8 : 7).nat(height).nat(piece).nat(since);
           case Piece(var height, var piece, var bytes) ->
               start(2).nat(height).nat(piece).bytes(bytes.array());
           case HistoryRequest(var top, var offset) -> start(3).nat(top).nat(offset);
@@ -80,7 +88,7 @@ public sealed interface Message {
       case 4 -> new HistorySlice(in.nat(), small(in), small(in), bytes(in));
       case 5 -> new CertificateRequest(in.nat());
       case 6 -> new CertificateReply(Votes.decode(in));
-      case 7 -> new PieceRequest(in.nat(), small(in), in.nat());
+      case 7, 8 -> new PieceRequest(in.nat(), small(in), in.nat(), kind == 8);
       default -> throw new MalformedException("unknown kind of frame");
     };
   }

@@ -86,7 +86,7 @@ final class LiveSnapshot {
   private @Nullable Source reopened(Source pinned) {
     try {
       LedgerView view = LedgerView.saved(pinned.view().checkpoint(), log, root);
-      return new Source(view, pinned.anchor(), pinned.certified());
+      return new Source(view, pinned.keys(), pinned.anchor(), pinned.certified());
     } catch (DamagedStateException gone) {
       return null;
     }

@@ -6,6 +6,7 @@ import tollgate.consensus.Anchor;
 import tollgate.host.Disk;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.state.LedgerView;
+import tollgate.state.store.ChangedKeys;
 import tollgate.state.store.NodeLog;
 import tollgate.state.store.SavedRoot;
 import tollgate.validator.files.FileNames;
@@ -53,6 +54,10 @@ record Snapshot(Anchor anchor, CertifiedCheckpoint certified, SavedRoot root, bo
   }
 
   Source source(NodeLog log) {
-    return new Source(LedgerView.saved(certified.checkpoint(), log, root), anchor, certified);
+    return new Source(
+        LedgerView.saved(certified.checkpoint(), log, root),
+        new ChangedKeys(log, root),
+        anchor,
+        certified);
   }
 }

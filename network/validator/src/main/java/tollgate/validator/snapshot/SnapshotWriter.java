@@ -7,6 +7,7 @@ import tollgate.consensus.Anchor;
 import tollgate.host.Loop;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.state.LedgerView;
+import tollgate.state.store.ChangedKeys;
 
 /**
  * Makes certified pins into snapshots, one at a time. Their state is already in the log, so all
@@ -55,7 +56,8 @@ public final class SnapshotWriter {
     LedgerView view = pin.view();
     var snapshot = new Snapshot(anchor, certified, pin.root(), pin.purpose() == Pin.Purpose.OFFER);
     if (view != null) {
-      snapshots.hold(new Source(view, anchor, certified), pin.root());
+      var keys = new ChangedKeys(snapshots.saved().storage().log(), pin.root());
+      snapshots.hold(new Source(view, keys, anchor, certified), pin.root());
     } else if (!isWriting) {
       begin(snapshot);
     } else if (snapshot.isOffered()) {

@@ -1,13 +1,15 @@
 package tollgate.validator.snapshot;
 
+import java.util.Optional;
 import tollgate.codec.Bytes;
 import tollgate.consensus.Anchor;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.state.LedgerView;
+import tollgate.state.store.ChangedKeys;
 import tollgate.validator.peers.Message;
 
-/** A view of the ledger with its certificate: all that it takes to save a snapshot or serve one. */
-public record Source(LedgerView view, Anchor anchor, CertifiedCheckpoint certified) {
+/** A view of the ledger with its certificate: all that it takes to serve a snapshot. */
+record Source(LedgerView view, ChangedKeys keys, Anchor anchor, CertifiedCheckpoint certified) {
   long height() {
     return anchor.height();
   }
@@ -22,6 +24,11 @@ public record Source(LedgerView view, Anchor anchor, CertifiedCheckpoint certifi
       return Bytes.EMPTY;
     }
     long since = request.sinceHeight();
-    return Bytes.wrap(since == 0 ? view.chunk(chunk) : view.chunkSince(chunk, since));
+    if (since == 0) {
+      return Bytes.wrap(view.chunk(chunk));
+    }
+    Optional<byte[]> changed =
+        request.takesKeys() ? keys.chunkSince(chunk, since) : Optional.empty();
+    return Bytes.wrap(changed.orElseGet(() -> view.chunkSince(chunk, since)));
   }
 }

@@ -320,8 +320,10 @@ final class Transfer {
 
     @Override
     public void ask(int server, List<Integer> pieces) {
+      boolean takesKeys = host.network().understands(server, Message.PieceRequest.KIND_FOR_KEYS);
       for (int piece : pieces) {
-        peers.send(server, new Message.PieceRequest(height, piece, sinceHeightOf(piece)));
+        peers.send(
+            server, new Message.PieceRequest(height, piece, sinceHeightOf(piece), takesKeys));
       }
     }
 

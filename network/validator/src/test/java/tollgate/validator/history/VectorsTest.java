@@ -47,6 +47,7 @@ class VectorsTest {
             new Message.Offers(List.of(1200L, 2400L), 2500, true),
             new Message.PieceRequest(1200, 3, 0),
             new Message.PieceRequest(1200, 3, 600),
+            new Message.PieceRequest(1200, 3, 600, true),
             new Message.Piece(1200, 3, some),
             new Message.HistoryRequest(900, 5),
             new Message.HistorySlice(900, 5, 8, some),

@@ -53,7 +53,9 @@ final class EdgeRequests {
           new Message.Offers(
                   List.of(height, values.edge()), values.around(height), random.nextBoolean())
               .toFrame();
-      case 1 -> new Message.PieceRequest(height, small(), values.around(height)).toFrame();
+      case 1 ->
+          new Message.PieceRequest(height, small(), values.around(height), height % 2 == 0)
+              .toFrame();
       case 2 -> new Message.Piece(height, small(), noise()).toFrame();
       case 3 -> new Message.HistoryRequest(height, small()).toFrame();
       case 4 -> new Message.HistorySlice(height, small(), small(), noise()).toFrame();

@@ -211,7 +211,7 @@ class StateOnDiskTest {
     rig.assertHasAllSaved(0);
 
     assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isEqualTo(1);
-    assertThat(rig.count(0, Count.SNAPSHOT_BYTES_FETCHED)).isBetween(1L, MANY_PURSES * 40L / 20);
+    assertThat(rig.count(0, Count.SNAPSHOT_BYTES_FETCHED)).isBetween(1L, MANY_PURSES * 40L / 500);
   }
 
   @Test
