@@ -60,6 +60,11 @@ public interface Application {
     return false;
   }
 
+  /** How many times the usual load the network is set to carry. Cuts may be that much larger. */
+  default int capacity() {
+    return 1;
+  }
+
   /** Whether to leave a lane's blocks out of the cuts that we propose, for now. */
   boolean isHeldBack(int lane);
 }

@@ -14,8 +14,8 @@ public final class Cut {
   static final int BYTES_MAX = 2 << 20;
 
   /**
-   * What an honest leader puts in a cut, about as much as the ledger judges in one. The fixed cost
-   * is then spread thin, so the next comes sooner.
+   * What an honest leader puts in a cut for each unit of {@link Application#capacity}, about as
+   * much as the ledger judges in one. The fixed cost is then spread thin, so the next comes sooner.
    */
   static final int FULL_BYTES = 320 << 10;
 

@@ -28,6 +28,9 @@ final class OwnLane {
   /** Everyone verifies every block, so lanes slow down as all together pass this many a second. */
   private static final double EASY_BLOCKS_PER_SECOND = 800;
 
+  /** A larger block spreads its fixed cost thin, so the next may follow sooner. */
+  private static final int AMPLE_BYTES = 32 << 10;
+
   private static final class Pending {
     final Block block;
     final long madeMicros;
@@ -54,6 +57,7 @@ final class OwnLane {
   private long pendingBytes;
   private long lastSequence;
   private long madeMicros = Peers.LONG_AGO;
+  private int madeBytes;
   private boolean isDue;
   private long paceMicros = PACE_MICROS_MIN;
   private long windowStartMicros;
@@ -79,8 +83,9 @@ final class OwnLane {
 
   /** A block that goes straight to everyone costs them what a bundle does, and keeps that pace. */
   private long gapMicros() {
+    long bundleMicros = context.pace().stretch(context.tuning().bundleMicros());
     return bundler.isDirect()
-        ? Math.max(paceMicros, context.pace().stretch(context.tuning().bundleMicros()))
+        ? Math.max(paceMicros, bundleMicros * AMPLE_BYTES / Math.max(AMPLE_BYTES, madeBytes))
         : paceMicros;
   }
 
@@ -215,6 +220,7 @@ final class OwnLane {
         Block.sign(
             context.self(), lastSequence, payload, context.committee().domain(), context.signer());
     madeMicros = context.nowMicros();
+    madeBytes = payload.length;
     Pending ours = new Pending(block, madeMicros, firstMadeMicros);
     pending.put(lastSequence, ours);
     pendingBytes += block.sizeBytes();

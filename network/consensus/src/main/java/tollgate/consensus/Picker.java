@@ -3,15 +3,18 @@ package tollgate.consensus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import tollgate.consensus.Message.WantBlocks;
 
 /** Chooses the blocks for a leader's next cut. */
 final class Picker {
   /** When this much is ordered but not certified, cuts go empty until execution has caught up. */
-  private static final long UNCERTIFIED_BYTES_MAX = 4 << 20;
+  private static final long UNCERTIFIED_BYTES_PER_CAPACITY = 4 << 20;
 
   /** Bundles can overtake each other, so a lane's missing block gets a little time. */
   private static final long GAP_MICROS = 150_000;
@@ -24,11 +27,19 @@ final class Picker {
 
   private static final long ATTACH_MICROS = 3_000_000;
 
+  /**
+   * A lane's blocks go with cuts once over one voter in so many has asked for them. On the word of
+   * one that had paused, every relay would send each of its group all blocks again.
+   */
+  private static final int ASKERS_PART = 10;
+
   private final Context context;
   private final Application application;
   private final Order order;
   private final Delivery delivery;
   private final long[] fetchedMicros;
+  private final Map<Integer, BitSet> askersByLane = new HashMap<>();
+  private long askersSinceMicros = Peers.LONG_AGO;
 
   Picker(Context context, Application application, Order order, Delivery delivery) {
     this.context = context;
@@ -41,7 +52,7 @@ final class Picker {
 
   /** Whether a block may be waiting through no fault of the leader's. */
   boolean mayHoldBack(int lane) {
-    return application.isHeldBack(lane) || uncertifiedBytes() > UNCERTIFIED_BYTES_MAX / 4;
+    return application.isHeldBack(lane) || uncertifiedBytes() > uncertifiedBytesMax() / 4;
   }
 
   /** Lanes take turns, one block each, so that a full cut is shared fairly. */
@@ -52,7 +63,7 @@ final class Picker {
     long roomBytes =
         failedTerms > FAILED_TERMS_MAX
             ? 0
-            : Math.min(Cut.FULL_BYTES, UNCERTIFIED_BYTES_MAX - uncertifiedBytes() - openBytes);
+            : Math.min(fullBytes(), uncertifiedBytesMax() - uncertifiedBytes() - openBytes);
     Deque<Iterator<Block>> turns = new ArrayDeque<>();
     int lanes = context.committee().size();
     for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
@@ -63,13 +74,14 @@ final class Picker {
       }
     }
     List<Block> picked = new ArrayList<>();
+    long pickedBytes = 0;
     while (!turns.isEmpty() && picked.size() < Cut.BLOCKS_MAX) {
       Iterator<Block> lane = turns.removeFirst();
       Block block = lane.next();
       // A large one may run over, or small ones would keep it out for ever.
-      if (block.sizeBytes() <= roomBytes
-          || (roomBytes > 0 && block.sizeBytes() > Cut.FULL_BYTES / 2)) {
-        roomBytes -= block.sizeBytes();
+      boolean mayRunOver = pickedBytes < roomBytes && block.sizeBytes() > Cut.FULL_BYTES / 2;
+      if (pickedBytes + block.sizeBytes() <= (mayRunOver ? Cut.BYTES_MAX : roomBytes)) {
+        pickedBytes += block.sizeBytes();
         picked.add(block);
         if (lane.hasNext()) {
           turns.add(lane);
@@ -81,15 +93,27 @@ final class Picker {
 
   /** Whether a cut of ours may have left blocks out for lack of room. */
   boolean isFull(Cut cut) {
-    return cut.sizeBytes() > Cut.FULL_BYTES * 3 / 4;
+    return cut.sizeBytes() > fullBytes() * 3 / 4;
   }
 
   /** Notes the lanes whose blocks did not reach a voter. */
-  void onWantBlocks(WantBlocks want) {
+  void onWantBlocks(int voter, WantBlocks want) {
+    if (context.microsSince(askersSinceMicros) > ATTACH_MICROS) {
+      askersSinceMicros = context.nowMicros();
+      askersByLane.clear();
+    }
     want.wanted().stream()
         .flatMap(wanted -> wanted.blocks().stream())
         .filter(id -> order.blocks().get(id) != null)
-        .forEach(id -> fetchedMicros[id.lane()] = context.nowMicros());
+        .forEach(id -> onAsked(voter, id.lane()));
+  }
+
+  private void onAsked(int voter, int lane) {
+    BitSet askers = askersByLane.computeIfAbsent(lane, _ -> new BitSet());
+    askers.set(voter);
+    if (askers.cardinality() * ASKERS_PART > context.committee().size()) {
+      fetchedMicros[lane] = context.nowMicros();
+    }
   }
 
   /**
@@ -117,6 +141,16 @@ final class Picker {
       previous = sequence;
     }
     return ready;
+  }
+
+  /** It leaves room for a block of the largest size to run over. */
+  private long fullBytes() {
+    return Math.min(
+        Cut.BYTES_MAX - Block.PAYLOAD_BYTES_MAX, (long) Cut.FULL_BYTES * application.capacity());
+  }
+
+  private long uncertifiedBytesMax() {
+    return UNCERTIFIED_BYTES_PER_CAPACITY * application.capacity();
   }
 
   private long uncertifiedBytes() {

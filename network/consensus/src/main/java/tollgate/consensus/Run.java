@@ -134,7 +134,7 @@ final class Run implements Recovery.Progress {
       case Message.Answer answer -> onAnswer(peer, answer);
       case Message.WantCuts want -> blockServer.onWantCuts(peer, want);
       case Message.WantBlocks want -> {
-        lanes.picker().onWantBlocks(want);
+        lanes.picker().onWantBlocks(peer, want);
         blockServer.onWantBlocks(peer, want);
       }
       case Message.Blocks blocks -> {

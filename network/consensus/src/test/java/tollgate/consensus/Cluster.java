@@ -69,6 +69,7 @@ final class Cluster {
   long uplinkBytes = Long.MAX_VALUE;
 
   boolean seemAllLinked;
+  int capacity = 1;
 
   final Committee committee;
   private final Tuning tuning;
@@ -430,6 +431,11 @@ final class Cluster {
     @Override
     public boolean isRestoring() {
       return false;
+    }
+
+    @Override
+    public int capacity() {
+      return capacity;
     }
 
     @Override
