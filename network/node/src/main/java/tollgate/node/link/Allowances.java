@@ -23,9 +23,6 @@ final class Allowances {
 
   static final Limit STRANGERS = new Limit(10, 2_000_000);
 
-  /** Once votes may rest on us, handshakes must not hold the loop for long at a stretch. */
-  static final Limit STRANGERS_WHILE_NEEDED = new Limit(STRANGERS.percent(), 10_000);
-
   /** So that a whole committee can shake hands at once, on a cold process. */
   private static final long HANDSHAKE_MICROS = 5_000;
 
@@ -85,12 +82,9 @@ final class Allowances {
     return new Allowances(members, MEMBER, ALL_MEMBERS, clockMicros, Allowances::threadMicros);
   }
 
-  static Limit forLinkingUp(int members) {
-    return new Limit(STRANGERS.percent(), STRANGERS.debtMicros() + HANDSHAKE_MICROS * members);
-  }
-
   /** All strangers count as one sender. */
-  static Allowance ofStrangers(Limit limit, LongSupplier clockMicros) {
+  static Allowance ofStrangers(int members, LongSupplier clockMicros) {
+    var limit = new Limit(STRANGERS.percent(), STRANGERS.debtMicros() + HANDSHAKE_MICROS * members);
     return new Allowances(1, limit, limit, clockMicros, Allowances::threadMicros).of(0);
   }
 

@@ -51,7 +51,6 @@ public final class Mesh implements Network {
 
   private static final long PING_ROUND_MICROS_MIN = 1_000_000;
   private static final long SILENT_MICROS = 4_000_000;
-  private static final long SETTLED_MICROS = 5_000_000;
 
   private final ThreadLoop loop;
   private final Roster roster;
@@ -61,8 +60,7 @@ public final class Mesh implements Network {
   private final Link.Shared shared;
   private final LinkReport report;
   private final Processes processes;
-  private final Allowance strangersAtFirst;
-  private final Allowance strangersWhileNeeded;
+  private final Allowance strangers;
   private final Allowances allowances;
   private final @Nullable Link[] links;
   private final long[] linkedMicros;
@@ -89,10 +87,7 @@ public final class Mesh implements Network {
     linkedMicros = new long[committee.size()];
     retired = new Link[committee.size()];
     processes = new Processes(committee.size());
-    strangersAtFirst =
-        Allowances.ofStrangers(Allowances.forLinkingUp(links.length), loop::nowMicros);
-    strangersWhileNeeded =
-        Allowances.ofStrangers(Allowances.STRANGERS_WHILE_NEEDED, loop::nowMicros);
+    strangers = Allowances.ofStrangers(committee.size(), loop::nowMicros);
     allowances = Allowances.ofMembers(committee.size(), loop::nowMicros);
     SplittableRandom random = new SplittableRandom();
     sockets = new Sockets(loop, Deadlines.among(committee.size()), random);
@@ -113,7 +108,7 @@ public final class Mesh implements Network {
   /** Takes the port, and accepts nothing until {@link #start}. Not to be called on the loop. */
   public void bind(InetSocketAddress address) {
     ChannelFuture bound =
-        sockets.listen(address, new Throttle(this::strangers), this::accept).awaitUninterruptibly();
+        sockets.listen(address, new Throttle(() -> strangers), this::accept).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new SetupException(
           "cannot-listen", "cannot listen for peers on " + address + ": " + bound.cause());
@@ -225,19 +220,6 @@ public final class Mesh implements Network {
     loop.after(
         Math.max(PING_MICROS, PING_ROUND_MICROS_MIN / links.length),
         () -> pingInTurn((peer + 1) % links.length));
-  }
-
-  /**
-   * With lasting links to a quorum we carry the network, and those who return can wait a little.
-   */
-  private Allowance strangers() {
-    long settledMicros = loop.nowMicros() - SETTLED_MICROS;
-    int settled = 1;
-    for (int peer = 0; peer < links.length; peer++) {
-      settled += links[peer] != null && linkedMicros[peer] < settledMicros ? 1 : 0;
-    }
-    boolean isNeeded = settled >= roster.committee().quorum();
-    return isNeeded ? strangersWhileNeeded : strangersAtFirst;
   }
 
   private void flush() {
@@ -358,7 +340,7 @@ public final class Mesh implements Network {
 
     @Override
     public Allowance allowanceOf(int peer) {
-      return peer == Link.NOBODY ? strangers() : allowances.of(peer);
+      return peer == Link.NOBODY ? strangers : allowances.of(peer);
     }
 
     @Override
