@@ -36,13 +36,16 @@ final class Index {
   }
 
   static long[] keysIn(int bucket, LongBuffer entries) {
-    return IntStream.range(0, entries.limit())
-        .mapToLong(entries::get)
-        .filter(entry -> entry >= 0)
-        .map(entry -> key(bucket, entry))
-        .sorted()
-        .distinct()
-        .toArray();
+    long[] keys = new long[entries.limit()];
+    entries.get(0, keys);
+    Arrays.sort(keys);
+    int count = 0;
+    for (long entry : keys) {
+      if (entry >= 0 && (count == 0 || keys[count - 1] != key(bucket, entry))) {
+        keys[count++] = key(bucket, entry);
+      }
+    }
+    return Arrays.copyOf(keys, count);
   }
 
   /** The numbers that a bucket has for a fingerprint. */
