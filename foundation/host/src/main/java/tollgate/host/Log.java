@@ -26,7 +26,9 @@ public final class Log {
 
   private static final System.Logger LOG = System.getLogger(Log.class.getName());
   private static final String VERSION = "-v1-";
-  private static final int SPARE_BYTES_MAX = 512 << 10;
+
+  /** Records are gathered into writes of about this size. */
+  private static final int WRITE_BYTES = 128 << 10;
 
   private final Disk disk;
   private final String name;
@@ -35,15 +37,14 @@ public final class Log {
 
   // Guarded by bufferLock.
   private final Object bufferLock = new Object();
-  private Encoder buffer = new Encoder();
+  private List<byte[]> buffer = new ArrayList<>();
   private long end;
 
   // Guarded by this.
   private final List<Disk.File> unsynced = new ArrayList<>();
   private boolean hasUnsyncedNames;
 
-  /** An empty buffer, which takes the appends while the other is being written. */
-  private Encoder spare = new Encoder();
+  private final Encoder gathered = new Encoder();
 
   /** The newest segment in which a read has met damage. It takes no more, so that it can go. */
   private long damagedSegment = -1;
@@ -70,11 +71,12 @@ public final class Log {
     return log;
   }
 
-  /** Adds a record and returns its position. */
+  /** Adds a record, which no one may then change, and returns its position. */
   public long append(byte[] record) {
     synchronized (bufferLock) {
       long position = end;
-      buffer.raw(RecordHeader.of(record, synced).encode(position)).raw(record);
+      buffer.add(RecordHeader.of(record, synced).encode(position));
+      buffer.add(record);
       end += RecordHeader.BYTES + record.length;
       return position;
     }
@@ -115,15 +117,14 @@ public final class Log {
 
   /** Hands the buffer to the operating system, which outlives this process but not a power cut. */
   public synchronized void flush() {
-    Encoder taken;
+    List<byte[]> taken;
     synchronized (bufferLock) {
-      if (buffer.size() == 0) {
+      if (buffer.isEmpty()) {
         return;
       }
       taken = buffer;
-      buffer = spare;
+      buffer = new ArrayList<>();
     }
-    spare = new Encoder(0);
     if (segments.isEmpty()
         || segments.lastKey() == damagedSegment
         || segments.lastEntry().getValue().size() >= segmentBytes) {
@@ -131,14 +132,27 @@ public final class Log {
       hasUnsyncedNames = true;
     }
     Disk.File file = segments.lastEntry().getValue();
-    taken.writeTo(file::append);
-    written += taken.size();
+    for (byte[] part : taken) {
+      if (gathered.size() + part.length > WRITE_BYTES) {
+        writeGathered(file);
+      }
+      if (part.length > WRITE_BYTES) {
+        file.append(part);
+        written += part.length;
+      } else {
+        gathered.raw(part);
+      }
+    }
+    writeGathered(file);
     if (!unsynced.contains(file)) {
       unsynced.add(file);
     }
-    if (taken.size() <= SPARE_BYTES_MAX) {
-      spare = taken.reset();
-    }
+  }
+
+  private void writeGathered(Disk.File file) {
+    gathered.writeTo(file::append);
+    written += gathered.size();
+    gathered.reset();
   }
 
   /** Makes durable all that was appended before the call. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.MalformedException;
 import tollgate.host.fake.MemoryDisk;
@@ -35,6 +36,20 @@ final class LogTest {
       log.sync();
     }
     return positions;
+  }
+
+  @Test
+  void recordsLargerAndSmallerThanAWriteKeepTheirOrderAndPlaces() {
+    List<String> written =
+        IntStream.of(5, 100_000, 100_000, 131_072, 131_073, 0, 400_000, 7)
+            .mapToObj(length -> "x".repeat(length))
+            .toList();
+    Log log = open();
+    List<Long> positions = written.stream().map(it -> log.append(it.getBytes(UTF_8))).toList();
+    log.sync();
+    assertThat(positions).map(at -> new String(log.read(at), UTF_8)).isEqualTo(written);
+    open();
+    assertThat(read).isEqualTo(written);
   }
 
   @Test

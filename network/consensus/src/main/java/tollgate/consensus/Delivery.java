@@ -13,6 +13,9 @@ final class Delivery {
   private static final long AHEAD_BYTES_MAX = 8 << 20;
   private static final long SYNC_MICROS = 1_000_000;
 
+  /** Or sooner, since a large backlog of dirty pages would delay the syncs that votes wait for. */
+  private static final long UNSYNCED_BYTES_MAX = 1 << 20;
+
   private record Load(long height, long bytes) {}
 
   private final Context context;
@@ -24,6 +27,7 @@ final class Delivery {
   private final Deque<Load> recent = new ArrayDeque<>();
   private long syncedView;
   private long syncStartMicros = Peers.LONG_AGO;
+  private long unsyncedBytes;
   private boolean isSyncing;
 
   Delivery(
@@ -58,6 +62,7 @@ final class Delivery {
       next.blocks().forEach(blocks::release);
       if (archived.isEmpty()) {
         archive.append(next);
+        unsyncedBytes += cut.sizeBytes();
       }
       recent.add(new Load(cut.height(), cut.sizeBytes()));
       if (recent.size() > 4 * AHEAD_CUTS_MAX) {
@@ -94,11 +99,14 @@ final class Delivery {
    */
   void syncIfDue(boolean isUrgent) {
     long view = chain.delivered().cut().view();
-    if (isSyncing
-        || view <= syncedView
-        || (!isUrgent && context.microsSince(syncStartMicros) < SYNC_MICROS)) {
+    boolean isDue =
+        isUrgent
+            || unsyncedBytes > UNSYNCED_BYTES_MAX
+            || context.microsSince(syncStartMicros) >= SYNC_MICROS;
+    if (isSyncing || view <= syncedView || !isDue) {
       return;
     }
+    unsyncedBytes = 0;
     isSyncing = true;
     syncStartMicros = context.nowMicros();
     long archivedView = Math.min(view, archive.newestView());
