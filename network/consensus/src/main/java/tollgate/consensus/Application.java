@@ -60,6 +60,9 @@ public interface Application {
     return false;
   }
 
+  /** The share of the last second or so in which a final cut was waiting to run, or running. */
+  double busyShare();
+
   /** How many times the usual load the network is set to carry. Cuts may be that much larger. */
   default int capacity() {
     return 1;

@@ -41,7 +41,7 @@ public final class Consensus implements Ordering {
     Terms terms = new Terms(committee, tuning);
     this.host = host;
     this.application = application;
-    Pace pace = new Pace(host.loop());
+    Pace pace = new Pace(host.loop(), tuning.cutMicros());
     context =
         new Context(host.loop(), committee, signer, tuning, terms, groups, peers, pace, counters);
     clocks = new Clocks(context);

@@ -13,6 +13,7 @@ final class Lanes {
   private static final long SWEEP_MICROS = 500_000;
 
   private final Context context;
+  private final Application application;
   private final Order order;
   private final Rosters rosters;
   private final Gaps gaps;
@@ -24,6 +25,7 @@ final class Lanes {
 
   Lanes(Context context, Application application, Order order, Delivery delivery) {
     this.context = context;
+    this.application = application;
     this.order = order;
     rosters = new Rosters(context.groups(), order.chain().tip().cut());
     gaps = new Gaps(context, order.chain(), order.blocks(), delivery);
@@ -126,6 +128,7 @@ final class Lanes {
   }
 
   void onTick() {
+    context.pace().onLoad(application.busyShare());
     ownLane.onTick(picker.mayHoldBack(context.self()), fitness.isFit() && fitness.isInTouch());
     gaps.onTick(order.certificates().currentView(), roster());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {

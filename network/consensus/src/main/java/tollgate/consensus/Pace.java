@@ -8,16 +8,15 @@ import tollgate.host.Loop;
  * How much slower than usual to send cuts, bundles and blocks. Each costs every validator the same
  * however little it holds, so when cores run short, fewer and fuller ones leave more for the load.
  *
- * <p>A short core shows as final cuts that wait to be run here, and others' short cores as
- * checkpoints that wait to be certified.
+ * <p>A short core shows as little time without a final cut to run here, and others' short cores as
+ * checkpoints that wait to be certified. How long a cut takes to run would not do: that grows with
+ * the slowdown itself.
  */
 final class Pace {
   static final double SLOWDOWN_MAX = 4;
 
-  /**
-   * While cuts take less than this to run, waiting for a later one would cost more than it saves.
-   */
-  private static final long EASY_RUN_MICROS = 25_000;
+  /** While this share of the time is free, a later cut would cost more than it saves. */
+  private static final double EASY_IDLE_SHARE = 0.5;
 
   /** A round of votes over the widest distances, with every vote needed, and some. */
   private static final long EASY_CERTIFY_MICROS = 400_000;
@@ -29,9 +28,11 @@ final class Pace {
   private static final int KEPT_CUTS = 256;
 
   private final Loop loop;
+  private final long cutMicros;
   private final NavigableMap<Long, Long> finalMicrosByHeight = new TreeMap<>();
   private double runStrain;
   private double certifyStrain;
+  private long finalTimeMs;
   private long roundTripMicros;
   private long lastSyncMicros;
   private long syncMicros;
@@ -39,8 +40,9 @@ final class Pace {
   /** The share of a full cut that recent cuts would have held at the usual pace. */
   private double fullness;
 
-  Pace(Loop loop) {
+  Pace(Loop loop, long cutMicros) {
     this.loop = loop;
+    this.cutMicros = cutMicros;
   }
 
   /** From 1 to {@link #SLOWDOWN_MAX}. */
@@ -78,28 +80,26 @@ final class Pace {
     return (long) (micros * slowdown());
   }
 
-  void onFinal(long height, long bytes) {
-    fullness += ((double) bytes / Cut.FULL_BYTES / slowdown() - fullness) / SMOOTHING_CUTS;
+  void onFinal(long height, long timeMs, long bytes) {
+    double leadersSlowdown = Math.clamp((timeMs - finalTimeMs) * 1e3 / cutMicros, 1, SLOWDOWN_MAX);
+    finalTimeMs = timeMs;
+    fullness += ((double) bytes / Cut.FULL_BYTES / leadersSlowdown - fullness) / SMOOTHING_CUTS;
     finalMicrosByHeight.put(height, loop.nowMicros());
     if (finalMicrosByHeight.size() > KEPT_CUTS) {
       finalMicrosByHeight.pollFirstEntry();
     }
   }
 
-  void onRun(long height) {
-    runStrain = smoothed(runStrain, height, EASY_RUN_MICROS);
+  /** Takes {@link Application#busyShare}. */
+  void onLoad(double busyShare) {
+    runStrain = EASY_IDLE_SHARE / Math.max(1 - busyShare, EASY_IDLE_SHARE / SLOWDOWN_MAX);
   }
 
   void onCertified(long height) {
-    certifyStrain = smoothed(certifyStrain, height, EASY_CERTIFY_MICROS);
-  }
-
-  private double smoothed(double strain, long height, long easyMicros) {
     Long finalMicros = finalMicrosByHeight.get(height);
-    if (finalMicros == null) {
-      return strain;
+    if (finalMicros != null) {
+      double latest = (double) (loop.nowMicros() - finalMicros) / EASY_CERTIFY_MICROS;
+      certifyStrain += (Math.min(latest, 2 * SLOWDOWN_MAX) - certifyStrain) / SMOOTHING_CUTS;
     }
-    double latest = (double) (loop.nowMicros() - finalMicros) / easyMicros;
-    return strain + (Math.min(latest, 2 * SLOWDOWN_MAX) - strain) / SMOOTHING_CUTS;
   }
 }

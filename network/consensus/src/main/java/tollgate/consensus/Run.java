@@ -171,7 +171,6 @@ final class Run implements Recovery.Progress {
   }
 
   void signCheckpoint(long height, Hash digest) {
-    context.pace().onRun(height);
     agreement.signCheckpoint(height, digest);
   }
 
@@ -363,7 +362,7 @@ final class Run implements Recovery.Progress {
     isDelivering = true;
     delivery.deliver(
         cut -> {
-          context.pace().onFinal(cut.cut().height(), cut.cut().sizeBytes());
+          context.pace().onFinal(cut.cut().height(), cut.cut().timeMs(), cut.cut().sizeBytes());
           lanes.onFinal(cut);
           agreement.onFinalCut(cut.cut().height());
           application.onFinal(cut);

@@ -240,6 +240,9 @@ final class Cluster {
     private final Map<Long, Long> heights = new HashMap<>();
 
     private long sendingUntilMicros;
+    private long busySinceMicros;
+    private long ranMicros;
+    private double busyMicros;
     boolean isCopy;
 
     Member(int index) {
@@ -259,6 +262,8 @@ final class Cluster {
       consensus =
           new Consensus(host, committee, costs.metered(FakeSignatures.signer(index)), tuning, this);
       executedHeight = snapshot.height();
+      busyMicros = 0;
+      ranMicros = core.nowMicros();
       toRun.clear();
       queue.clear();
       waiting.clear();
@@ -375,6 +380,7 @@ final class Cluster {
           .isEqualTo(cut.cut().hash());
       toRun.add(cut);
       if (toRun.size() == 1) {
+        busySinceMicros = core.nowMicros();
         core.after(0, this::runNext);
       }
     }
@@ -394,6 +400,10 @@ final class Cluster {
           numbersIn(block).forEach(number -> assertThat(heights.put(number, height)).isNull());
         }
       }
+      busyMicros =
+          busyShare() * SECOND
+              + Math.max(0, core.nowMicros() - Math.max(busySinceMicros, ranMicros));
+      ranMicros = core.nowMicros();
       core.after(0, () -> consensus.signCheckpoint(height, cut.cut().hash()));
       if (!toRun.isEmpty()) {
         core.after(0, this::runNext);
@@ -431,6 +441,11 @@ final class Cluster {
     @Override
     public boolean isRestoring() {
       return false;
+    }
+
+    @Override
+    public double busyShare() {
+      return busyMicros * Math.exp((double) (ranMicros - core.nowMicros()) / SECOND) / SECOND;
     }
 
     @Override

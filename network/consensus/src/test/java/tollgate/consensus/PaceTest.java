@@ -10,14 +10,25 @@ import tollgate.host.fake.World;
 
 class PaceTest {
   @ParameterizedTest
-  @CsvSource({"10, 4", "80, 4", "160, 2", "320, 1", "640, 1"})
-  void slowRunsStretchCutsUntilTheyAreFull(long kibAtUsualPace, double slowdown) {
-    World world = new World(1);
-    Pace pace = new Pace(new FakeLoop(world));
+  @CsvSource({
+    "10, 1, 4",
+    "80, 1, 4",
+    "160, 1, 2",
+    "320, 1, 1",
+    "640, 1, 1",
+    "10, 0.75, 2",
+    "10, 0.5, 1",
+    "10, 3, 4"
+  })
+  void aShortCoreStretchesCutsUntilTheyAreFull(
+      long kibAtUsualPace, double busyShare, double slowdown) {
+    Pace pace = new Pace(new FakeLoop(new World(1)), 50_000);
+    pace.onLoad(busyShare);
+    long timeMs = 0;
     for (long height = 1; height <= 200; height++) {
-      pace.onFinal(height, pace.stretch(kibAtUsualPace << 10));
-      world.runFor(150_000);
-      pace.onRun(height);
+      long gapMs = pace.stretch(50);
+      timeMs += gapMs;
+      pace.onFinal(height, timeMs, (kibAtUsualPace << 10) * gapMs / 50);
     }
 
     assertThat(pace.slowdown()).isCloseTo(slowdown, within(0.01));

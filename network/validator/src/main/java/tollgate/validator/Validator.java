@@ -671,6 +671,17 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public double busyShare() {
+      return lane.busyShare();
+    }
+
+    @Override
+    public int capacity() {
+      int rules = executor.executedRules();
+      return rules == 0 ? 1 : settings.rulebook().get(rules).cutSize().cores();
+    }
+
+    @Override
     public boolean isHeldBack(int other) {
       return lane.conduct().isHeldBack(other);
     }

@@ -145,6 +145,10 @@ final class Gate {
     return backlog.load.isEasy(lateMicros.getAsLong());
   }
 
+  double busyShare() {
+    return backlog.load.busyShare(lateMicros.getAsLong());
+  }
+
   /** Its run has set off work that others had parked, which no door could foresee. */
   void onWoke(Claim claim, long cost) {
     if (cost > 0) {

@@ -97,6 +97,11 @@ public final class Lane {
     return gate.isEasy();
   }
 
+  /** The share of recent time with a final cut to run. It passes 1 while those are late. */
+  public double busyShare() {
+    return gate.busyShare();
+  }
+
   public int pendingCount() {
     return mempool.size();
   }

@@ -84,6 +84,10 @@ final class Load {
 
   /** {@code lateMicros} is how long the oldest final cut has waited to run. */
   boolean isEasy(long lateMicros) {
-    return busy.get(loop.nowMicros()) + lateMicros < EASY_SHARE * memoryMicros;
+    return busyShare(lateMicros) < EASY_SHARE;
+  }
+
+  double busyShare(long lateMicros) {
+    return (busy.get(loop.nowMicros()) + lateMicros) / memoryMicros;
   }
 }
