@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
@@ -34,6 +35,8 @@ public final class Log {
   private final String name;
   private final long segmentBytes;
   private final NavigableMap<Long, Disk.File> segments = new ConcurrentSkipListMap<>();
+
+  private final Object dropLock = new Object();
 
   // Guarded by bufferLock.
   private final Object bufferLock = new Object();
@@ -181,17 +184,25 @@ public final class Log {
     segments.values().forEach(Disk.File::close);
   }
 
-  /** Deletes the segments that end at or before a position. The last segment always stays. */
-  public synchronized void dropBefore(long position) {
-    while (segments.size() > 1) {
-      long first = segments.firstKey();
-      if (Objects.requireNonNull(segments.higherKey(first)) > position) {
-        return;
-      }
+  /**
+   * Deletes the segments that end at or before a position. The last segment always stays. No sync
+   * waits for this.
+   */
+  public void dropBefore(long position) {
+    synchronized (dropLock) {
       // One at a time, so that a power cut cannot bring back a segment with a gap after it.
-      delete(first);
-      disk.syncNames();
+      for (Runnable next = takeFirst(position); next != null; next = takeFirst(position)) {
+        next.run();
+        disk.syncNames();
+      }
     }
+  }
+
+  private synchronized @Nullable Runnable takeFirst(long endMax) {
+    boolean hasEnded =
+        segments.size() > 1
+            && Objects.requireNonNull(segments.higherKey(segments.firstKey())) <= endMax;
+    return hasEnded ? take(segments.firstKey()) : null;
   }
 
   private synchronized void recover(Reader reader, Runnable onDamage) {
@@ -230,7 +241,7 @@ public final class Log {
           onDamage.run();
         }
         if (start > position) {
-          delete(start);
+          take(start).run();
         } else {
           file.truncate(position - start);
         }
@@ -238,12 +249,15 @@ public final class Log {
     }
   }
 
-  private void delete(long start) {
+  /** Forgets a segment, and returns the job that deletes it. */
+  private Runnable take(long start) {
     Disk.File file = Objects.requireNonNull(segments.remove(start));
     Invariant.check(!segments.isEmpty(), "a log keeps its last segment");
     unsynced.remove(file);
-    file.close();
-    disk.delete(fileName(start));
+    return () -> {
+      file.close();
+      disk.delete(fileName(start));
+    };
   }
 
   private String fileName(long start) {

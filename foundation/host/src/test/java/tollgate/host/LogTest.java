@@ -1,13 +1,17 @@
 package tollgate.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.MalformedException;
@@ -50,6 +54,27 @@ final class LogTest {
     assertThat(positions).map(at -> new String(log.read(at), UTF_8)).isEqualTo(written);
     open();
     assertThat(read).isEqualTo(written);
+  }
+
+  @Test
+  void aSyncDoesNotWaitForAFileToBeDeleted() {
+    List<Runnable> duringDelete = new ArrayList<>();
+    InvocationHandler slow =
+        (_, method, arguments) -> {
+          if (method.getName().equals("delete")) {
+            duringDelete.forEach(Runnable::run);
+          }
+          return method.invoke(disk, arguments);
+        };
+    Disk watched =
+        (Disk)
+            Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, slow);
+    Log log = Log.open(watched, "log", 100, (_, _) -> {}, () -> {});
+    long last = fill(log).getLast();
+    int files = disk.names().size();
+    duringDelete.add(() -> CompletableFuture.runAsync(log::sync).orTimeout(30, SECONDS).join());
+    log.dropBefore(last);
+    assertThat(disk.names()).hasSizeLessThan(files);
   }
 
   @Test
