@@ -1,6 +1,8 @@
 package tollgate.consensus;
 
 import java.util.NavigableMap;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import tollgate.host.Loop;
 
@@ -18,6 +20,9 @@ final class Pace {
   /** While this share of the time is free, a later cut would cost more than it saves. */
   private static final double EASY_IDLE_SHARE = 0.5;
 
+  /** Timers are this late on a core with room. */
+  private static final long EASY_LAG_MICROS = 5_000;
+
   /** A round of votes over the widest distances, with every vote needed, and some. */
   private static final long EASY_CERTIFY_MICROS = 400_000;
 
@@ -31,6 +36,7 @@ final class Pace {
   private final long cutMicros;
   private final NavigableMap<Long, Long> finalMicrosByHeight = new TreeMap<>();
   private double runStrain;
+  private OptionalDouble quorumStrain = OptionalDouble.empty();
   private double certifyStrain;
   private long finalTimeMs;
   private long roundTripMicros;
@@ -47,7 +53,27 @@ final class Pace {
 
   /** From 1 to {@link #SLOWDOWN_MAX}. */
   double slowdown() {
-    double strain = Math.max(runStrain, certifyStrain);
+    return slowdownFor(runStrain);
+  }
+
+  /**
+   * The least time between our cuts. A cut costs everyone, so it follows what a quorum can take, as
+   * far as we know that, and not our own core.
+   */
+  long cutMicros() {
+    return (long) (cutMicros * slowdownFor(quorumStrain.orElse(runStrain)));
+  }
+
+  /** Takes the {@link Placement#lagMicros lag} that a quorum keeps within, if it is known. */
+  void onQuorumLag(OptionalLong lagMicros) {
+    quorumStrain =
+        lagMicros.stream()
+            .mapToDouble(lag -> lag < EASY_LAG_MICROS ? 1 : 1 + 2.0 * lag / cutMicros)
+            .findAny();
+  }
+
+  private double slowdownFor(double coreStrain) {
+    double strain = Math.max(coreStrain, certifyStrain);
     return Math.clamp(strain * fullness > 1 ? 1 / fullness : strain, 1, SLOWDOWN_MAX);
   }
 

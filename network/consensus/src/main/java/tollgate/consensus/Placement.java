@@ -26,6 +26,7 @@ final class Placement {
   /** Longer than a collection, or than a new leader takes to compile its code. */
   private static final long SLOW_MICROS = 3_000_000;
 
+  private static final long PACING_MICROS = 250_000;
   private static final long UNKNOWN = Long.MAX_VALUE / Committee.SIZE_MAX;
 
   private final Context context;
@@ -38,6 +39,7 @@ final class Placement {
   private long roundTrips;
   private long tickLateMicros;
   private long quickMicros;
+  private long pacedMicros = Peers.LONG_AGO;
 
   /** What each peer has lately said of itself. */
   private final class Reports {
@@ -100,6 +102,20 @@ final class Placement {
     if (!isSlow(lagMicros())) {
       quickMicros = context.nowMicros();
     }
+    if (context.microsSince(pacedMicros) > PACING_MICROS) {
+      pacedMicros = context.nowMicros();
+      context.pace().onQuorumLag(quorumLagMicros());
+    }
+  }
+
+  /** Liars can raise it no more than by voting late, and lower it only for the slowest third. */
+  private OptionalLong quorumLagMicros() {
+    return IntStream.range(0, lags.micros.length)
+        .filter(member -> member == context.self() || lags.isKnown(member))
+        .mapToLong(member -> member == context.self() ? lagMicros() : lags.micros[member])
+        .sorted()
+        .skip(context.committee().quorum() - 1)
+        .findFirst();
   }
 
   /** What our leading would add to a wait: our loop's queue, and half a cut of our slower pace. */

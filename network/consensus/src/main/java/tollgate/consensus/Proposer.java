@@ -195,7 +195,7 @@ final class Proposer {
                 attendance.present()));
     proposedView = view;
     proposedMicros = context.nowMicros();
-    long paceMicros = context.pace().stretch(context.tuning().cutMicros());
+    long paceMicros = context.pace().cutMicros();
     dueMicros = proposedMicros + (picker.isFull(cut) ? paceMicros / 4 : paceMicros);
     context.counters().time("cut_pace", paceMicros);
     Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));

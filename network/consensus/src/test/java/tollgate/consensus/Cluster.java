@@ -244,6 +244,7 @@ final class Cluster {
     private long ranMicros;
     private double busyMicros;
     boolean isCopy;
+    boolean seemsBusy;
 
     Member(int index) {
       this.index = index;
@@ -445,7 +446,9 @@ final class Cluster {
 
     @Override
     public double busyShare() {
-      return busyMicros * Math.exp((double) (ranMicros - core.nowMicros()) / SECOND) / SECOND;
+      return seemsBusy
+          ? 1
+          : busyMicros * Math.exp((double) (ranMicros - core.nowMicros()) / SECOND) / SECOND;
     }
 
     @Override

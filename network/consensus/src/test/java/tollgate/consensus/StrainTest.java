@@ -62,6 +62,21 @@ final class StrainTest {
     slow.assertAllServed();
   }
 
+  @Test
+  void cutsSlowDownForAQuorumsCoresThoughTheLeadersHasRoom() {
+    Cluster seven = new Cluster(1, 7, Tuning.STANDARD);
+    seven.awaitReady();
+    Cluster.Member leader = seven.leader();
+    seven.get((leader.index + 1) % 7).seemsBusy = true;
+    seven.get((leader.index + 2) % 7).seemsBusy = true;
+    assertThat(cutsPerSecond(seven, 100)).isGreaterThan(17);
+    seven.get((leader.index + 3) % 7).seemsBusy = true;
+    assertThat(cutsPerSecond(seven, 100)).isLessThan(7);
+    seven.members.forEach(member -> member.seemsBusy = false);
+    assertThat(cutsPerSecond(seven, 100)).isGreaterThan(17);
+    assertThat(seven.leader()).isSameAs(leader);
+  }
+
   private static long cutsPerSecond(Cluster cluster, int rate) {
     cluster.load(rate, 5);
     long height = cluster.height();
