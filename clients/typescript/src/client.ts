@@ -54,6 +54,13 @@ const DRY_RUN_ITEMS_MAX = 1 << 19;
 export interface Options extends Following {
   /** The indexes of the validators to try first, such as those in this region. */
   readonly prefer: readonly number[];
+  /** The URLs of followers. They are asked first for all that has a proof, and bear out nothing. */
+  readonly followers: readonly string[];
+  /**
+   * Whether to ask no one else. A follower's word then stands for what has no proof, such as a view
+   * or that a stream is whole, but never for the fate of a deployment.
+   */
+  readonly onlyFollowers: boolean;
   /**
    * The proof that ends a submission. `short` does not wait for the farthest votes, but only a
    * third of the validators vouch for its result: see journal/short-receipts.md. It is asked for
@@ -67,15 +74,20 @@ function withDefaults({
   patienceMs = 30_000,
   streamSilenceMs = 20_000,
   prefer = [],
+  followers = [],
+  onlyFollowers = false,
   form = "full",
   onBehind = ({ message }, cursor) =>
     process.emitWarning(`a stream is not current past cursor ${cursor}: ${message}`, "Tollgate"),
 }: Partial<Options>): Options {
+  demand(!onlyFollowers || followers.length > 0, "onlyFollowers needs some followers");
   return {
     hedgeMs: delayOf("hedgeMs", hedgeMs),
     patienceMs: delayOf("patienceMs", patienceMs),
     streamSilenceMs: delayOf("streamSilenceMs", streamSilenceMs),
     prefer,
+    followers,
+    onlyFollowers,
     form,
     onBehind,
   };
@@ -113,7 +125,8 @@ export class Client {
   ) {
     this.#options = withDefaults(options);
     this.#committee = new Committee(network);
-    this.#roster = new Roster(this.#committee, this.#options.prefer);
+    const { prefer, followers, onlyFollowers } = this.#options;
+    this.#roster = new Roster(this.#committee, prefer, followers, onlyFollowers);
     this.#present = new Present(this.#roster, this.#options);
     this.#histories = new Histories(this.#roster, this.#present, this.#options);
     this.#followers = new Followers(this.#histories, this.#roster, this.#options);
@@ -181,7 +194,7 @@ export class Client {
     const path = pathOf({ deployment: id });
     let lesser: Certified<Receipt> | undefined;
     try {
-      return await this.#read(async (peer, signal) => {
+      return await this.#proved(async (peer, signal) => {
         // That there is no final receipt counts only if the validator is current.
         const proof = await peer.fetch({ path }, signal).catch(async (thrown: unknown) => {
           if (!(thrown instanceof ApiError)) throw thrown;
@@ -217,7 +230,7 @@ export class Client {
     const receipts = [last];
     for (let oldest = last; hasEarlier(oldest); oldest = receipts.at(-1) ?? last) {
       const leg = new Leg(`${oldest.height}.0`, false);
-      const earlier = await this.#read(async (peer, signal, offTheClock) => {
+      const earlier = await this.#proved(async (peer, signal, offTheClock) => {
         const pages = new Pages(
           { deployment: last.id },
           this.#committee,
@@ -239,7 +252,7 @@ export class Client {
   /** A recent balance. Pass a receipt's height as `minHeight` to see its effects. */
   async balance(address: Hash, minHeight = 0): Promise<Certified<Balance>> {
     const path = `${pathOf(address)}?minHeight=${minHeight}`;
-    return this.#read(async (peer, signal) => {
+    return this.#proved(async (peer, signal) => {
       const balance = verifyBalance(await peer.fetch({ path }, signal), this.#committee);
       demand(
         balance.address === toAddress(address) && balance.height >= minHeight,
@@ -390,7 +403,11 @@ export class Client {
     return this.#read(ask, new Agreement(() => this.#roster.fewWitnesses, gistOf, lower));
   }
 
-  #read<T>(ask: Read<T>, tally?: Tally<T>): Promise<T> {
+  #proved<T>(ask: Read<T>): Promise<T> {
+    return inquire({ ask, isProved: true }, this.#roster, this.#options);
+  }
+
+  #read<T>(ask: Read<T>, tally: Tally<T>): Promise<T> {
     return inquire({ ask, tally }, this.#roster, this.#options);
   }
 }

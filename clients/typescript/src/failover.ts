@@ -54,7 +54,11 @@ export class Itinerary {
   readonly #inUse = new Set<Peer>();
   readonly #doubtedRegions = new Set<string>();
 
-  constructor(private readonly peers: readonly Peer[]) {}
+  /** @param prefersFollowers whether the answer proves itself. Otherwise they come last */
+  constructor(
+    private readonly peers: readonly Peer[],
+    private readonly prefersFollowers = true,
+  ) {}
 
   /** The best validator that is not in use, which it then is. */
   next(): Peer | undefined {
@@ -77,7 +81,8 @@ export class Itinerary {
 
   #rank(peer: Peer): number {
     const isDoubted = this.#doubtedRegions.has(peer.validator.region);
-    const standing = { member: 0, moved: 1, left: 8 }[peer.standing];
+    const follower = this.prefersFollowers ? 0 : 8;
+    const standing = { member: 0, moved: 1, left: 8, follower }[peer.standing];
     return (
       16 * (this.#tries.get(peer) ?? 0) + (peer.isAvoided ? 4 : 0) + (isDoubted ? 2 : 0) + standing
     );

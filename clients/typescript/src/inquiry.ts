@@ -17,6 +17,8 @@ export interface Question<T> {
   readonly ask: Read<T>;
   /** Left out, the first answer is taken. */
   readonly tally?: Tally<T>;
+  /** Whether `ask` verifies all of the answer, so that a follower's will do. */
+  readonly isProved?: boolean;
   /** How long a validator may wait before it answers. */
   readonly waitMs?: number;
   readonly signal?: AbortSignal;
@@ -63,7 +65,7 @@ class Inquiry<T> {
     private readonly resolve: (result: T) => void,
     private readonly reject: (problem: ApiError) => void,
   ) {
-    this.#itinerary = new Itinerary(roster.peers);
+    this.#itinerary = new Itinerary(roster.peers, question.isProved === true);
     this.#tally = question.tally ?? new Agreement();
     this.#needsOneOnly = this.#tally.wanted === 1;
     this.#waitMs = question.waitMs ?? 0;
@@ -98,7 +100,7 @@ class Inquiry<T> {
   #mayYetAnswer(peer: Peer, last: ApiError["code"]): boolean {
     if (last === "not-ready" || last === "internal") {
       // One that has left is never ready again, and nor is the old address of one that has moved.
-      return peer.standing !== "left" && !this.#prunings.includes(toHex(peer.validator.voteKey));
+      return this.roster.isWitness(peer) && !this.#prunings.includes(toHex(peer.validator.voteKey));
     }
     return last === "busy" || (last === "unreachable" && peer.hasAnsweredLately);
   }
@@ -182,7 +184,8 @@ class Inquiry<T> {
   #onAnswer(peer: Peer, answer: T): void {
     this.#unheard.delete(peer);
     const identity = toHex(peer.validator.voteKey);
-    if (peer.standing === "left" && !this.#needsOneOnly) {
+    const isEnough = peer.standing === "follower" ? this.question.isProved : this.#needsOneOnly;
+    if (!this.roster.isWitness(peer) && isEnough !== true) {
       this.#tally.hearFromFormer?.(answer, identity);
     } else if (!this.#witnesses.has(identity) || this.#tally.asksAgain) {
       this.#witnesses.add(identity);
@@ -197,11 +200,11 @@ class Inquiry<T> {
     this.#unheard.set(peer, problem.code);
     const identity = toHex(peer.validator.voteKey);
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
-    const isDenial = !isOwnFault && !problem.needsArchive && peer.standing !== "left";
+    const isDenial = !isOwnFault && !problem.needsArchive && this.roster.isWitness(peer);
     if (isOwnFault && problem.code !== "false-answer") this.#toAskAgain.push(peer);
     if (isDenial) {
       this.#denials.hear(identity, problem);
-    } else if (problem.needsArchive && peer.standing !== "left") {
+    } else if (problem.needsArchive && this.roster.isWitness(peer)) {
       this.#prunings.hear(identity, problem);
       this.#tally.hearOfLack?.(problem, identity);
     } else if (isOwnFault && this.#setback.code === "unreachable") {

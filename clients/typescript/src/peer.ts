@@ -35,7 +35,7 @@ class Unready extends ApiError {
 /** One validator: its HTTP API, and whether it has lately let the client down. */
 export class Peer {
   /** In the newest committee known. One that has moved may still be reached at its old address. */
-  standing: "member" | "moved" | "left" = "member";
+  standing: "member" | "moved" | "left" | "follower" = "member";
   /** Thousands of reads may want to know whether it is current. */
   readonly lateStatus = new Shared((signal) => this.status(signal));
   readonly streams = new Pace();

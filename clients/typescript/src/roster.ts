@@ -20,19 +20,34 @@ export class Roster {
   constructor(
     readonly committee: Committee,
     prefer: readonly number[],
+    followers: readonly string[] = [],
+    /** Whether to ask no one else, and so take a follower's word for what has no proof. */
+    private readonly onlyFollowers = false,
   ) {
     this.#members = committee.validators;
-    this.peers = inOrder(this.#members, prefer);
+    this.peers = inOrder(followers.map(seatOfFollower), []);
+    for (const peer of this.peers) peer.standing = "follower";
+    if (!onlyFollowers) this.peers.push(...inOrder(this.#members, prefer));
     Roster.#watch(new WeakRef(this));
   }
 
-  /** The fewest members of the newest committee among whom one is surely honest. */
+  /** How many must agree on a read that has no proof. */
   get witnessesMin(): number {
+    return this.onlyFollowers ? 1 : this.#honestMin;
+  }
+
+  /** The fewest members of the newest committee among whom one is surely honest. */
+  get #honestMin(): number {
     return Math.ceil(this.#members.length / 3);
   }
 
+  /** Whether its answer to a read bears out another's. */
+  isWitness({ standing }: Peer): boolean {
+    return standing === "follower" ? this.onlyFollowers : standing !== "left";
+  }
+
   get quorum(): number {
-    return quorumOf(this.#members);
+    return this.onlyFollowers ? 1 : quorumOf(this.#members);
   }
 
   /** For reads that are too many or too heavy to put to a third of a large committee. */
@@ -41,7 +56,7 @@ export class Roster {
   }
 
   includesAnHonestOne(witnesses: Iterable<Peer>): boolean {
-    return [...witnesses].filter((peer) => peer.standing === "member").length >= this.witnessesMin;
+    return [...witnesses].filter((peer) => peer.standing === "member").length >= this.#honestMin;
   }
 
   /** See {@link Committee.following}. */
@@ -88,9 +103,11 @@ export class Roster {
     const members = this.committee.validators;
     if (members === this.#members) return;
     this.#members = members;
+    if (this.onlyFollowers) return;
     const isNew = (seat: Validator) => !this.peers.some((peer) => isSame(peer.validator, seat));
     this.peers.push(...inOrder(members.filter(isNew), []));
-    for (const peer of this.peers) peer.standing = standingOf(peer.validator, members);
+    for (const peer of this.peers.filter(({ standing }) => standing !== "follower"))
+      peer.standing = standingOf(peer.validator, members);
   }
 }
 
@@ -102,6 +119,11 @@ function inOrder(validators: readonly Validator[], prefer: readonly number[]): P
     .map((validator, index) => ({ peer: new Peer(validator), rank: rank(index) }))
     .sort((a, b) => a.rank - b.rank)
     .map(({ peer }) => peer);
+}
+
+/** Each is its own region, and its address stands for its key. */
+function seatOfFollower(api: string): Validator {
+  return { api, region: api, voteKey: new TextEncoder().encode(api) };
 }
 
 function isSame(a: Validator, b: Validator): boolean {

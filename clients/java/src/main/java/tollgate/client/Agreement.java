@@ -20,6 +20,7 @@ final class Agreement<T> implements Tally<T> {
   private final Map<Object, T> chosen = new HashMap<>();
   private @Nullable T leading;
   private int leadingCount;
+ private boolean isProved;
 
   /** Two answers are alike if they have the same {@code gist}. */
   Agreement(IntSupplier witnesses, Function<T, ?> gist) {
@@ -33,7 +34,18 @@ final class Agreement<T> implements Tally<T> {
     this.choose = choose;
   }
 
-  /** For an answer that proves itself, or that is known to be one validator's word. */
+  static <T> Agreement<T> ofProof() {
+    Agreement<T> one = ofOne();
+    one.isProved = true;
+    return one;
+  }
+
+  @Override
+  public boolean isProved() {
+    return isProved;
+  }
+
+  /** For an answer that is known to be one validator's word. */
   static <T> Agreement<T> ofOne() {
     return new Agreement<>(() -> 1, _ -> true);
   }

@@ -53,7 +53,8 @@ public final class Client implements AutoCloseable {
     Threads threads =
         new Threads(transport.loop(), clock, checker, epochs, new Verifier(epochs::committee));
     Roster roster = new Roster(network, transport, threads);
-    this.dispatch = new Dispatch(roster, network.domain(), options, threads);
+    roster.addFollowers(options.followers());
+this.dispatch = new Dispatch(roster, network.domain(), options, threads);
     this.histories = new Histories(dispatch);
     threads.onLoop(dispatch.present()::watch);
     checker.execute(threads.verifier()::committee);
@@ -99,7 +100,7 @@ public final class Client implements AutoCloseable {
         .thenRunAsync(() -> {}, transport.loop());
   }
 
-  /** Validators are numbered as in {@link #network}. Those that handovers bring come after. */
+  /** Validators are numbered as in {@link #network}. Followers, and then those that handovers bring, come after. */
   public ValidatorApi validator(int index) {
     return dispatch.roster().peers().get(index).api();
   }
@@ -116,7 +117,7 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<Result> submit(Deployment deployment, List<Integer> preference) {
     CompletableFuture<Result> result = new CompletableFuture<>();
-    Delivery delivery = new Delivery(dispatch, deployment, checked(preference), result);
+    Delivery delivery = new Delivery(dispatch, deployment, dispatch.withFollowers(checked(preference)), result);
     dispatch.open(delivery);
     return result;
   }
@@ -126,7 +127,7 @@ public final class Client implements AutoCloseable {
     return waitMs == 0
         ? old.receipt(id)
         : old.receipt(
-            id, read(List.of(), waitMs, validator -> validator.currentReceipt(id, waitMs)));
+            id, proved(waitMs, validator -> validator.currentReceipt(id, waitMs)));
   }
 
   /**
@@ -148,7 +149,7 @@ public final class Client implements AutoCloseable {
 
   /** A recent balance. Pass a receipt's height as {@code minHeight} to see its effects. */
   public CompletableFuture<CertifiedBalance> balance(Hash address, long minHeight) {
-    return read(validator -> validator.balance(address, minHeight));
+    return proved(0, validator -> validator.balance(address, minHeight));
   }
 
   /**
@@ -231,7 +232,7 @@ public final class Client implements AutoCloseable {
 
   /** The program that a receipt names, if any validator still has it. */
   public CompletableFuture<VerifiedProgram> program(Hash hash) {
-    return read(validator -> validator.program(hash));
+    return proved(0, validator -> validator.program(hash));
   }
 
   /**
@@ -250,17 +251,14 @@ public final class Client implements AutoCloseable {
 
   public <T> CompletableFuture<T> read(
       List<Integer> preference, Function<ValidatorApi, CompletableFuture<T>> question) {
-    return read(preference, 0, question);
+    return dispatch.read(checked(preference), 0, question, Agreement.ofOne());
   }
 
   /**
-   * A question that may wait is put to a second validator too, but to no third until it is over.
+   * For a question that verifies all of its answer, and so goes to followers first. One that may wait is put to a second validator too, but to no third until it is over.
    */
-  private <T> CompletableFuture<T> read(
-      List<Integer> preference,
-      long waitMs,
-      Function<ValidatorApi, CompletableFuture<T>> question) {
-    return dispatch.read(checked(preference), waitMs, question, Agreement.ofOne());
+  <T> CompletableFuture<T> proved(long waitMs, Function<ValidatorApi, CompletableFuture<T>> question) {
+    return dispatch.read(dispatch.withFollowers(List.of()), waitMs, question, Agreement.ofProof());
   }
 
   /** Stops at once. Submissions that are under way end with their fate unknown. */

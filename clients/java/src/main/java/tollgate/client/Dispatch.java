@@ -1,5 +1,10 @@
 package tollgate.client;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
+
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,13 +54,14 @@ final class Dispatch {
   private final Map<String, Waits> waitsByRegion = new HashMap<>();
   private final Map<String, Attempt> newestServedByRegion = new HashMap<>();
   private final RetryBudget retries;
-  private boolean isClosed;
+  private final int firstFollower = ThreadLocalRandom.current().nextInt();
+private boolean isClosed;
   private int hedgeCredit = SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE;
 
   Dispatch(Roster roster, Domain domain, Options options, Threads threads) {
     this.roster = roster;
     this.domain = domain;
-    this.options = options;
+    this.options = options.onlyFollowers() ? options.withOnly(roster.followers()) : options;
     this.threads = threads;
     this.retries = new RetryBudget(this::after);
     this.present = new Present(this);
@@ -122,6 +128,17 @@ final class Dispatch {
     return new Itinerary(roster.peers(), preference, options.only());
   }
 
+  /** A preference for what proves itself: the caller's, and then the followers from any one on. */
+  List<Integer> withFollowers(List<Integer> preference) {
+    List<Integer> followers = new ArrayList<>(roster.followers());
+    Collections.rotate(followers, firstFollower);
+    return followers.isEmpty() ? preference : Stream.concat(preference.stream(), followers.stream()).toList();
+  }
+
+  boolean isFollower(Peer peer) {
+    return roster.followers().contains(peer.index());
+  }
+
   /** How many validators the options let it use. */
   int usableCount() {
     return options.only().isEmpty() ? roster.peers().size() : Set.copyOf(options.only()).size();
@@ -129,7 +146,7 @@ final class Dispatch {
 
   /** As many as include an honest one, or all that the options let it use. */
   int witnessesAtHand() {
-    return Math.min(roster.witnessesMin(), usableCount());
+    return options.onlyFollowers() ? 1 : Math.min(roster.witnessesMin(), usableCount());
   }
 
   /** For reads that are too many or too heavy to put to a third of a large committee. */

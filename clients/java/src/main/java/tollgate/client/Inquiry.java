@@ -194,7 +194,8 @@ final class Inquiry<T> implements Dispatch.Job {
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();
     }
-    if (!dispatch.isWitness(peer) && !needsOneOnly) {
+    boolean isEnough = dispatch.isFollower(peer) ? tally.isProved() : needsOneOnly;
+    if (!dispatch.isWitness(peer) && !isEnough) {
       tally.hearFromFormer(peer.identity(), answer);
     } else if (witnesses.add(peer.identity()) || tally.asksAgain()) {
       tally.hear(peer.identity(), answer);

@@ -44,7 +44,7 @@ final class OldReceipts {
               : pruned("only a follow-up of it is kept");
         };
     return client
-        .read(validator -> validator.currentReceipt(id, 0).thenApply(ifFinal))
+        .proved(0, validator -> validator.currentReceipt(id, 0).thenApply(ifFinal))
         .exceptionallyCompose(
             thrown ->
                 lesser.stream()
@@ -91,7 +91,7 @@ final class OldReceipts {
     Subject run = Subject.deployment(oldest.id());
     String below = oldest.height() + ".0";
     return client
-        .read(
+        .proved(0, 
             validator ->
                 validator
                     .unplacedHistory(run, below, History.ITEMS_MAX)

@@ -1,5 +1,14 @@
 package tollgate.client;
 
+import java.util.ArrayList;
+import tollgate.schema.BaseUrl;
+import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
+import tollgate.crypto.Member;
+import tollgate.crypto.PublicKey;
+import tollgate.crypto.SigningKey;
+import java.net.URI;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -7,19 +16,38 @@ import tollgate.client.http.Transport;
 import tollgate.schema.NetworkFile;
 
 /**
- * Every validator that a client has heard of: those of its network file, in order, and then those
+ * Every validator that a client has heard of: those of its network file, in order, then its followers, and then those
  * that handovers brought. Only the loop may change it.
  */
 final class Roster {
   private final List<Peer> peers = new CopyOnWriteArrayList<>();
   private final Transport transport;
   private final Threads threads;
-  private volatile int committeeSize;
+  private final List<Integer> followers = new ArrayList<>();
+private volatile int committeeSize;
 
   Roster(NetworkFile network, Transport transport, Threads threads) {
     this.transport = transport;
     this.threads = threads;
     follow(network);
+  }
+
+  /** Before the first job. Each stands as one that has left does, and is a region of its own. */
+  void addFollowers(List<URI> apis) {
+    for (URI api : apis) {
+      String name = BaseUrl.of(api).toString();
+      PublicKey standIn = new SigningKey(Hash.ofText(name).toBytes()).publicKey();
+      Member member = new Member(standIn, Bytes.EMPTY, Bytes.EMPTY, "follower-" + followers.size());
+      Peer follower = new Peer(peers.size(), member, new Line(transport, api), threads);
+      follower.standIn(List.of());
+      followers.add(follower.index());
+      peers.add(follower);
+    }
+  }
+
+  /** Their indexes. */
+  List<Integer> followers() {
+    return followers;
   }
 
   /** The list grows with each handover that brings an address. */

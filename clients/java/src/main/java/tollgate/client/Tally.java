@@ -12,6 +12,11 @@ interface Tally<T> {
     return false;
   }
 
+  /** Whether each answer has been verified whole, so that a follower's will do. */
+  default boolean isProved() {
+    return false;
+  }
+
   /** Whether a reader who is told {@code pruned} skips ahead, and so loses what was not. */
   default boolean skipsWhatIsPruned() {
     return false;

@@ -1,5 +1,9 @@
 package tollgate.cli.user;
 
+import java.util.ArrayList;
+import tollgate.schema.BaseUrl;
+import java.util.stream.Stream;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +22,7 @@ import tollgate.schema.NetworkFile;
 /** The options that say which network a command is for, and how to reach it. */
 final class Target implements AutoCloseable {
   private static final String VARIABLE = "TOLLGATE_NETWORK";
+ private static final String FOLLOWER_VARIABLE = "TOLLGATE_FOLLOWER";
 
   /** About a second of tries, which outlasts a validator that is a little behind. */
   private static final int REBUFFS_MAX = 8;
@@ -33,6 +38,12 @@ final class Target implements AutoCloseable {
 
   @Option(names = "--validator", paramLabel = "I", description = "Use this validator alone.")
   @Nullable Integer validator;
+
+  @Option(names = "--follower", paramLabel = "URL", description = "Ask it first for what has a proof. Default: the variable " + FOLLOWER_VARIABLE + ".")
+  List<String> followers = new ArrayList<>();
+
+  @Option(names = "--only-followers", description = "Ask no validator, and so trust them for the rest.")
+  boolean onlyFollowers;
 
   @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 30.")
   double timeoutSeconds = 30;
@@ -115,6 +126,12 @@ final class Target implements AutoCloseable {
       }
       options = options.withOnly(List.of(validator));
     }
+    List<String> urls = followers.isEmpty() ? Stream.ofNullable(System.getenv(FOLLOWER_VARIABLE)).filter(it -> !it.isEmpty()).toList() : followers;
+    options = options.withFollowers(urls.stream().map(BaseUrl::parse).toList());
+    if (onlyFollowers && (urls.isEmpty() || validator != null)) {
+      throw Failure.usage("--only-followers needs a --follower, and no --validator");
+    }
+    options = onlyFollowers ? options.withOnlyFollowers() : options;
     if (authorities != null) {
       options = options.withAuthorities(authorities.toRealPath());
     }
