@@ -20,7 +20,7 @@ final class Agreement<T> implements Tally<T> {
   private final Map<Object, T> chosen = new HashMap<>();
   private @Nullable T leading;
   private int leadingCount;
- private boolean isProved;
+  private boolean isProved;
 
   /** Two answers are alike if they have the same {@code gist}. */
   Agreement(IntSupplier witnesses, Function<T, ?> gist) {

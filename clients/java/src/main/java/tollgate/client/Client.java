@@ -54,7 +54,7 @@ public final class Client implements AutoCloseable {
         new Threads(transport.loop(), clock, checker, epochs, new Verifier(epochs::committee));
     Roster roster = new Roster(network, transport, threads);
     roster.addFollowers(options.followers());
-this.dispatch = new Dispatch(roster, network.domain(), options, threads);
+    this.dispatch = new Dispatch(roster, network.domain(), options, threads);
     this.histories = new Histories(dispatch);
     threads.onLoop(dispatch.present()::watch);
     checker.execute(threads.verifier()::committee);
@@ -100,7 +100,10 @@ this.dispatch = new Dispatch(roster, network.domain(), options, threads);
         .thenRunAsync(() -> {}, transport.loop());
   }
 
-  /** Validators are numbered as in {@link #network}. Followers, and then those that handovers bring, come after. */
+  /**
+   * Validators are numbered as in {@link #network}. Followers, and then those that handovers bring,
+   * come after.
+   */
   public ValidatorApi validator(int index) {
     return dispatch.roster().peers().get(index).api();
   }
@@ -117,7 +120,8 @@ this.dispatch = new Dispatch(roster, network.domain(), options, threads);
    */
   public CompletableFuture<Result> submit(Deployment deployment, List<Integer> preference) {
     CompletableFuture<Result> result = new CompletableFuture<>();
-    Delivery delivery = new Delivery(dispatch, deployment, dispatch.withFollowers(checked(preference)), result);
+    Delivery delivery =
+        new Delivery(dispatch, deployment, dispatch.withFollowers(checked(preference)), result);
     dispatch.open(delivery);
     return result;
   }
@@ -126,8 +130,7 @@ this.dispatch = new Dispatch(roster, network.domain(), options, threads);
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
     return waitMs == 0
         ? old.receipt(id)
-        : old.receipt(
-            id, proved(waitMs, validator -> validator.currentReceipt(id, waitMs)));
+        : old.receipt(id, proved(waitMs, validator -> validator.currentReceipt(id, waitMs)));
   }
 
   /**
@@ -255,9 +258,11 @@ this.dispatch = new Dispatch(roster, network.domain(), options, threads);
   }
 
   /**
-   * For a question that verifies all of its answer, and so goes to followers first. One that may wait is put to a second validator too, but to no third until it is over.
+   * For a question that verifies all of its answer, and so goes to followers first. One that may
+   * wait is put to a second validator too, but to no third until it is over.
    */
-  <T> CompletableFuture<T> proved(long waitMs, Function<ValidatorApi, CompletableFuture<T>> question) {
+  <T> CompletableFuture<T> proved(
+      long waitMs, Function<ValidatorApi, CompletableFuture<T>> question) {
     return dispatch.read(dispatch.withFollowers(List.of()), waitMs, question, Agreement.ofProof());
   }
 

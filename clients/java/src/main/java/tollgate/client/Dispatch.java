@@ -2,9 +2,6 @@ package tollgate.client;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
-
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tollgate.client.http.Clock;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
@@ -55,7 +54,7 @@ final class Dispatch {
   private final Map<String, Attempt> newestServedByRegion = new HashMap<>();
   private final RetryBudget retries;
   private final int firstFollower = ThreadLocalRandom.current().nextInt();
-private boolean isClosed;
+  private boolean isClosed;
   private int hedgeCredit = SAVED_HEDGES_MAX * RECEIPTS_PER_HEDGE;
 
   Dispatch(Roster roster, Domain domain, Options options, Threads threads) {
@@ -132,7 +131,9 @@ private boolean isClosed;
   List<Integer> withFollowers(List<Integer> preference) {
     List<Integer> followers = new ArrayList<>(roster.followers());
     Collections.rotate(followers, firstFollower);
-    return followers.isEmpty() ? preference : Stream.concat(preference.stream(), followers.stream()).toList();
+    return followers.isEmpty()
+        ? preference
+        : Stream.concat(preference.stream(), followers.stream()).toList();
   }
 
   boolean isFollower(Peer peer) {

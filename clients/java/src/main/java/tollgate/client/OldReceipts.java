@@ -91,7 +91,8 @@ final class OldReceipts {
     Subject run = Subject.deployment(oldest.id());
     String below = oldest.height() + ".0";
     return client
-        .proved(0, 
+        .proved(
+            0,
             validator ->
                 validator
                     .unplacedHistory(run, below, History.ITEMS_MAX)

@@ -1,7 +1,6 @@
 package tollgate.client;
 
 import java.net.URI;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +24,8 @@ import tollgate.protocol.ReceiptForm;
  *     votes, but only a third of the validators vouch for its result: see
  *     journal/short-receipts.md. Every read takes only the full form
  * @param followers their APIs. They are asked first for all that has a proof, and bear out nothing
- * @param onlyFollowers whether to ask no one else. A follower's word then stands for what has no proof, such as a view or that a history is whole, but never for the fate of a deployment
+ * @param onlyFollowers whether to ask no one else. A follower's word then stands for what has no
+ *     proof, such as a view or that a history is whole, but never for the fate of a deployment
  */
 public record Options(
     long silenceMs,
@@ -36,8 +36,8 @@ public record Options(
     List<Integer> only,
     long idleMs,
     ReceiptForm form,
- List<URI> followers,
- boolean onlyFollowers) {
+    List<URI> followers,
+    boolean onlyFollowers) {
   /** Nearly 25 days. A longer time counts as this, so that no sum of times overflows. */
   private static final long TIME_MS_MAX = Integer.MAX_VALUE;
 
@@ -50,7 +50,9 @@ public record Options(
           Optional.empty(),
           List.of(),
           Transport.IDLE_MS_MAX,
-          ReceiptForm.FULL, List.of(), false);
+          ReceiptForm.FULL,
+          List.of(),
+          false);
 
   public Options {
     if (silenceMs < 0 || hedgeMs < 0 || patienceMs < 0) {
@@ -65,45 +67,142 @@ public record Options(
   }
 
   public Options withSilenceMs(long value) {
-    return new Options(value, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, form, followers, onlyFollowers);
+    return new Options(
+        value,
+        hedgeMs,
+        patienceMs,
+        rebuffsMax,
+        authorities,
+        only,
+        idleMs,
+        form,
+        followers,
+        onlyFollowers);
   }
 
   public Options withHedgeMs(long value) {
-    return new Options(silenceMs, value, patienceMs, rebuffsMax, authorities, only, idleMs, form, followers, onlyFollowers);
+    return new Options(
+        silenceMs,
+        value,
+        patienceMs,
+        rebuffsMax,
+        authorities,
+        only,
+        idleMs,
+        form,
+        followers,
+        onlyFollowers);
   }
 
   public Options withPatienceMs(long value) {
-    return new Options(silenceMs, hedgeMs, value, rebuffsMax, authorities, only, idleMs, form, followers, onlyFollowers);
+    return new Options(
+        silenceMs,
+        hedgeMs,
+        value,
+        rebuffsMax,
+        authorities,
+        only,
+        idleMs,
+        form,
+        followers,
+        onlyFollowers);
   }
 
   public Options withRebuffsMax(int value) {
-    return new Options(silenceMs, hedgeMs, patienceMs, value, authorities, only, idleMs, form, followers, onlyFollowers);
+    return new Options(
+        silenceMs,
+        hedgeMs,
+        patienceMs,
+        value,
+        authorities,
+        only,
+        idleMs,
+        form,
+        followers,
+        onlyFollowers);
   }
 
   public Options withAuthorities(Path value) {
     return new Options(
-        silenceMs, hedgeMs, patienceMs, rebuffsMax, Optional.of(value), only, idleMs, form, followers, onlyFollowers);
+        silenceMs,
+        hedgeMs,
+        patienceMs,
+        rebuffsMax,
+        Optional.of(value),
+        only,
+        idleMs,
+        form,
+        followers,
+        onlyFollowers);
   }
 
   public Options withOnly(List<Integer> value) {
     return new Options(
-        silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, List.copyOf(value), idleMs, form, followers, onlyFollowers);
+        silenceMs,
+        hedgeMs,
+        patienceMs,
+        rebuffsMax,
+        authorities,
+        List.copyOf(value),
+        idleMs,
+        form,
+        followers,
+        onlyFollowers);
   }
 
   public Options withIdleMs(long value) {
-    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, only, value, form, followers, onlyFollowers);
+    return new Options(
+        silenceMs,
+        hedgeMs,
+        patienceMs,
+        rebuffsMax,
+        authorities,
+        only,
+        value,
+        form,
+        followers,
+        onlyFollowers);
   }
 
   public Options withFollowers(List<URI> value) {
-    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, form, List.copyOf(value), onlyFollowers);
+    return new Options(
+        silenceMs,
+        hedgeMs,
+        patienceMs,
+        rebuffsMax,
+        authorities,
+        only,
+        idleMs,
+        form,
+        List.copyOf(value),
+        onlyFollowers);
   }
 
   public Options withOnlyFollowers() {
-    return new Options(silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, form, followers, true);
+    return new Options(
+        silenceMs,
+        hedgeMs,
+        patienceMs,
+        rebuffsMax,
+        authorities,
+        only,
+        idleMs,
+        form,
+        followers,
+        true);
   }
 
   public Options withForm(ReceiptForm value) {
     return new Options(
-        silenceMs, hedgeMs, patienceMs, rebuffsMax, authorities, only, idleMs, value, followers, onlyFollowers);
+        silenceMs,
+        hedgeMs,
+        patienceMs,
+        rebuffsMax,
+        authorities,
+        only,
+        idleMs,
+        value,
+        followers,
+        onlyFollowers);
   }
 }

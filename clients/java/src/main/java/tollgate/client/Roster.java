@@ -1,30 +1,29 @@
 package tollgate.client;
 
+import java.net.URI;
 import java.util.ArrayList;
-import tollgate.schema.BaseUrl;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import tollgate.client.http.Transport;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.SigningKey;
-import java.net.URI;
-
-import java.util.Collection;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import tollgate.client.http.Transport;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
 
 /**
- * Every validator that a client has heard of: those of its network file, in order, then its followers, and then those
- * that handovers brought. Only the loop may change it.
+ * Every validator that a client has heard of: those of its network file, in order, then its
+ * followers, and then those that handovers brought. Only the loop may change it.
  */
 final class Roster {
   private final List<Peer> peers = new CopyOnWriteArrayList<>();
   private final Transport transport;
   private final Threads threads;
   private final List<Integer> followers = new ArrayList<>();
-private volatile int committeeSize;
+  private volatile int committeeSize;
 
   Roster(NetworkFile network, Transport transport, Threads threads) {
     this.transport = transport;

@@ -223,7 +223,10 @@ final class Node {
             Addresses.resolve(listen.apiOf(files.seat())),
             new ApiServer.Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class),
             listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
-            OpenFiles.fit(Limits.DEFAULT, OpenFiles.limit(), files.network().validators().size()),
+            OpenFiles.fit(
+                files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,
+                OpenFiles.limit(),
+                files.network().validators().size()),
             wiring.sources());
     try {
       return ApiServer.start(options, files.network(), validator, loop.eventLoop());

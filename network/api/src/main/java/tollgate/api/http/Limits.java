@@ -25,6 +25,13 @@ public record Limits(
   public static final Limits DEFAULT =
       new Limits(8192, 40_960, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25, 40);
 
+  /**
+   * For a node that does not vote, and whose API has a core to itself. Reads are priced for a slow
+   * shared core, so a share of over 100% still leaves time to streams.
+   */
+  public static final Limits FOLLOWER =
+      new Limits(8192, 65_536, 512 << 10, 96 << 20, 20_000, 90_000, 2, 250, 40);
+
   public Limits withConnectionsMax(int connections, int streams) {
     return new Limits(
         connections,

@@ -1,13 +1,15 @@
 package tollgate.validator.pace;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tollgate.host.Loop;
 
 /**
- * Clients' jobs for a worker that has more important ones. They go one at a time, so the others
+ * Clients' jobs for a worker that has more important ones. They go a few at a time, so the others
  * pass between them, and together they get a share of the worker's time. Those that are known to be
  * dear wait apart, and get half of that share while others wait.
  */
@@ -19,10 +21,15 @@ public final class Errands {
 
   private static final long BURST_MICROS = 200_000;
 
-  private record Timed<T>(T result, long micros) {}
+  /** Waking two threads for each would take longer than most jobs do. */
+  private static final long TRIP_MICROS = 300;
+
+  private static final int TRIP_JOBS_MAX = 32;
+
+  private record Trip(List<Runnable> answers, long micros) {}
 
   private static final class Line {
-    final Queue<Runnable> jobs = new ArrayDeque<>();
+    final Queue<Supplier<Runnable>> jobs = new ArrayDeque<>();
     final int jobsMax;
     long servedMicros;
 
@@ -58,24 +65,32 @@ public final class Errands {
     if (line.jobs.size() == line.jobsMax) {
       return false;
     }
-    line.jobs.add(() -> loop.work(worker, () -> timed(job), timed -> finish(line, timed, done)));
+    line.jobs.add(
+        () -> {
+          T result = job.get();
+          return () -> done.accept(result);
+        });
     startNextIfIdle();
     return true;
   }
 
-  private <T> Timed<T> timed(Supplier<T> job) {
+  /** On the worker: runs the first, and others until the trip has taken its time. */
+  private Trip run(List<Supplier<Runnable>> jobs) {
     long start = loop.nowMicros();
-    T result = job.get();
-    return new Timed<>(result, loop.nowMicros() - start);
+    List<Runnable> answers = new ArrayList<>(jobs.size());
+    do {
+      answers.add(jobs.get(answers.size()).get());
+    } while (answers.size() < jobs.size() && loop.nowMicros() - start < TRIP_MICROS);
+    return new Trip(answers, loop.nowMicros() - start);
   }
 
-  private <T> void finish(Line line, Timed<T> timed, Consumer<T> done) {
-    time.spend(timed.micros(), loop.nowMicros());
-    line.servedMicros += timed.micros();
-    line.jobs.remove();
+  private void finish(Line line, Trip trip) {
+    time.spend(trip.micros(), loop.nowMicros());
+    line.servedMicros += trip.micros();
+    trip.answers().forEach(_ -> line.jobs.remove());
     isRunning = false;
     startNextIfIdle();
-    done.accept(timed.result());
+    trip.answers().forEach(Runnable::run);
   }
 
   private void startNextIfIdle() {
@@ -91,6 +106,7 @@ public final class Errands {
     // A line earns no credit while it is empty.
     usual.servedMicros = Math.max(usual.servedMicros, next.servedMicros);
     dear.servedMicros = Math.max(dear.servedMicros, next.servedMicros);
-    next.jobs.element().run();
+    List<Supplier<Runnable>> jobs = next.jobs.stream().limit(TRIP_JOBS_MAX).toList();
+    loop.work(worker, () -> run(jobs), (Trip trip) -> finish(next, trip));
   }
 }

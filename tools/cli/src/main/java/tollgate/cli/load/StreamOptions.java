@@ -1,5 +1,7 @@
 package tollgate.cli.load;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -7,6 +9,7 @@ import tollgate.cli.Failure;
 import tollgate.load.plan.Population;
 import tollgate.load.streams.Followers;
 import tollgate.load.streams.StreamReport;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
 
 /** The event streams that are held open beside a run. */
@@ -25,10 +28,19 @@ final class StreamOptions {
       description = "The validator that carries them. Default: 0.")
   int validator;
 
+  @Option(
+      names = "--streams-url",
+      paramLabel = "URL",
+      description = "A follower that carries them instead. Several share them.")
+  List<String> carriers = new ArrayList<>();
+
   @Nullable Followers open(NetworkFile network, Population population) throws InterruptedException {
     Failure.checkRange("--streams", count, 0, STREAMS_MAX);
     Failure.checkRange("--streams-at", validator, 0, network.validators().size() - 1);
-    return count == 0 ? null : new Followers(network, population, validator, count);
+    return count == 0
+        ? null
+        : new Followers(
+            network, population, validator, carriers.stream().map(BaseUrl::parse).toList(), count);
   }
 
   static String text(StreamReport report) {

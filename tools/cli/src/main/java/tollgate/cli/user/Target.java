@@ -1,28 +1,27 @@
 package tollgate.cli.user;
 
-import java.util.ArrayList;
-import tollgate.schema.BaseUrl;
-import java.util.stream.Stream;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.client.Client;
 import tollgate.client.Options;
 import tollgate.protocol.ReceiptForm;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
 
 /** The options that say which network a command is for, and how to reach it. */
 final class Target implements AutoCloseable {
   private static final String VARIABLE = "TOLLGATE_NETWORK";
- private static final String FOLLOWER_VARIABLE = "TOLLGATE_FOLLOWER";
+  private static final String FOLLOWER_VARIABLE = "TOLLGATE_FOLLOWER";
 
   /** About a second of tries, which outlasts a validator that is a little behind. */
   private static final int REBUFFS_MAX = 8;
@@ -39,10 +38,16 @@ final class Target implements AutoCloseable {
   @Option(names = "--validator", paramLabel = "I", description = "Use this validator alone.")
   @Nullable Integer validator;
 
-  @Option(names = "--follower", paramLabel = "URL", description = "Ask it first for what has a proof. Default: the variable " + FOLLOWER_VARIABLE + ".")
+  @Option(
+      names = "--follower",
+      paramLabel = "URL",
+      description =
+          "Ask it first for what has a proof. Default: the variable " + FOLLOWER_VARIABLE + ".")
   List<String> followers = new ArrayList<>();
 
-  @Option(names = "--only-followers", description = "Ask no validator, and so trust them for the rest.")
+  @Option(
+      names = "--only-followers",
+      description = "Ask no validator, and so trust them for the rest.")
   boolean onlyFollowers;
 
   @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 30.")
@@ -126,7 +131,12 @@ final class Target implements AutoCloseable {
       }
       options = options.withOnly(List.of(validator));
     }
-    List<String> urls = followers.isEmpty() ? Stream.ofNullable(System.getenv(FOLLOWER_VARIABLE)).filter(it -> !it.isEmpty()).toList() : followers;
+    List<String> urls =
+        followers.isEmpty()
+            ? Stream.ofNullable(System.getenv(FOLLOWER_VARIABLE))
+                .filter(it -> !it.isEmpty())
+                .toList()
+            : followers;
     options = options.withFollowers(urls.stream().map(BaseUrl::parse).toList());
     if (onlyFollowers && (urls.isEmpty() || validator != null)) {
       throw Failure.usage("--only-followers needs a --follower, and no --validator");

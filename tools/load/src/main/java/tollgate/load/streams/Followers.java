@@ -3,6 +3,8 @@ package tollgate.load.streams;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
+import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,27 +51,39 @@ public final class Followers implements AutoCloseable {
   private final AtomicLong readyNanosMax = new AtomicLong();
   private final int count;
 
-  /** Returns once each stream is open or lost. */
-  public Followers(NetworkFile network, Population population, int validator, int count)
+  /**
+   * Returns once each stream is open or lost.
+   *
+   * @param carriers the APIs of followers that carry the streams in that validator's place, if any
+   */
+  public Followers(
+      NetworkFile network, Population population, int validator, List<URI> carriers, int count)
       throws InterruptedException {
     this.count = count;
     NetworkFile.Seat seat = network.validators().get(validator);
-    Endpoint followed = transport.endpoint(seat.api(), count);
+    List<URI> apis = carriers.isEmpty() ? List.of(seat.api()) : carriers;
+    List<Endpoint> followed = apis.stream().map(api -> transport.endpoint(api, count)).toList();
     Semaphore opening = new Semaphore(OPENING_MAX);
     for (int i = 0; i < count; i++) {
       Hash purse = population.purse(population.fuelPurse(i % population.users())).address();
       opening.acquire();
       Stream stream = new Stream(this::onEvent, opening::release, lost::incrementAndGet);
-      open(transport, followed, Subject.purse(purse).path() + "/events", stream);
+      open(
+          transport,
+          followed.get(i % apis.size()),
+          Subject.purse(purse).path() + "/events",
+          stream);
     }
     opening.acquire(OPENING_MAX);
     watchCuts(seat);
+    // A follower's source may be in any region, and the first to have a cut.
     network.validators().stream()
+        .filter(other -> !other.equals(seat))
         .filter(
-            other -> !other.equals(seat) && other.member().region().equals(seat.member().region()))
-        .findFirst()
-        .ifPresent(this::watchCuts);
-    probe(witnesses.endpoint(seat.api(), 1));
+            other -> !carriers.isEmpty() || other.member().region().equals(seat.member().region()))
+        .limit(carriers.isEmpty() ? 1 : 3)
+        .forEach(this::watchCuts);
+    probe(witnesses.endpoint(apis.getFirst(), 1));
   }
 
   public StreamReport report() {
