@@ -15,7 +15,7 @@ from dataclasses import replace
 from pathlib import Path
 from subprocess import CalledProcessError
 
-from witness import diary, record
+from witness import diary, followers, record
 from witness.closing import Closer, StalledError, await_ready, await_receipt, follow
 from witness.devnet import ROOT, Devnet, launch, tollgate
 from witness.evidence import Evidence
@@ -42,15 +42,13 @@ _MIX = {
 
 
 def run_faults(options: argparse.Namespace) -> bool:
-    folder: Path = options.dir or Path(tempfile.mkdtemp(prefix="witness-")) / "run"
-    folder.mkdir(parents=True)
-    print(f"seed {options.seed}; the record and the logs are in {folder}", file=sys.stderr)
-    devnet = Devnet(folder.resolve() / "net", options.validators, options.purses, options.release)
+    folder, devnet = _new_devnet(options)
     devnet.may_lie = "lie" in (options.rounds or ROUNDS)
     has_finished = False
     try:
         programs = Programs(_program(_TRANSFER), _program(_ECHO))
-        recording = _recording(devnet.folder, programs, folder / "record.jsonl", options.seed)
+        network = Network.read(devnet.folder)
+        recording = _recording(network, programs, folder / "record.jsonl", options.seed)
         with recording as (api, probes):
             devnet.start(api.members)
             closer = Closer(api, await_ready(api))
@@ -75,12 +73,42 @@ def run_faults(options: argparse.Namespace) -> bool:
     return _judge([folder / "record.jsonl"], sorted(folder.glob("load-*.jsonl"))) and has_finished
 
 
+def run_followers(options: argparse.Namespace) -> bool:
+    folder, devnet = _new_devnet(options)
+    try:
+        programs = Programs(_program(_TRANSFER), _program(_ECHO))
+        harmed = followers.Followers(devnet, options.seed)
+        recording = _recording(harmed.network, programs, folder / "record.jsonl", options.seed)
+        with recording as (api, probes):
+            devnet.start([*api.members, *harmed.processes])
+            closer = Closer(api, await_ready(api))
+            with probes.running(), _load(devnet, options):
+                time.sleep(options.lead + options.warm_up)
+                for name in options.rounds or followers.ROUNDS:
+                    harmed.do(name, api, probes)
+                time.sleep(_AFTERMATH_S)
+            closer.close(probes.purses, probes.confirmed)
+            if devnet.exited():
+                raise StalledError(f"processes {devnet.exited()} exited by themselves")
+    finally:
+        devnet.stop()
+    return _judge([folder / "record.jsonl"], sorted(folder.glob("load-*.jsonl")))
+
+
+def _new_devnet(options: argparse.Namespace) -> tuple[Path, Devnet]:
+    folder: Path = options.dir or Path(tempfile.mkdtemp(prefix="witness-")) / "run"
+    folder.mkdir(parents=True)
+    print(f"seed {options.seed}; the record and the logs are in {folder}", file=sys.stderr)
+    return folder, Devnet(folder.resolve() / "net", options.validators, options.purses, options.release)
+
+
 def run_record(options: argparse.Namespace) -> bool:
     is_over = threading.Event()
     signal.signal(signal.SIGUSR1, lambda *_: is_over.set())
     _say("opening")
     programs = Programs(_program(options.program), _program(options.echo))
-    with _recording(options.network, programs, options.out, options.seed) as (api, probes):
+    network = Network.read(options.network)
+    with _recording(network, programs, options.out, options.seed) as (api, probes):
         follow(api)
         closer = Closer(api, await_ready(api))
         with probes.running():
@@ -131,11 +159,10 @@ def _program(file: Path) -> bytes:
 
 @contextmanager
 def _recording(
-    network_file: Path, programs: Programs, out: Path, seed: int
+    network: Network, programs: Programs, out: Path, seed: int
 ) -> Iterator[tuple[Api, Probes]]:
-    network = Network.read(network_file)
     if network.users < 2:
-        raise ValueError(f"{network_file} has no development purses for the probes to spend")
+        raise ValueError("the network has no development purses for the probes to spend")
     with closing(Recorder(out)) as recorder:
         domain, leaders = network.domain.hex(), network.rota.order
         header = Header(len(network.apis), domain, network.vote_keys, leaders)
@@ -178,15 +205,19 @@ def _parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True)
     faults = commands.add_parser("faults", help="harm a new local network under load, and check")
     faults.set_defaults(run=run_faults)
-    faults.add_argument("--dir", type=Path, help="a new folder for the network and the record")
-    faults.add_argument("--validators", type=int, default=13, choices=range(4, 65), metavar="N")
-    faults.add_argument("--purses", type=int, default=2_000_000)
-    faults.add_argument("--rate", type=int, default=833, help="of the freight workload")
-    faults.add_argument("--contracts", default="plain", choices=("plain", "services"))
-    faults.add_argument("--mix", type=int, default=0, help="percent of the mixed load, beside it")
-    faults.add_argument("--release", type=Path, default=ROOT, help="an older one, to start from")
-    faults.add_argument("--lead", type=int, default=10, help="seconds for the load to prepare")
-    faults.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")
+    following = commands.add_parser("followers", help="the same, for followers and their sources")
+    following.set_defaults(run=run_followers)
+    following.add_argument("--rounds", nargs="+", choices=followers.ROUNDS, help="these alone")
+    for harming in (faults, following):
+        harming.add_argument("--dir", type=Path, help="a new folder for the network and the record")
+        harming.add_argument("--validators", type=int, default=13, choices=range(4, 65), metavar="N")
+        harming.add_argument("--purses", type=int, default=2_000_000)
+        harming.add_argument("--rate", type=int, default=833, help="of the freight workload")
+        harming.add_argument("--contracts", default="plain", choices=("plain", "services"))
+        harming.add_argument("--mix", type=int, default=0, help="percent of the mixed load, beside it")
+        harming.add_argument("--release", type=Path, default=ROOT, help="an older one, to start from")
+        harming.add_argument("--lead", type=int, default=10, help="seconds for the load to prepare")
+        harming.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")
     rounds = ROUNDS + NAMED_ROUNDS
     faults.add_argument("--rounds", nargs="+", choices=rounds, help="these alone, in this order")
     recording = commands.add_parser("record", help="probe a network while others harm it")
@@ -195,7 +226,7 @@ def _parser() -> argparse.ArgumentParser:
     recording.add_argument("--echo", type=Path, default=_ECHO, help="echo.rho, built")
     recording.add_argument("--seconds", type=int, required=True, help="or until a SIGUSR1")
     recording.add_argument("--out", type=Path, required=True, help="a new file for the record")
-    for command in (faults, recording):
+    for command in (faults, following, recording):
         command.add_argument("--seed", type=int, default=int(time.time()))
     begin = commands.add_parser("begin", help="note that a fault is now wholly in force")
     begin.set_defaults(run=run_begin)

@@ -115,6 +115,18 @@ class Devnet:
         self._propose(members, "--add", own / "card.json")
         return joiner
 
+    def add_follower(self, sources: list[str]) -> tuple[int, str]:
+        """Makes a follower's folder, and returns its number among the processes, and its API."""
+        number = len(self.releases)
+        self.releases.append(ROOT)
+        own, (api,) = self._own(number), _free_addresses(1)
+        addresses = "--peer", api, "--api", f"http://{api}"
+        tollgate("validator-key", "--dir", own, "--region", "europe", *addresses)
+        config = json.loads((self._own(0) / "config.json").read_bytes())
+        config |= {"apiListen": api, "follow": {"sources": sources, "onlySources": True}}
+        (own / "config.json").write_text(json.dumps(config))
+        return number, f"http://{api}"
+
     def propose_leaver(self, members: list[int], leaver: int) -> None:
         self._propose(members, "--remove", members.index(leaver))
 

@@ -2,6 +2,7 @@ package tollgate.api;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import tollgate.api.http.HttpServer;
 import tollgate.api.http.Limits;
 import tollgate.api.http.Router;
@@ -34,8 +36,17 @@ public final class ApiServer implements AutoCloseable {
   /** PEM files. */
   public record Tls(Path certificateChain, Path privateKey) {}
 
-  /** A kind of socket, such as epoll's. */
-  public record Transport(IoHandlerFactory io, Class<? extends ServerChannel> channelType) {}
+  /**
+   * A kind of socket, such as epoll's, and what to set on each client's that only this kind has.
+   */
+  public record Transport(
+      IoHandlerFactory io,
+      Class<? extends ServerChannel> channelType,
+      Consumer<ChannelConfig> tune) {
+    public Transport(IoHandlerFactory io, Class<? extends ServerChannel> channelType) {
+      this(io, channelType, _ -> {});
+    }
+  }
 
   public record Options(
       InetSocketAddress listen,
@@ -82,7 +93,7 @@ public final class ApiServer implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(http.entrance(tls.isPresent()))
-            .childHandler(initializer(tls, http))
+            .childHandler(initializer(tls, options.transport(), http))
             .bind(options.listen())
             .awaitUninterruptibly();
     ApiServer server = new ApiServer(bound.channel(), http, proxy);
@@ -144,10 +155,11 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static ChannelInitializer<Channel> initializer(
-      Optional<SslContext> tls, HttpServer http) {
+      Optional<SslContext> tls, Transport transport, HttpServer http) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        transport.tune().accept(channel.config());
         tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
         http.accept(channel);
       }

@@ -48,6 +48,11 @@ final class EventText {
     mark(id, out);
   }
 
+  /** An event about the stream itself, which leaves its place as it is. */
+  static byte[] notice(String type, Object json) {
+    return ("event: " + type + "\ndata: " + Json.toText(json) + "\n\n").getBytes(UTF_8);
+  }
+
   static void comment(String line, OutputStream out) throws IOException {
     out.write((": " + line + "\n\n").getBytes(UTF_8));
   }

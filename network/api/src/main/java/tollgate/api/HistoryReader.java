@@ -19,13 +19,21 @@ import tollgate.validator.history.Subject;
 final class HistoryReader {
   private static final long SEARCH_MICROS = 1_000;
 
+  /** A reader who waits longer for a search would be better off elsewhere, and is told so. */
+  private static final long TURN_MS_MAX = 5_000;
+
+  private static final Unavailable CROWDED =
+      new Unavailable(
+          Unavailable.Reason.BUSY,
+          "this reader is behind, and too many others are; go on from the same cursor elsewhere");
+
   /**
    * Some receipts.
    *
    * @param cursor where the reader then is
    * @param more whether it stopped before the end of what is kept
    */
-  record Batch(List<News> news, Cursor cursor, boolean more) {}
+  record Batch(List<News> news, Cursor cursor, boolean more, boolean isFromDisk) {}
 
   /** What to read, from where, and how much at a time. */
   record Query(Subject subject, Order order, Cursor from, int limit) {}
@@ -97,6 +105,7 @@ final class HistoryReader {
     } else {
       // A validator that cannot serve says so in answer to a search, and its client moves on.
       isCurrent = false;
+      exchange.setTimer(TURN_MS_MAX, () -> withhold.accept(CROWDED));
       exchange.afterPaying(SEARCH_MICROS, () -> search(then));
     }
   }
@@ -106,10 +115,11 @@ final class HistoryReader {
     isCurrent = news.size() <= query.limit();
     news = isCurrent ? news : news.subList(0, query.limit());
     skipTo(isCurrent ? Cursor.endOf(recent.top()) : news.getLast().cursor());
-    return new Batch(news, cursor, !isCurrent);
+    return new Batch(news, cursor, !isCurrent, false);
   }
 
   private void search(Consumer<Batch> then) {
+    exchange.cancelTimer();
     Cursor from = cursor;
     validator.<Page>lookUp(
         exchange,
@@ -138,7 +148,7 @@ final class HistoryReader {
     }
     List<News> news =
         page.items().stream().map(item -> new News(item.cursor(), item::receipt)).toList();
-    then.accept(new Batch(news, cursor, page.next() != null));
+    then.accept(new Batch(news, cursor, page.next() != null, true));
   }
 
   private void skipTo(Cursor later) {

@@ -6,12 +6,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import tollgate.api.http.Draft;
 import tollgate.api.http.Exchange;
+import tollgate.api.http.Lag;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.Topics;
 import tollgate.schema.History;
+import tollgate.schema.Json;
 import tollgate.schema.MediaType;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.history.Cursor;
@@ -84,7 +86,7 @@ final class HistoryRoutes {
     if ((!from.equals(NOW) || knowsNow(exchange)) && exchange.becomeStream()) {
       boolean isResumed = lastEventId.isPresent();
       Consumer<Unavailable> end = why -> end(exchange, why, isResumed);
-      relay(new HistoryReader(validator, watchers, exchange, query, end), exchange, 0);
+      relay(new HistoryReader(validator, watchers, exchange, query, end), exchange, 0, false);
     }
   }
 
@@ -106,14 +108,23 @@ final class HistoryRoutes {
     return closed.isEmpty();
   }
 
-  private static void relay(HistoryReader reader, Exchange exchange, long waitMs) {
+  private void relay(HistoryReader reader, Exchange exchange, long waitMs, boolean wasLive) {
     reader.read(
         waitMs,
-        batch ->
-            exchange.feed(toEvents(batch), () -> relay(reader, exchange, EventText.heartbeatMs())));
+        batch -> {
+          boolean isBehind = batch.isFromDisk() && (batch.more() || !batch.news().isEmpty());
+          exchange.feed(
+              toEvents(batch, wasLive && isBehind ? fallenBehind() : new byte[0]),
+              isBehind ? Lag.BEHIND : Lag.NONE,
+              () -> relay(reader, exchange, EventText.heartbeatMs(), !batch.isFromDisk()));
+        });
   }
 
-  private static Draft toEvents(HistoryReader.Batch batch) {
+  private byte[] fallenBehind() {
+    return EventText.notice("behind", Json.object("height", validator.status().height()));
+  }
+
+  private static Draft toEvents(HistoryReader.Batch batch, byte[] notice) {
     List<News.Proved> news = batch.news().stream().map(News::proved).toList();
     String cursor = Cursors.format(batch.cursor());
     Weight weight = weigh(news);
@@ -123,6 +134,7 @@ final class HistoryRoutes {
         weight,
         isShared ? EventText.pushMicros(weight.bytes()) : Replies.jsonMicros(weight),
         out -> {
+          out.write(notice);
           for (News.Proved each : news) {
             each.writeEvent(out);
           }

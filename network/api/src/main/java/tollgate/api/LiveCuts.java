@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import tollgate.api.http.Draft;
 import tollgate.api.http.Exchange;
+import tollgate.api.http.Lag;
 import tollgate.api.http.Weight;
 import tollgate.protocol.Checkpoint;
 import tollgate.schema.Json;
@@ -82,6 +83,7 @@ final class LiveCuts {
     void flush() {
       exchange.feed(
           new Draft(MediaType.EVENTS, Weight.NONE, EventText.pushMicros(usualBytes()), this::write),
+          Lag.HARMLESS,
           () -> alarm.await(EventText.heartbeatMs(), this::flush));
     }
 

@@ -1,5 +1,6 @@
 package tollgate.node;
 
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
@@ -47,6 +48,11 @@ import tollgate.validator.snapshot.StateSizes;
 final class Node {
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final long STOP_SECONDS_MAX = 5;
+
+  /**
+   * Left alone, the kernel takes megabytes for a client that reads nothing, and we make them all.
+   */
+  private static final long UNSENT_BYTES_MAX = 16 << 10;
 
   private final DataFolder data;
   private final ThreadLoop loop;
@@ -221,7 +227,10 @@ final class Node {
     ApiServer.Options options =
         new ApiServer.Options(
             Addresses.resolve(listen.apiOf(files.seat())),
-            new ApiServer.Transport(EpollIoHandler.newFactory(), EpollServerSocketChannel.class),
+            new ApiServer.Transport(
+                EpollIoHandler.newFactory(),
+                EpollServerSocketChannel.class,
+                it -> it.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX)),
             listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
             OpenFiles.fit(
                 files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,

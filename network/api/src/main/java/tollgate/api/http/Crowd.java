@@ -30,6 +30,10 @@ public final class Crowd {
   private static final int PUSH_PERCENT = 50;
   private static final int PROBE_PERCENT = 5;
   private static final int SCREENING_PERCENT = 10;
+
+  /** An answer that has waited this long for its reader is the first to give up its memory. */
+  private static final long STALLED_MICROS = 500_000;
+
   private static final long HELD_BYTES_MAX = 32 << 20;
   private static final long WORKSHOP_BYTES_MAX = 48 << 20;
 
@@ -38,6 +42,8 @@ public final class Crowd {
   private final Budget waste;
   private final Budget reads;
   private final Budget pushes;
+  private final Budget backlogs;
+  private final Budget tickers;
   private final Budget probes;
   private final Budget statuses;
   private final Budget feeds;
@@ -62,6 +68,8 @@ public final class Crowd {
     this.waste = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.reads = new Budget(limits.readPercent(), loop, this::nowMicros);
     this.pushes = new Budget(PUSH_PERCENT, loop, this::nowMicros);
+    this.backlogs = new Budget(limits.laggardPercent(), loop, this::nowMicros);
+    this.tickers = new Budget(limits.laggardPercent(), loop, this::nowMicros);
     this.probes = new Budget(PROBE_PERCENT, loop, this::nowMicros);
     this.statuses = new Budget(PROBE_PERCENT, loop, this::nowMicros);
     this.feeds = new Budget(limits.readPercent(), loop, this::nowMicros);
@@ -115,8 +123,12 @@ public final class Crowd {
     return reads;
   }
 
-  Budget pushes() {
-    return pushes;
+  Budget pushes(Lag lag) {
+    return switch (lag) {
+      case NONE -> pushes;
+      case BEHIND -> backlogs;
+      case HARMLESS -> tickers;
+    };
   }
 
   Budget probes() {
@@ -180,6 +192,8 @@ public final class Crowd {
     if (changeBytes <= 0 || bufferedBytes <= limits.bufferedBytesMax()) {
       return;
     }
+    long stalledMicros = nowMicros() - STALLED_MICROS;
+    dropToFreeMemory(it -> in(Phase.SENDING).getOrDefault(it, Long.MAX_VALUE) < stalledMicros);
     // Or a few heavy heads that wait for a receipt would outrank every upload and download.
     dropToFreeMemory(connection -> connection.readerBytes() > 0);
     dropToFreeMemory(connection -> connection.bufferedBytes() > 0);

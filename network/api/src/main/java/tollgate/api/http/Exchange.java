@@ -178,6 +178,8 @@ public final class Exchange {
     onFinish(crowd::removeStream);
     head.setUri("/").headers().clear();
     connection.onEndless();
+    // A stream reads the disk only when it is behind.
+    connection.payFrom(crowd.pushes(Lag.BEHIND));
     return true;
   }
 
@@ -261,13 +263,13 @@ public final class Exchange {
   }
 
   /** The same for an endless response. {@code next} runs in a task of its own. */
-  public void feed(Draft draft, Runnable next) {
+  public void feed(Draft draft, Lag lag, Runnable next) {
     Runnable follow =
         () -> {
           connection.enter(Phase.FOLLOWING);
           connection.channel().eventLoop().execute(() -> run(next));
         };
-    render(draft, connection.crowd().pushes(), piece -> send(draft.mediaType(), piece, follow));
+    render(draft, connection.crowd().pushes(lag), piece -> send(draft.mediaType(), piece, follow));
   }
 
   void send(String mediaType, byte[] piece, Runnable written) {

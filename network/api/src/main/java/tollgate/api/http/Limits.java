@@ -32,6 +32,11 @@ public record Limits(
   public static final Limits FOLLOWER =
       new Limits(8192, 65_536, 512 << 10, 96 << 20, 20_000, 90_000, 2, 250, 40);
 
+  /** The share for streams that are behind, and again for those that may skip. */
+  int laggardPercent() {
+    return Math.min(25, Math.ceilDiv(2 * readPercent, 5));
+  }
+
   public Limits withConnectionsMax(int connections, int streams) {
     return new Limits(
         connections,

@@ -46,7 +46,9 @@ final class Bench {
                 (_, exchange) -> {
                   if (exchange.becomeStream()) {
                     exchange.feed(
-                        new Draft(MediaType.EVENTS, Weight.NONE, 1, out -> out.write(0)), () -> {});
+                        new Draft(MediaType.EVENTS, Weight.NONE, 1, out -> out.write(0)),
+                        Lag.NONE,
+                        () -> {});
                   }
                 })
             .get("/status", (_, exchange) -> exchange.asStatus().replyJson("ready"))

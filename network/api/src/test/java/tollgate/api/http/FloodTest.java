@@ -106,6 +106,20 @@ class FloodTest {
   }
 
   @Test
+  void streamsThatAreBehindHoldUpNoReadAndNoNews() {
+    Stream.generate(bench::connect).limit(2_000).forEach(each -> each.get("/wait"));
+    Draft page = new Draft(MediaType.EVENTS, Weight.NONE, 1_000, out -> out.write(0));
+    for (Exchange stream : bench.waiting) {
+      stream.becomeStream();
+      stream.afterPaying(1_000, () -> stream.feed(page, Lag.BEHIND, () -> {}));
+    }
+    keepFlooding(List.of(), 1_000);
+
+    assertThat(bench.connect().get("/echo/read").received()).contains("200 OK");
+    assertThat(bench.connect().get("/stream").received()).contains("200 OK");
+  }
+
+  @Test
   void aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom() {
     List<Socket> crowd = Stream.generate(bench::connect).limit(2_000).toList();
     IntStream.range(0, 2)
