@@ -136,10 +136,6 @@ final class Dispatch {
         : Stream.concat(preference.stream(), followers.stream()).toList();
   }
 
-  boolean isFollower(Peer peer) {
-    return roster.followers().contains(peer.index());
-  }
-
   /** How many validators the options let it use. */
   int usableCount() {
     return options.only().isEmpty() ? roster.peers().size() : Set.copyOf(options.only()).size();
@@ -157,7 +153,9 @@ final class Dispatch {
 
   /** Whether its answer to a read bears out another's. */
   boolean isWitness(Peer peer) {
-    return peer.standing() != Peer.Standing.LEFT || !options.only().isEmpty();
+    return peer.standing() == Peer.Standing.MEMBER
+        || peer.standing() == Peer.Standing.MOVED
+        || !options.only().isEmpty();
   }
 
   /** Any thread may start a job. One that meets the client's closing ends at once. */

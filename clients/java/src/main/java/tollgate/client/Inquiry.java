@@ -194,7 +194,7 @@ final class Inquiry<T> implements Dispatch.Job {
     if (itinerary.wantsArchive()) {
       peer.markAsArchive();
     }
-    boolean isEnough = dispatch.isFollower(peer) ? tally.isProved() : needsOneOnly;
+    boolean isEnough = peer.standing() == Peer.Standing.FOLLOWER ? tally.isProved() : needsOneOnly;
     if (!dispatch.isWitness(peer) && !isEnough) {
       tally.hearFromFormer(peer.identity(), answer);
     } else if (witnesses.add(peer.identity()) || tally.asksAgain()) {

@@ -72,10 +72,16 @@ final class Itinerary {
   private int rank(Peer peer) {
     return (tried.get(peer.index()) ? 32 : 0)
         + (wantsArchive && !peer.isArchive() ? 16 : 0)
-        + (peer.standing() == Peer.Standing.LEFT ? 8 : 0)
+        + (isLastResort(peer) ? 8 : 0)
         + (peer.isTrusted() && !peer.idles() ? 0 : 4)
         + (doubtedRegions.contains(peer.region()) ? 2 : 0)
         + (peer.standing() == Peer.Standing.MOVED ? 1 : 0);
+  }
+
+  /** A job prefers followers if its answer has a proof. For any other they may only be archives. */
+  private boolean isLastResort(Peer peer) {
+    return peer.standing() == Peer.Standing.LEFT
+        || (peer.standing() == Peer.Standing.FOLLOWER && !preference.contains(peer.index()));
   }
 
   private void use(Peer peer) {

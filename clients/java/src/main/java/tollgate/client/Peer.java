@@ -19,7 +19,9 @@ final class Peer {
     MEMBER,
     /** A member, at an address that the committee no longer gives. That may still be the way. */
     MOVED,
-    LEFT
+    LEFT,
+    /** It was never in any, and the options name it. */
+    FOLLOWER
   }
 
   private static final long PROBE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -95,6 +97,10 @@ final class Peer {
 
   boolean holds(NetworkFile.Seat seat) {
     return seat.member().identity().equals(identity()) && seat.api().equals(line.base());
+  }
+
+  void markAsFollower() {
+    standing = Standing.FOLLOWER;
   }
 
   /** An old address that is now another's must not let that one speak twice. */

@@ -31,14 +31,14 @@ final class Roster {
     follow(network);
   }
 
-  /** Before the first job. Each stands as one that has left does, and is a region of its own. */
+  /** Before the first job. Each is a region of its own, and its address stands for its key. */
   void addFollowers(List<URI> apis) {
     for (URI api : apis) {
       String name = BaseUrl.of(api).toString();
       PublicKey standIn = new SigningKey(Hash.ofText(name).toBytes()).publicKey();
       Member member = new Member(standIn, Bytes.EMPTY, Bytes.EMPTY, "follower-" + followers.size());
       Peer follower = new Peer(peers.size(), member, new Line(transport, api), threads);
-      follower.standIn(List.of());
+      follower.markAsFollower();
       followers.add(follower.index());
       peers.add(follower);
     }
@@ -75,7 +75,9 @@ final class Roster {
         peers.add(new Peer(peers.size(), seat.member(), new Line(transport, seat.api()), threads));
       }
     }
-    peers.forEach(peer -> peer.standIn(seats));
+    peers.stream()
+        .filter(peer -> !followers.contains(peer.index()))
+        .forEach(peer -> peer.standIn(seats));
     committeeSize = seats.size();
   }
 }

@@ -1,0 +1,94 @@
+package tollgate.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+
+/** The followers are the mocks of a second network, which has the same keys. */
+class FollowersTest {
+  private final MockNetwork network = new MockNetwork(4);
+  private final MockNetwork followers = new MockNetwork(4);
+  private final Options following =
+      Options.DEFAULT.withFollowers(
+          followers.file.validators().stream().map(NetworkFile.Seat::api).toList());
+
+  @AfterEach
+  void close() {
+    network.close();
+    followers.close();
+  }
+
+  @Test
+  void aDeploymentGoesToAFollowerFirst() {
+    try (Client client = network.open(following)) {
+      Result result = client.submit(network.deployment().build()).join();
+
+      assertThat(result.fate()).isInstanceOf(Fate.Final.class);
+      assertThat(result.door()).isBetween(4, 7);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EXPIRED", "INVALID", "PRUNED"})
+  void noNumberOfFollowersEndsASubmission(ErrorCode word) {
+    followers.all(MockNetwork.says(word));
+    try (Client client = network.open(following)) {
+      assertThat(client.submit(network.deployment().build()).join().fate())
+          .isInstanceOf(Fate.Final.class);
+    }
+    try (Client client = network.open(following.withOnlyFollowers().withPatienceMs(2_000))) {
+      assertThat(client.submit(network.deployment().build()).join().fate())
+          .isInstanceOfSatisfying(
+              Fate.Unknown.class,
+              it -> assertThat(it.lastProblem().reason()).isEqualTo("unconfirmed"));
+    }
+  }
+
+  @Test
+  void anArchiveGivesWhatValidatorsHavePrunedAndAFalseReceiptIsPassedOver() {
+    Hash id = Hash.ofText("old");
+    for (int i = 0; i < 4; i++) {
+      network.get(i).refuseReads(new Problem(ErrorCode.UNKNOWN, Problem.MAYBE_PRUNED, "pruned"));
+      int voters = i == 2 ? network.quorum() : 1;
+      followers.get(i).onRead = Encoder.bytesOf(network.receipt(id, voters)::encode);
+    }
+    try (Client client = network.open(following)) {
+      assertThat(client.receipt(id, 0).join().isValid(network.file.newCommittee())).isTrue();
+    }
+  }
+
+  @Test
+  void theirWordForWhatHasNoProofCountsOnlyIfNoOneElseIsAsked() {
+
+    try (Client client = network.open(following.withOnlyFollowers())) {
+      assertThat(client.agreed(_ -> CompletableFuture.completedFuture("so"), it -> it).join())
+          .isEqualTo("so");
+    }
+    try (Client client = network.open(following.withPatienceMs(2_000))) {
+      Set<ValidatorApi> validators =
+          IntStream.range(0, 4).mapToObj(client::validator).collect(Collectors.toSet());
+      Function<ValidatorApi, CompletableFuture<String>> onlyFollowersAnswer =
+          api ->
+              validators.contains(api)
+                  ? CompletableFuture.failedFuture(
+                      new ApiException(new Problem(ErrorCode.BUSY, "busy")))
+                  : CompletableFuture.completedFuture("a lie");
+      assertThat(client.agreed(onlyFollowersAnswer, it -> it).exceptionally(_ -> "").join())
+          .isEmpty();
+      assertThat(client.read(onlyFollowersAnswer).exceptionally(_ -> "").join()).isEmpty();
+    }
+  }
+}
