@@ -25,7 +25,9 @@ async function following(t: TestContext, standIns: StandIn[], options: Partial<O
 
 await test("a real follower alone takes a payment, and shows its effect", async () => {
   const up = await net.run("devnet", "up", "--dir", "net", "--followers", "1", "--json");
-  const followers = (JSON.parse(up) as { followers: { api: string }[] }).followers.map((it) => it.api);
+  const followers = (JSON.parse(up) as { followers: { api: string }[] }).followers.map(
+    (it) => it.api,
+  );
   const client = new Client(net.network, { followers, onlyFollowers: true, patienceMs: 60_000 });
   const before = await client.balance(Purse.of(bob).address);
 
@@ -34,7 +36,10 @@ await test("a real follower alone takes a payment, and shows its effect", async 
   assert.ok(fate.kind === "final");
   const now = await client.balance(Purse.of(bob).address, fate.receipt.height);
   assert.equal(now.balance, before.balance + 5n);
-  assert.equal(at((await client.history(Purse.of(bob).address)).items, 0).receipt.id, fate.receipt.id);
+  assert.equal(
+    at((await client.history(Purse.of(bob).address)).items, 0).receipt.id,
+    fate.receipt.id,
+  );
 });
 
 await test("a balance is asked of a follower first", async (t) => {
