@@ -34,6 +34,7 @@ import tollgate.node.link.Tidings;
 import tollgate.protocol.CommitteeChange;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Validator;
+import tollgate.validator.metrics.Count;
 
 /** A member's links to the others, and the marks that keep it from forgetting a vote. */
 final class MemberWiring implements Wiring {
@@ -46,6 +47,7 @@ final class MemberWiring implements Wiring {
   private final Optional<CommitteeChange> recovery;
   private final InetSocketAddress peerAddress;
   private final Mesh mesh;
+  private final Optional<Detour> detour;
   private final Validator validator;
   private final LaunchToken launch;
   private final boolean isCopy;
@@ -70,7 +72,16 @@ final class MemberWiring implements Wiring {
     peerAddress = files.config().listen().peersOf(files.seat());
     mesh.bind(Addresses.resolve(peerAddress));
 
-    Host host = new Host(loop, shaped(mesh, loop, files), data.disk(), new SecureRandom());
+    Network links = shaped(mesh, loop, files);
+    detour =
+        files
+            .config()
+            .follow()
+            .map(NodeConfig.Follow::sources)
+            .filter(it -> !it.isEmpty())
+            .map(sources -> new Detour(links, loop, new SourceLinks(loop, sources)));
+    Host host =
+        new Host(loop, detour.isPresent() ? detour.get() : links, data.disk(), new SecureRandom());
     host = interposer.around(host, files, committee, parts.settings().tuning());
     validator = new Validator(host, committee, files.key(), parts.genesis(), parts.settings());
     isCopy = data.copyWatch().isCopy();
@@ -108,6 +119,7 @@ final class MemberWiring implements Wiring {
     if (isPresumedCurrent) {
       validator.presumeDiskCurrent();
     }
+    detour.ifPresent(it -> it.start(validator, () -> validator.metrics().of(Count.BAD_SERVERS)));
     validator.start();
     keepMarking(mark, reach);
     mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));

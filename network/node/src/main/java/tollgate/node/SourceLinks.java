@@ -7,9 +7,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.host.Loop;
 import tollgate.host.Network;
@@ -29,12 +31,13 @@ import tollgate.validator.peers.Message;
  * A follower's network. Each frame is a request to a source's API, and the answer comes back as a
  * frame. So a source needs no other port, and may stand behind any proxy.
  */
-final class SourceLinks implements Network, Following.Upstream {
+final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   private static final System.Logger LOG = System.getLogger(SourceLinks.class.getName());
   private static final int VALIDATORS_MAX = 8;
   private static final int REQUESTS_EACH_MAX = 64;
   private static final Duration FRAME_TIME_MAX = Duration.ofSeconds(30);
-  private static final Duration FORWARD_TIME_MAX = Duration.ofSeconds(1);
+  private static final String FEED = "/v1/feed";
+  private static final Duration PROMPT_TIME_MAX = Duration.ofSeconds(1);
   private static final int ANSWERS_BYTES_MAX = 1 << 20;
   private static final long RETRY_MICROS_MIN = 250_000;
   private static final long RETRY_MICROS_MAX = 4_000_000;
@@ -89,7 +92,7 @@ final class SourceLinks implements Network, Following.Upstream {
       post(
           sources.get(peer),
           FRAME_TIME_MAX,
-          api -> api.post("/v1/feed", frame, FRAME_BYTES_MAX),
+          api -> api.post(FEED, frame, FRAME_BYTES_MAX),
           reply -> reply.filter(it -> it.length > 0).ifPresent(it -> receiver.onFrame(peer, it)));
     }
   }
@@ -105,12 +108,29 @@ final class SourceLinks implements Network, Following.Upstream {
     int count = deployments.size();
     post(
         sources.get(source),
-        FORWARD_TIME_MAX,
+        PROMPT_TIME_MAX,
         api ->
             refusalsIn(
                 api.post("/v1/batches", Batch.encodeRequest(deployments), ANSWERS_BYTES_MAX),
                 count),
         refusals -> done.accept(refusals.orElseGet(() -> unanswered(count))));
+  }
+
+  @Override
+  public void ask(byte[] frame, Consumer<Optional<byte[]>> reply) {
+    IntStream.range(0, sources.size())
+        .filter(this::isLinked)
+        .mapToObj(sources::get)
+        .min(Comparator.comparingInt(source -> source.requests))
+        .ifPresentOrElse(
+            source ->
+                post(source, PROMPT_TIME_MAX, api -> api.post(FEED, frame, FRAME_BYTES_MAX), reply),
+            () -> reply.accept(Optional.empty()));
+  }
+
+  @Override
+  public void tellAll(byte[] frame) {
+    IntStream.range(0, sources.size()).filter(this::isLinked).forEach(it -> send(it, frame));
   }
 
   private interface Query<T> {

@@ -210,6 +210,9 @@ public final class Validator implements Network.Receiver {
     } else if (isArchive) {
       recovery.preferReplay();
     }
+    if (isArchive) {
+      keeper.history.compress();
+    }
     Feed feed = new Feed(host, committee, following, isArchive, metrics, new Ordered());
     var forwarder = new Forwarder(host.loop(), following.upstream(), feed::usableSources, lane);
     return new Role.Follower(feed, forwarder, lane, settings.rulebook().newestVersion());

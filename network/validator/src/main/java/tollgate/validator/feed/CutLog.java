@@ -2,10 +2,6 @@ package tollgate.validator.feed;
 
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -14,8 +10,6 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -23,6 +17,7 @@ import tollgate.codec.MalformedException;
 import tollgate.consensus.WholeCut;
 import tollgate.host.Disk;
 import tollgate.host.Network;
+import tollgate.validator.files.Deflation;
 import tollgate.validator.files.FileNames;
 import tollgate.validator.files.FramedFile;
 
@@ -165,7 +160,7 @@ final class CutLog {
       current = file;
     }
     byte[] plain = Encoder.bytesOf(out -> out.list(unwritten.cuts(), (it, to) -> to.bytes(it)));
-    places.add(new Place(file.append(deflate(plain)), unwritten.endHeight()));
+    places.add(new Place(file.append(Deflation.pack(plain, level)), unwritten.endHeight()));
     unwritten = new Chunk(unwritten.endHeight(), new ArrayList<>());
     unwrittenBytes = 0;
     if (file.size() >= FILE_BYTES || places.size() == FILE_CHUNKS_MAX) {
@@ -223,25 +218,10 @@ final class CutLog {
   }
 
   private static Chunk chunkAt(FramedFile file, long offset, long fromHeight) {
-    try (var in = new InflaterInputStream(new ByteArrayInputStream(file.read(offset)))) {
-      return new Chunk(
-          fromHeight,
-          Decoder.whole(
-              in.readAllBytes(),
-              all -> all.list(CHUNK_CUTS_MAX, it -> it.bytes(Network.FRAME_BYTES_MAX))));
-    } catch (IOException notDeflated) {
-      throw new MalformedException("a chunk of cuts is damaged: " + notDeflated.getMessage());
-    }
-  }
-
-  private byte[] deflate(byte[] plain) {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream(plain.length);
-    try (Deflater deflater = new Deflater(level);
-        var out = new DeflaterOutputStream(packed, deflater, 1 << 16)) {
-      out.write(plain);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return packed.toByteArray();
+    return new Chunk(
+        fromHeight,
+        Decoder.whole(
+            Deflation.unpack(file.read(offset), 0),
+            all -> all.list(CHUNK_CUTS_MAX, it -> it.bytes(Network.FRAME_BYTES_MAX))));
   }
 }

@@ -69,6 +69,11 @@ public final class History {
     this.checks = new Errands(loop, Loop.Worker.BULK, CHECK_MICROS_PER_SECOND);
   }
 
+  /** Has receipts stored deflated, which releases before 0.6.0 would take for damage. */
+  public void compress() {
+    shelf.compress();
+  }
+
   public void open() {
     change(shelf::open, () -> {});
   }

@@ -41,6 +41,8 @@ final class Shelf {
   private volatile long prunedHeight = -1;
   private int losses;
 
+  private volatile boolean packs;
+
   Shelf(Disk disk, Retention retention, long salt) {
     this.disk = disk;
     this.retention = retention;
@@ -173,6 +175,11 @@ final class Shelf {
     }
   }
 
+  /** Any thread may call this. */
+  void compress() {
+    packs = true;
+  }
+
   /** Adds a certified record, unless its height is already here. */
   void add(CutRecord record) {
     if (holds(record.height())) {
@@ -197,7 +204,7 @@ final class Shelf {
 
   private void grow(Volume volume, CutRecord record) {
     byLowHeight.remove(volume.span().low());
-    coverage = coverage.with(volume.add(record));
+    coverage = coverage.with(volume.add(record, packs));
     byLowHeight.put(volume.span().low(), volume);
   }
 

@@ -2,6 +2,7 @@ package tollgate.validator.history;
 
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -17,6 +19,7 @@ import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
+import tollgate.validator.files.Deflation;
 import tollgate.validator.files.FileNames;
 import tollgate.validator.files.FramedFile;
 
@@ -28,6 +31,12 @@ import tollgate.validator.files.FramedFile;
  */
 final class Volume {
   static final FileNames NAMES = new FileNames("history", 1);
+
+  /** Starts a frame of deflated receipts. No count of receipts is written so. */
+  private static final byte[] PACKED = {(byte) 0x80, 0};
+
+  /** A read is priced by its frame's size, so a larger frame must not look small. */
+  private static final int PACKED_BYTES_MAX = 1 << 20;
 
   /** What exists only until the volume is sealed. */
   private record Unsealed(FramedFile file, Index index) {}
@@ -82,7 +91,12 @@ final class Volume {
   static CutRecord recordAt(FramedFile file, long offset) {
     byte[] head = file.read(offset);
     CutRecord record = Decoder.whole(head, CutRecord::decodeHead);
-    return Decoder.whole(file.read(after(offset, head)), record::withReceiptsFrom);
+    byte[] receipts = file.read(after(offset, head));
+    boolean isPacked =
+        receipts.length > PACKED.length
+            && Arrays.equals(receipts, 0, PACKED.length, PACKED, 0, PACKED.length);
+    return Decoder.whole(
+        isPacked ? Deflation.unpack(receipts, PACKED.length) : receipts, record::withReceiptsFrom);
   }
 
   static Volume openSealed(Disk disk, long serial) {
@@ -113,10 +127,14 @@ final class Volume {
   }
 
   /** Adds a record that {@link Span#touches} the span, and returns its own. */
-  Span add(CutRecord record) {
+  Span add(CutRecord record, boolean mayPack) {
     FramedFile file = Objects.requireNonNull(unsealed).file();
     long offset = file.append(Encoder.bytesOf(record::encodeHead));
-    file.append(Encoder.bytesOf(record::encodeReceipts));
+    byte[] receipts = Encoder.bytesOf(record::encodeReceipts);
+    file.append(
+        mayPack && record.receipts().size() > 1 && receipts.length <= PACKED_BYTES_MAX
+            ? new Encoder().raw(PACKED).raw(Deflation.pack(receipts, Deflater.BEST_SPEED)).toArray()
+            : receipts);
     return note(record, offset, file.size());
   }
 

@@ -26,6 +26,9 @@ public final class Peers {
   /** Slow enough that receipts do not notice, on one core. */
   static final int UPLOAD_BYTES_PER_SECOND = 24 << 20;
 
+  /** No vote waits on a follower, and it stands in for several servers. */
+  private static final int FOLLOWERS_UPLOAD_FACTOR = 4;
+
   public static final int UPLOADS_PER_PEER_MAX = 32;
 
   /** What a reply costs beyond its bytes, so that tiny requests are not free. */
@@ -62,7 +65,8 @@ public final class Peers {
     this.committee = committee;
     this.self = self;
     long now = host.loop().nowMicros();
-    this.total = new TokenBucket(UPLOAD_BYTES_PER_SECOND, UPLOAD_BYTES_PER_SECOND / 32.0, now);
+    int rate = (isMember ? 1 : FOLLOWERS_UPLOAD_FACTOR) * UPLOAD_BYTES_PER_SECOND;
+    this.total = new TokenBucket(rate, rate / 32.0, now);
   }
 
   /**

@@ -198,14 +198,21 @@ public final class Snapshots {
     }
   }
 
-  /** What we offer one who is no member. It may not have us pin a live snapshot. */
+  /** What we offer a stranger. Only a follower pins a live snapshot for one. */
   public Message offersToGuests() {
+    if (!peers.isMember()) {
+      live.want();
+    }
     return ourOffers(false);
   }
 
   /** What reads a piece on the bulk worker, for one who is no member. */
   public Supplier<Optional<Message>> replyToGuest(Message.PieceRequest request) {
-    Supplier<Bytes> reader = diskReader(request).orElse(() -> Bytes.EMPTY);
+    Supplier<Bytes> reader =
+        live.reader(request)
+            .filter(_ -> !peers.isMember())
+            .or(() -> diskReader(request))
+            .orElse(() -> Bytes.EMPTY);
     return () ->
         Optional.of(new Message.Piece(request.height(), request.piece(), unlessGone(reader)));
   }

@@ -54,6 +54,17 @@ class ShelfTest {
     assertThat(lookups.receiptsOf(Hash.ZERO)).isEmpty();
   }
 
+  @Test
+  void compressedHeightsAreSmallerAndReadBackBesidePlainOnes() {
+    Shelf shelf = open(disk, ROOMY);
+    all.subList(0, 100).forEach(shelf::add);
+    shelf.compress();
+    all.forEach(shelf::add);
+
+    assertThat(shelf.sizeOf(274)).isLessThan(shelf.sizeOf(94) - 100);
+    assertThat(new Lookups(open(disk, ROOMY)).cuts(0, TOP + 9)).isEqualTo(all);
+  }
+
   @ParameterizedTest
   @EnumSource
   void pagesAddUpToAllThatConcernsAPurse(Order order) {
