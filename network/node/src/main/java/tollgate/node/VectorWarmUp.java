@@ -36,12 +36,10 @@ final class VectorWarmUp {
     }
   }
 
-  /** It does not pause until it has won, since a busy compiler drops code that has gone quiet. */
+  /** A narrow win can be undone by the library's next time, so later trials go on regardless. */
   private static void race(Signatures.Trial trial) throws InterruptedException {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    do {
-      trial.run();
-    } while (!trial.isWon() && threads.getCurrentThreadCpuTime() < TRYING_MAX.toNanos());
+    runUntilWon(trial, threads);
     LOG.log(
         Level.INFO,
         "%s after %d ms of warming up: %s"
@@ -49,9 +47,19 @@ final class VectorWarmUp {
                 trial.isWon() ? "vectors are in use" : "vectors are not in use",
                 threads.getCurrentThreadCpuTime() / 1_000_000,
                 trial));
-    for (int i = 0; i < LATER_TRIALS && trial.isWon(); i++) {
+    for (int i = 0; i < LATER_TRIALS; i++) {
       Thread.sleep(LATER_PAUSE);
+      runUntilWon(trial, threads);
+    }
+  }
+
+  /** It does not pause, since a busy compiler drops code that has gone quiet. */
+  private static void runUntilWon(Signatures.Trial trial, ThreadMXBean threads) {
+    while (threads.getCurrentThreadCpuTime() < TRYING_MAX.toNanos()) {
       trial.run();
+      if (trial.isWon()) {
+        return;
+      }
     }
   }
 
