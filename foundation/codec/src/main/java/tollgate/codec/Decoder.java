@@ -160,6 +160,11 @@ public final class Decoder {
     return position;
   }
 
+  /** The hash of a tag, and then of what has been read since a position. */
+  public Hash hashSince(int from, int tag) {
+    return Encoder.hashOf(out -> out.u8(tag).raw(buffer, from, position - from));
+  }
+
   /** Whether two ranges of positions hold the same bytes. */
   public boolean isSame(int aFrom, int aTo, int bFrom, int bTo) {
     return Arrays.equals(buffer, aFrom, aTo, buffer, bFrom, bTo);

@@ -80,6 +80,18 @@ public record PublicKey(Bytes bytes) implements Comparable<PublicKey> {
     }
   }
 
+  // A record's own two go through method handles, which a validator's limits on inlining leave as
+  // calls.
+  @Override
+  public boolean equals(Object other) {
+    return this == other || (other instanceof PublicKey it && bytes.equals(it.bytes));
+  }
+
+  @Override
+  public int hashCode() {
+    return bytes.hashCode();
+  }
+
   @Override
   public int compareTo(PublicKey other) {
     return bytes.compareTo(other.bytes);

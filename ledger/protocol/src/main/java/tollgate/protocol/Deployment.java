@@ -27,7 +27,7 @@ public final class Deployment {
   private final List<Bytes> signatures;
   // Empty when the program goes by its hash alone.
   private final Bytes programBytes;
-  // Computed on demand, since a door sheds most of a flood without it. A race only repeats work.
+  // Known if it was decoded, and otherwise computed on demand. A race only repeats work.
   private @Nullable Hash id;
 
   private Deployment(Intent intent, List<Bytes> signatures, Bytes programBytes, @Nullable Hash id) {
@@ -42,7 +42,9 @@ public final class Deployment {
         intent, Collections.nCopies(intent.signers().size(), Bytes.EMPTY), Bytes.EMPTY, null);
   }
 
-  /** Reads bytes from anyone. It hashes nothing, and does not look into program or arguments. */
+  /**
+   * Reads bytes from anyone. It hashes only the id, and does not look into program or arguments.
+   */
   public static Verdict<Deployment> read(byte[] bytes) {
     if (bytes.length > BYTES_MAX) {
       return new Invalid.TooLarge(bytes.length).verdict();
@@ -57,13 +59,15 @@ public final class Deployment {
   public static Deployment decode(Decoder in) {
     int start = in.position();
     Intent intent = Intent.decode(in);
+    // An intent has only one encoding, so these are the bytes that it would write.
+    Hash id = in.hashSince(start, Intent.HASH_TAG);
     List<Bytes> signatures = new ArrayList<>(intent.signers().size());
     for (int i = 0; i < intent.signers().size(); i++) {
       signatures.add(in.bool() ? Bytes.wrap(in.raw(PublicKey.SIGNATURE_BYTES)) : Bytes.EMPTY);
     }
     Bytes programBytes = Bytes.wrap(in.bytes(BYTES_MAX));
     Require.that(in.position() - start <= BYTES_MAX, "a deployment has at most 65,536 bytes");
-    return new Deployment(intent, signatures, programBytes, null);
+    return new Deployment(intent, signatures, programBytes, id);
   }
 
   public Encoder encode(Encoder out) {

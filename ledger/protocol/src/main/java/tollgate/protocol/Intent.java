@@ -33,7 +33,7 @@ public record Intent(
   public static final int PURSES_MAX = 32;
   public static final int IMPORTS_MAX = 32;
 
-  private static final int HASH_TAG = 'D';
+  static final int HASH_TAG = 'D';
 
   public Intent {
     signers = List.copyOf(signers);

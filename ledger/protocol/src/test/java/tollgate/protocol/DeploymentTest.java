@@ -55,6 +55,34 @@ class DeploymentTest {
     return code(Authorized.check(deployment, NETWORK));
   }
 
+  /** A decoded one's id is hashed from its bytes, so a second encoding would be a second id. */
+  @Test
+  void whateverDecodesHasTheIdOfItsIntent() {
+    Intent intent =
+        spending(TWO_OF_THREE.onlyFor(PROGRAM_HASH), 2, 0)
+            .purse(Purse.of(user(0)))
+            .importing(new Import(Hash.ZERO, "λ/a", Hash.ZERO))
+            .build();
+    byte[] whole = Deployment.unsigned(intent).toBytes();
+    int decoded = 0;
+    for (int at = 0; at < whole.length; at++) {
+      for (int value = 0; value < 256; value++) {
+        byte[] changed = whole.clone();
+        changed[at] = (byte) value;
+        byte[] longer = Arrays.copyOf(changed, whole.length + 1);
+        System.arraycopy(changed, at, longer, at + 1, whole.length - at);
+        longer[at] = (byte) (whole[at] | 0x80);
+        for (byte[] bytes : List.of(changed, longer)) {
+          if (Deployment.read(bytes) instanceof Verdict.Valid<Deployment>(Deployment read)) {
+            assertThat(read.id()).isEqualTo(read.intent().id());
+            decoded++;
+          }
+        }
+      }
+    }
+    assertThat(decoded).isGreaterThan(10_000);
+  }
+
   @Test
   void isCoSignedOneSignatureAtATimeUnderOneId() {
     Intent intent = spending(TWO_OF_THREE, 2, 0).build();

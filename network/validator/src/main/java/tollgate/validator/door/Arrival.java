@@ -14,11 +14,7 @@ import tollgate.protocol.Verdict;
 public record Arrival(Bytes bytes, Verdict<Deployment> read, Hash payer, boolean isRetry) {
   public static Arrival of(byte[] bytes, boolean isRetry) {
     Verdict<Deployment> read = Deployment.read(bytes);
-    Hash payer = Hash.ZERO;
-    if (read instanceof Verdict.Valid<Deployment>(Deployment deployment)) {
-      var _ = deployment.id(); // It remembers this.
-      payer = deployment.payer();
-    }
+    Hash payer = read instanceof Verdict.Valid<Deployment>(var it) ? it.payer() : Hash.ZERO;
     return new Arrival(Bytes.wrap(bytes), read, payer, isRetry);
   }
 }
