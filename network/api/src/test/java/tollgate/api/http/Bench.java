@@ -21,6 +21,7 @@ import tollgate.schema.MediaType;
 
 /** A server with a few toy routes, on channels in memory, under a clock that the test moves. */
 final class Bench {
+  private static final int PAYMENT_BYTES = 320;
   private static final int DEPLOYMENT_BYTES = 4 << 10;
 
   final List<Exchange> waiting = new ArrayList<>();
@@ -37,6 +38,7 @@ final class Bench {
             .post("/good", (_, exchange) -> submit(exchange, n -> exchange.book(n, true)))
             .post("/junk", (_, exchange) -> submit(exchange, n -> exchange.book(n, false)))
             .post("/shut", (_, exchange) -> submit(exchange, n -> shutOut(exchange, n)))
+            .post("/full", (_, exchange) -> submit(exchange, n -> shutOutPayments(exchange, n)))
             .post("/batch", (_, exchange) -> exchange.afterScreening(256, () -> submissionsRead++))
             .post("/slow", (_, exchange) -> keptBodies.add(exchange.body()))
             .get("/wait", (_, exchange) -> waiting.add(exchange))
@@ -84,6 +86,12 @@ final class Bench {
   private static void shutOut(Exchange exchange, int bytes) {
     for (int left = bytes; left >= 0; left -= DEPLOYMENT_BYTES) {
       exchange.bookShutOut(Math.min(left, DEPLOYMENT_BYTES));
+    }
+  }
+
+  private static void shutOutPayments(Exchange exchange, int bytes) {
+    for (int left = bytes; left > 0; left -= PAYMENT_BYTES) {
+      exchange.bookShutOut(PAYMENT_BYTES);
     }
   }
 

@@ -192,6 +192,16 @@ class FloodTest {
   }
 
   @Test
+  void aFullDoorTurnsAwayTenThousandPaymentsASecondAndHoldsNoConnectionBack() {
+    Socket client = bench.connect();
+    for (int batch = 0; batch < 100; batch++) {
+      assertThat(client.post("/full", 32_000).received()).contains("200 OK");
+      bench.advanceMs(10);
+    }
+    assertThat(bench.server.crowd().waste().isOverdrawn()).isFalse();
+  }
+
+  @Test
   void aShutDoorLetsNoMoreLargeBatchesBeRead() {
     for (int ms = 0; ms < 2_000; ms++) {
       bench.connect().post("/shut", LARGE).channel.finishAndReleaseAll();

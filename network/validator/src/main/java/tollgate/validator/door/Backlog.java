@@ -27,7 +27,6 @@ final class Backlog {
   private final DecayingSum ourLastWait = new DecayingSum(WAIT_MICROS);
   private final RankedSum ourLastJourney = new RankedSum(Pauses.JOURNEY_MICROS);
   private final DecayingSum ourRetries = new DecayingSum(WAIT_MICROS);
-  private long rationedUntilMicros = Long.MIN_VALUE;
 
   Backlog(Loop loop, int lanes) {
     this.loop = loop;
@@ -50,21 +49,16 @@ final class Backlog {
   }
 
   /**
-   * Once a queue has formed, retries enter only while those within their share leave none, until
-   * that has been so for a while. So they cannot keep an overload alive. They have a part of their
-   * own, so they never starve.
+   * Whether those who are within their share leave the network without a queue. Retries wait for
+   * that, so they cannot keep an overload alive. They have a part of their own, so they never
+   * starve.
    */
   boolean hasRoomForRetries() {
-    long now = loop.nowMicros();
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
-    long unqueuedMicros = unheardMicros + load.usualWaitMicros();
-    boolean isFull = upTo(rank, inAllLanes) + unheardUpTo(rank) > load.doneIn(unqueuedMicros);
-    if (isFull && (load.isQueuing() || now < rationedUntilMicros)) {
-      rationedUntilMicros = now + WAIT_MICROS;
-      return ourRetries.get(now) < load.room() * OWN_PART / lanes;
-    }
-    return true;
+    return ourRetries.get(loop.nowMicros()) < load.room() * OWN_PART / lanes
+        || upTo(rank, inAllLanes) + unheardUpTo(rank)
+            < load.doneIn(unheardMicros + load.unqueuedMicros());
   }
 
   void onRetry(long cost) {

@@ -24,7 +24,6 @@ final class Load {
   private final DecayingSum waited;
   private final DecayingSum slow;
   private final DecayingSum busy;
-  private double waitMicros;
   private double usualWaitMicros;
   private long certifiedMicros;
   private long ranMicros;
@@ -56,8 +55,8 @@ final class Load {
     double forgotten = usualWaitMicros * (1 + (now - certifiedMicros) / FORGETTING_MICROS);
     // The few that come first after a lull say little, so the mean leans on what is usual.
     double prior = COST_MIN / 100.0;
-    waitMicros = (waited.get(now) + prior * forgotten) / (done.get(now) + prior);
-    usualWaitMicros = Math.min(forgotten, waitMicros);
+    double mean = (waited.get(now) + prior * forgotten) / (done.get(now) + prior);
+    usualWaitMicros = Math.min(forgotten, mean);
     certifiedMicros = now;
   }
 
@@ -72,14 +71,13 @@ final class Load {
     return Math.max(COST_MIN * COST_MIN / (COST_MIN + 4 * slow.get(now)), done.get(now));
   }
 
-  /** From a block to its certificate, when nothing queues. */
-  long usualWaitMicros() {
-    return (long) usualWaitMicros;
-  }
-
-  /** Whether deployments have lately waited half as long again as is usual. */
-  boolean isQueuing() {
-    return waitMicros > 1.5 * usualWaitMicros;
+  /**
+   * The wait that shows no queue: the usual one while cuts keep this validator busy, and up to a
+   * span of memory as it falls idle, so that the rate can grow.
+   */
+  long unqueuedMicros() {
+    double idle = Math.max(0, 1 - busy.get(loop.nowMicros()) / memoryMicros);
+    return (long) (usualWaitMicros + idle * idle * Math.max(0, memoryMicros - usualWaitMicros));
   }
 
   /** {@code lateMicros} is how long the oldest final cut has waited to run. */

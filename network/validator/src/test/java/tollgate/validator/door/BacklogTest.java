@@ -100,6 +100,35 @@ class BacklogTest {
   }
 
   @Test
+  void retriesKeepTheirPartOfAFullRoomAndFloodsPastTheirShareTakeNoneOfIt() {
+    World world = new World(1);
+    Backlog backlog = new Backlog(new FakeLoop(world), 100);
+    backlog.onCertified(Backlog.COST_MIN, false, QUIET_WAIT_MICROS);
+    backlog.add(Shares.FIRST_RANK_PAST_SHARE, 10 * Backlog.COST_MIN, false);
+    backlog.onRetry(Backlog.COST_MIN / 800);
+    assertThat(backlog.hasRoomForRetries()).isTrue();
+
+    backlog.add(5, 2 * Backlog.COST_MIN, false);
+    assertThat(backlog.hasRoomForRetries()).isFalse();
+    world.runFor(SECOND / 10);
+    assertThat(backlog.hasRoomForRetries()).isTrue();
+  }
+
+  @Test
+  void aStallIsNotTakenForBeingPassedOver() {
+    PassedOver lane = new PassedOver();
+    lane.onProposed();
+    lane.onCut(false, 60 * SECOND);
+    assertThat(lane.isLong()).isFalse();
+    for (int cut = 1; cut <= 40; cut++) {
+      lane.onCut(false, 60 * SECOND + cut * SECOND / 10);
+    }
+    assertThat(lane.isLong()).isTrue();
+    lane.onCut(true, 65 * SECOND);
+    assertThat(lane.isLong()).isFalse();
+  }
+
+  @Test
   void aValidatorLagsWhileAnOldCertificateIsAheadOfIt() {
     Lag lag = new Lag();
     lag.onHeard(5, 3, 0);
