@@ -65,15 +65,15 @@ public final class SnapshotWriter {
     }
   }
 
-  /** All validators offer the same heights, so they take turns to sync them. */
+  /**
+   * All validators offer the same heights, so they take turns to sync them. Any other waits for the
+   * present task, which has yet to give history the receipts that must be synced first.
+   */
   private void begin(Snapshot snapshot) {
     isWriting = true;
     awaitingTurn = snapshot;
-    if (snapshot.isOffered() && isPaced && !isUrgent.getAsBoolean()) {
-      loop.after(snapshots.turnMicros(), this::takeTurn);
-    } else {
-      takeTurn();
-    }
+    boolean waits = snapshot.isOffered() && isPaced && !isUrgent.getAsBoolean();
+    loop.after(waits ? snapshots.turnMicros() : 0, this::takeTurn);
   }
 
   private void takeTurn() {
