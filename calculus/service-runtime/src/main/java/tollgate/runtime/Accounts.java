@@ -2,11 +2,10 @@ package tollgate.runtime;
 
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.Prices;
@@ -20,8 +19,14 @@ import tollgate.runtime.value.Value;
  * what is left in them at the end. So nothing need notice where a stack is dropped.
  */
 final class Accounts {
-  /** Each movement may read and write a record. */
-  private static final int MOVEMENT_TICKS = 400;
+  /** Entering a movement, and showing it in a receipt. Its purse counts once in a cut. */
+  private static final int MOVEMENT_TICKS = 60;
+
+  /** A new purse is three records. */
+  private static final int OPENING_TICKS = 800;
+
+  /** So few credits are added up with no map. */
+  private static final int FEW_MOVEMENTS = 16;
 
   /** A receipt has room for 32 debits, of which the demand may take 17. */
   static final int COLLECTIONS_MAX = 15;
@@ -154,9 +159,8 @@ final class Accounts {
     cut.count(ticks());
   }
 
-  /** The work of storing the movements so far. A new purse is three records. */
-  long ticks() {
-    return (long) MOVEMENT_TICKS * (movements.size() + 2 * opened.size());
+  private long ticks() {
+    return (long) MOVEMENT_TICKS * movements.size() + (long) OPENING_TICKS * opened.size();
   }
 
   /** How much more the ledger keeps, or less if it is negative. */
@@ -166,16 +170,22 @@ final class Accounts {
 
   /** Each purse once. */
   List<Progress.Credit> credits() {
-    Map<Hash, Progress.Credit> credits = LinkedHashMap.newLinkedHashMap(2);
-    for (Movement movement : movements) {
-      if (movement instanceof Movement.Credit(Hash purse, long tokens)) {
-        credits.merge(
-            purse,
-            new Progress.Credit(purse, tokens),
-            (a, b) -> new Progress.Credit(a.purse(), a.amount() + b.amount()));
+    List<Progress.Credit> credits = new ArrayList<>(2);
+    HashIndex many = movements.size() > FEW_MOVEMENTS ? new HashIndex(movements.size()) : null;
+    for (int i = 0; i < movements.size(); i++) {
+      if (movements.get(i) instanceof Movement.Credit(Hash purse, long tokens)) {
+        int at = many == null ? 0 : many.number(purse);
+        while (at < credits.size() && !credits.get(at).purse().equals(purse)) {
+          at++;
+        }
+        if (at == credits.size()) {
+          credits.add(new Progress.Credit(purse, tokens));
+        } else {
+          credits.set(at, new Progress.Credit(purse, credits.get(at).amount() + tokens));
+        }
       }
     }
-    return new ArrayList<>(credits.values());
+    return credits;
   }
 
   List<Instance.Claim> collected() {

@@ -20,8 +20,7 @@ public record DirectCall(
     Hash id, Instance instance, Hash signer, List<Hash> imports, Bytes intent) {
   /** The room that the payer puts up. What the call does not keep comes back at once. */
   public static long depositUnits(Instance instance, Bytes intent) {
-    return Scope.directOf(instance.program()).cost(instance.arguments()).room()
-        + storageUnits(instance, intent);
+    return instance.directCost().room() + storageUnits(instance, intent);
   }
 
   /**

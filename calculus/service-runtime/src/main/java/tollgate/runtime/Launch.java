@@ -30,7 +30,7 @@ final class Launch {
   static Result run(DirectCall call, ServiceCut cut) {
     Instance instance = call.instance();
     Hash payer = instance.purses().getFirst();
-    Cost declared = Scope.directOf(instance.program()).cost(instance.arguments());
+    Cost declared = instance.directCost();
     long room = DirectCall.depositUnits(instance, call.intent());
     Transaction transaction =
         new Transaction(cut, call.id(), payer, new Cost(instance.fuel(), room, declared.work()));

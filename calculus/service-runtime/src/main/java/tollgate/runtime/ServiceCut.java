@@ -30,6 +30,15 @@ public final class ServiceCut {
   /** A service goes on for so long, or others' dear timers would leave it one cheap one a round. */
   private static final int QUANTUM_TICKS = 400_000;
 
+  /** Reading a service's label, charter and state, and writing the last. */
+  private static final int SERVICE_TICKS = 600;
+
+  /** Reading and writing a balance. */
+  private static final int PURSE_TICKS = 300;
+
+  /** A change in what is held, which may reach a record of its own. */
+  private static final int HOLD_TICKS = 250;
+
   final Services services;
   final long height;
   final long timeMs;
@@ -42,6 +51,7 @@ public final class ServiceCut {
   private final Map<Hash, Elsewhere.OpenedPurse> opened = new LinkedHashMap<>();
   private final Set<Hash> collected = new HashSet<>();
   private final Map<Hash, Integer> collections = new HashMap<>();
+  private final HashIndex loaded = new HashIndex(16);
   private final Set<Hash> programs = new HashSet<>();
   private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
@@ -180,16 +190,23 @@ public final class ServiceCut {
 
   /** Counts what loading a service would take, if the cut has yet to meet the like. */
   void countLoad(Deployed service) {
+    if (loaded.has(service.id())) {
+      return;
+    }
+    loaded.number(service.id());
+    ticks += SERVICE_TICKS + service.intent().length();
     if (programs.add(service.program().hash())) {
       ticks += Cost.ofLoadingProgram(service.program().bytes().length);
     }
-    ticks += service.intent().length();
   }
 
   /** Enters one of a finished transaction's movements. */
   void enter(Movement movement, Hash deployment, Hash payer) {
     Hash purse = movement.purse();
+    int known = touched.size();
     int number = touched.number(purse);
+    ticks +=
+        (number == known ? PURSE_TICKS : 0) + (movement instanceof Movement.Hold ? HOLD_TICKS : 0);
     if (number == moved.length) {
       moved = Arrays.copyOf(moved, 2 * number);
     }

@@ -20,7 +20,7 @@ import tollgate.runtime.value.Value;
 /** One activation through any number of services: its meter, and its commit or its undoing. */
 final class Transaction {
   /** The work of pricing, merging and starting a call, and of a receipt with nothing in it. */
-  private static final int START_TICKS = 1000;
+  private static final int START_TICKS = 600;
 
   private static final int EVENT_BYTES = 100;
 

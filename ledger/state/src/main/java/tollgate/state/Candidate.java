@@ -69,7 +69,7 @@ record Candidate(
     Direct direct = call.program().program().direct();
     return direct == null
         ? 0
-        : direct.cost(call.instance().arguments()).work()
+        : call.instance().directCost().work()
             + Prices.outputTicks(direct.entry().signature().result());
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Workers;
+import tollgate.kernel.Data;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.CutSize;
@@ -119,6 +120,7 @@ final class Entries {
    */
   private void findNeeds() {
     List<Hash> purses = new ArrayList<>(3 * calls.length);
+    int guessesLeft = books.rules().cutSize().deploymentsMax();
     for (int at = 0; at < calls.length; at++) {
       Call call = calls[at];
       if (call != null) {
@@ -127,12 +129,28 @@ final class Entries {
         if (need != null) {
           need.payees().forEach(purses::add);
         }
+        if (call.isDirect()) {
+          int before = purses.size();
+          addAddresses(call.instance().arguments(), before + guessesLeft, purses);
+          guessesLeft -= purses.size() - before;
+        }
         for (Instance.Claim claim : call.instance().demand()) {
           purses.add(claim.purse());
         }
       }
     }
     pricing.balances().prefetch(purses);
+  }
+
+  /** A direct call's proof names no payee, but most are among its arguments. */
+  private static void addAddresses(List<Data> values, int sizeMax, List<Hash> purses) {
+    for (int i = 0; i < values.size() && purses.size() < sizeMax; i++) {
+      if (values.get(i) instanceof Data.Blob blob && blob.size() == Hash.BYTES) {
+        purses.add(Hash.read(blob.value().array(), 0));
+      } else {
+        addAddresses(values.get(i).children(), sizeMax, purses);
+      }
+    }
   }
 
   /** A run reads each label that it publishes, to see that it is free. Those reads overlap too. */

@@ -12,6 +12,7 @@ import tollgate.codec.Hash;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
 import tollgate.machine.state.Directory;
+import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.runtime.Deployed;
 import tollgate.runtime.Listing;
@@ -67,6 +68,17 @@ final class Imports {
       }
     }
     machine.prefetch(keys);
+  }
+
+  /** The same for the services that direct calls import. */
+  void prefetchServices(List<Import> wanted) {
+    List<Hash> keys = new ArrayList<>(wanted.size());
+    List<Hash> pins = new ArrayList<>(wanted.size());
+    for (Import each : wanted) {
+      keys.add(labelOf(each.name()).key);
+      pins.add(each.pin());
+    }
+    services.prefetch(keys, pins);
   }
 
   /** The program that {@link #published} or {@link #service} would have to load. */

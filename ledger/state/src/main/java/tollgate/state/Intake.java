@@ -205,14 +205,18 @@ final class Intake {
 
   private void prefetch(List<CheckedCut.Entry> entries, @Nullable VerifiedProgram[] owns) {
     List<Name> names = new ArrayList<>(entries.size());
+    List<Import> services = new ArrayList<>(entries.size());
     for (int i = 0; i < entries.size() && names.size() < LOOKUPS_PER_WEIGHT * weightMax; i++) {
       Intent intent = entries.get(i).authorized().deployment().intent();
       VerifiedProgram own = owns[i];
       if (own == null || own.program().direct() == null) {
         intent.imports().forEach(wanted -> names.add(wanted.name()));
+      } else if (services.size() < weightMax) {
+        services.addAll(intent.imports());
       }
     }
     imports.prefetch(names);
+    imports.prefetchServices(services);
   }
 
   private List<ProgramSize> programsOf(@Nullable VerifiedProgram own, List<Import> wanted) {

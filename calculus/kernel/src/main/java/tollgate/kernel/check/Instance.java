@@ -16,6 +16,8 @@ import tollgate.kernel.Linear;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Steps;
 import tollgate.kernel.check.Refusal.Cause;
+import tollgate.kernel.service.Cost;
+import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Term;
 
 /** A verified program with its arguments and purses, and the tokens that it demands for them. */
@@ -31,6 +33,7 @@ public final class Instance implements Instantiation {
   private final long fuel;
   private final long bound;
   private final long[] drawAmounts;
+  private final Cost directCost;
   private final List<Claim> demand = new ArrayList<>(2);
   private final List<String> labels = new ArrayList<>(0);
 
@@ -45,8 +48,9 @@ public final class Instance implements Instantiation {
     for (Formula formula : header.formulas()) {
       inputs.add(derive(formula, startMs));
     }
-    if (program.program().direct() != null) {
-      DirectArguments.check(this, program.program().direct());
+    Direct direct = program.program().direct();
+    if (direct != null) {
+      DirectArguments.check(this, direct);
     }
     fuel = add(unwrapSteps, evaluate(program.program().fuel()));
     claim(purses.getFirst(), fuel);
@@ -63,6 +67,7 @@ public final class Instance implements Instantiation {
     }
     bound = fuelInAll;
     header.publications().forEach(this::label);
+    directCost = direct == null ? Cost.ZERO : direct.cost(arguments);
   }
 
   public VerifiedProgram program() {
@@ -104,6 +109,11 @@ public final class Instance implements Instantiation {
   /** All the fuel that the proof reserves: {@link #fuel} and the draws that are fuel. */
   public long bound() {
     return bound;
+  }
+
+  /** The {@link Direct#cost} of a service or a block, and else zero. */
+  public Cost directCost() {
+    return directCost;
   }
 
   public long drawAmount(int draw) {

@@ -69,8 +69,9 @@ public final class Printer {
   }
 
   private StringBuilder writeBetween(char delimiter, String text) {
-    String mark = String.valueOf(delimiter);
-    String content = escapes ? text.replace("\\", "\\\\").replace(mark, "\\" + mark) : text;
+    boolean isPlain = !escapes || (text.indexOf('\\') < 0 && text.indexOf(delimiter) < 0);
+    String content =
+        isPlain ? text : text.replace("\\", "\\\\").replace("" + delimiter, "\\" + delimiter);
     return out.append(delimiter).append(content).append(delimiter);
   }
 
