@@ -222,8 +222,7 @@ final class Arrival {
     for (; from < message.values().size(); from++) {
       Value value = message.values().get((int) from);
       long bytes = PRINTED_BYTES_PER_BYTE * value.bytes();
-      if (!slice.admits(
-          value.bytes() <= LIGHT_BYTES ? 1 : Cost.ofOutput(bytes, cut.state().edition()))) {
+      if (!slice.admits(value.bytes() <= LIGHT_BYTES ? 1 : bytes * Cost.RECEIPT_BYTE_TICKS)) {
         return Outcome.PAUSED;
       }
       cut.books().print(value, message.port().isOf(SystemName.STDERR));

@@ -64,6 +64,7 @@ final class Books {
 
   private long spent;
   private long reductions;
+  private long longOutputTicks;
 
   Books(State state, Meter meter, Slice slice, Queues queues, int deployments) {
     this.reports = LinkedHashMap.newLinkedHashMap(deployments);
@@ -115,6 +116,7 @@ final class Books {
     Invariant.check(
         reports.put(report.deployment(), report) == null, "a deployment runs only once");
     reductions += progress.reductions();
+    longOutputTicks += Cost.ofLongOutput(report.bytes());
     // Its charge leaves out the tokens that it rehomed, and then burnt in a funding slot.
     spent += progress.reductions();
     for (Instance.Claim claim : demand) {
@@ -123,6 +125,11 @@ final class Books {
     for (Progress.Credit credit : progress.credits()) {
       entryOf(credit.purse())[BALANCE] += credit.amount();
     }
+  }
+
+  /** No slice counts these, since a run that is carried repeats its output in each receipt. */
+  long longOutputTicks() {
+    return longOutputTicks;
   }
 
   byte[] pairings() {
@@ -344,9 +351,10 @@ final class Books {
   }
 
   private void meterReceipt(Report report, Consumer<Report> addition) {
-    long before = Cost.ofOutput(report.bytes(), state.edition());
+    long before = report.bytes();
     addition.accept(report);
-    meter.count(Cost.ofOutput(report.bytes(), state.edition()) - before);
+    meter.count((report.bytes() - before) * Cost.RECEIPT_BYTE_TICKS);
+    longOutputTicks += Cost.ofLongOutput(report.bytes()) - Cost.ofLongOutput(before);
   }
 
   /**

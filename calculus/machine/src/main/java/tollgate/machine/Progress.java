@@ -1,10 +1,13 @@
 package tollgate.machine;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 
 /**
  * What one deployment set off in one cut, whoever prepaid it.
@@ -58,14 +61,29 @@ public record Progress(
    */
   public record Event(Hash topic, String text, Hash emitter, Hash signer, List<String> labels) {}
 
+  /** One for each deployment, in the order of their first parts. */
+  public static List<Progress> joinedById(List<Progress> parts) {
+    HashIndex ids = new HashIndex(parts.size());
+    List<Progress> joined = new ArrayList<>(parts.size());
+    Map<Integer, List<Progress>> several = new HashMap<>();
+    for (Progress part : parts) {
+      int at = ids.number(part.deployment);
+      if (at == joined.size()) {
+        joined.add(part);
+      } else {
+        several.computeIfAbsent(at, _ -> new ArrayList<>(List.of(joined.get(at)))).add(part);
+      }
+    }
+    several.forEach((at, all) -> joined.set(at, joined(all)));
+    return joined;
+  }
+
   /**
    * All the news of one deployment in one cut. Only the first part may be other than {@code LATER}.
    */
-  public static Progress joined(List<Progress> parts) {
+  private static Progress joined(List<Progress> parts) {
     Progress first = parts.getFirst();
-    if (parts.size() == 1) {
-      return first;
-    }
+
     Map<Hash, Long> credits = new LinkedHashMap<>();
     all(parts, Progress::credits).forEach(it -> credits.merge(it.purse(), it.amount(), Long::sum));
     return new Progress(
@@ -81,6 +99,8 @@ public record Progress(
   }
 
   private static <T> List<T> all(List<Progress> parts, Function<Progress, List<T>> field) {
-    return parts.stream().map(field).flatMap(List::stream).toList();
+    List<T> all = new ArrayList<>();
+    parts.forEach(part -> all.addAll(field.apply(part)));
+    return all;
   }
 }

@@ -16,6 +16,9 @@ import tollgate.machine.state.Run;
 final class Scheduler {
   private static final Gate STOPS_WHEN_OVERRUN = Gate.since(5);
 
+  /** Output could take a megabyte in every cut, three times what its blocks may. */
+  private static final Gate RATIONS_OUTPUT = Gate.since(6);
+
   private static final int BUSY_CUTS_IN_A_ROW = 16;
 
   /** About what it takes to start a small deployment and to carry it. */
@@ -72,13 +75,14 @@ final class Scheduler {
     timers.fire(timerWork);
     long[] slices = budget.firstSlices(accepted, promptWork.ticks());
     long endTicks =
-        mayStop ? Math.max(fullTicks(), committedTicks() + Budget.SURE_TICKS) : Long.MAX_VALUE;
+        mayStop ? Math.max(fullTicks(), ticksForStarts() + Budget.SURE_TICKS) : Long.MAX_VALUE;
     int started = 0;
     int sure = cut.purses().elsewhere().letters();
-    while (started < slices.length && (started < sure || committedTicks() < endTicks)) {
+    while (started < slices.length && (started < sure || ticksForStarts() < endTicks)) {
       // Several may run at once, and none is taken back. So a batch is about half of what would
-      // fit.
-      long ticksLeft = Math.ceilDiv(endTicks - committedTicks(), mayStop ? 2 : 1);
+      // fit, or a quarter where output may count four times its slices.
+      int parts = cut.has(RATIONS_OUTPUT) ? 4 : 2;
+      long ticksLeft = Math.ceilDiv(endTicks - ticksForStarts(), mayStop ? parts : 1);
       int end = started;
       for (; end < slices.length && (end < sure || ticksLeft > 0); end++) {
         ticksLeft -= LAUNCH_TICKS + slices[end];
@@ -210,6 +214,11 @@ final class Scheduler {
   /** The cut's work so far, and that of storing its new names for the collector at its end. */
   private long committedTicks() {
     return slice.ticks() + (long) MENTION_TICKS * cut.state().references().freshMentions();
+  }
+
+  /** The buckets bound all other output by the second, but not that of least slices. */
+  private long ticksForStarts() {
+    return committedTicks() + (cut.has(RATIONS_OUTPUT) ? cut.books().longOutputTicks() : 0);
   }
 
   private boolean hasTimeToCarry() {

@@ -25,7 +25,8 @@ import tollgate.runtime.value.Value;
  * One frame of a routine, which walks its checked terms.
  *
  * <p>A term's value is null once the routine has returned, and every term above passes that on. An
- * exception would cost more than a whole call. Only a {@link Fault}, which aborts, is thrown.
+ * exception would cost more than a whole call. So an {@code abort} passes up likewise, through
+ * every frame. Only the rarer faults are thrown.
  */
 final class Evaluator {
   private static final Value[] NO_VALUES = {};
@@ -46,6 +47,16 @@ final class Evaluator {
   /** Runs a routine whose frame starts with these values: its arguments, or an entry's draws. */
   static Value call(
       Transaction transaction, Scope scope, Routine routine, Value[] given, @Nullable Hash caller) {
+    Value result = enter(transaction, scope, routine, given, caller);
+    if (result == null) {
+      throw Objects.requireNonNull(transaction.abort);
+    }
+    return result;
+  }
+
+  /** Null if it has aborted. */
+  private static @Nullable Value enter(
+      Transaction transaction, Scope scope, Routine routine, Value[] given, @Nullable Hash caller) {
     Signature signature = routine.signature();
     Evaluator frame =
         new Evaluator(transaction, scope, caller, Arrays.copyOf(given, routine.slots()));
@@ -55,6 +66,9 @@ final class Evaluator {
       transaction.work(Prices.valueTicks(given[i].size()));
     }
     Value last = frame.evaluate(routine.body());
+    if (transaction.abort != null) {
+      return null;
+    }
     Value result = last == null ? frame.returned : last;
     if (!frame.test(signature.result(), result)) {
       throw Scope.misfit("the result", signature.result(), result);
@@ -212,7 +226,8 @@ final class Evaluator {
     }
     step(term.at(), 0);
     transaction.work(Prices.valueTicks(text.size()));
-    throw new Fault(Fault.Reason.ABORTED, text.text());
+    transaction.abort = new Fault(Fault.Reason.ABORTED, text.text());
+    return null;
   }
 
   private @Nullable Value apply(Term.Apply term) {
@@ -273,7 +288,7 @@ final class Evaluator {
     Routine method = scope.service().methods().get(term.method());
     return arguments == null
         ? null
-        : call(transaction, scope, method, arguments, primitives.caller());
+        : enter(transaction, scope, method, arguments, primitives.caller());
   }
 
   private @Nullable Value invoke(Term.Invoke term) {
@@ -292,12 +307,15 @@ final class Evaluator {
     Routine method = callee.service().methods().get(callee.service().indexOf(assumed.name()));
     Hash caller = scope.speaker(term.purse());
     Value result =
-        call(
+        enter(
             transaction,
             callee,
             method,
             arguments,
             estate == null ? caller : Scope.addressOf(estate));
+    if (result == null) {
+      return null;
+    }
     step(term.at(), 0);
     if (!scope.fits(assumed.result(), result)) {
       throw Scope.misfit("the result of " + assumed.name(), assumed.result(), result);

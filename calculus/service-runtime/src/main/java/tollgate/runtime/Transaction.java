@@ -1,9 +1,13 @@
 package tollgate.runtime;
 
+import static tollgate.machine.state.Cost.RECEIPT_BYTE_TICKS;
+import static tollgate.machine.state.Cost.ofLongOutput;
+
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Position;
@@ -12,7 +16,6 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
-import tollgate.machine.edition.Edition;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
@@ -35,6 +38,9 @@ final class Transaction {
 
   /** How many terms are being evaluated, in all services. A fault leaves it behind. */
   int nesting;
+
+  /** Set by an {@code abort}, while the frames above it return. */
+  @Nullable Fault abort;
 
   private final Cost limit;
   private final List<Scope> visited = new ArrayList<>(2);
@@ -200,8 +206,8 @@ final class Transaction {
     accounts.credit(payer, fuelLeft + cut.services.tariff.tokensFor(limit.room() - room));
     accounts.settle(steps);
     cut.add(letters);
-    cut.count(
-        START_TICKS + work + tollgate.machine.state.Cost.ofOutput(receiptBytes(), Edition.NEWEST));
+    long bytes = receiptBytes();
+    cut.count(START_TICKS + work + RECEIPT_BYTE_TICKS * bytes + ofLongOutput(bytes));
     Progress.Charge charge =
         phase == Progress.Phase.LATER ? Progress.Charge.NONE : accounts.charge(steps);
     return new Result(

@@ -3,6 +3,7 @@ package tollgate.codec;
 import java.security.SecureRandom;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.RandomAccess;
 
 /** Numbers distinct hashes 0, 1, 2 and so on as they are first seen, in two flat arrays. */
@@ -13,6 +14,8 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   private static final long SALT_1 = SALT[1];
   private static final long SALT_2 = SALT[2];
   private static final long SALT_3 = SALT[3];
+
+  private static final int BATCH = 128;
 
   // Each cell is 0, or a key's spread above its number plus one.
   private long[] cells;
@@ -39,6 +42,16 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
   /** The key's number, which is the former {@link #size} if the key is new. */
   public int number(Hash key) {
     return number(key, spread(key));
+  }
+
+  /** {@link #number} for each of any number of keys in turn, faster. */
+  public int[] numberAll(List<Hash> keys) {
+    int[] numbers = new int[keys.size()];
+    for (int from = 0; from < numbers.length; from += BATCH) {
+      List<Hash> batch = keys.subList(from, Math.min(from + BATCH, numbers.length));
+      System.arraycopy(numberAll(batch.toArray(Hash[]::new)), 0, numbers, from, batch.size());
+    }
+    return numbers;
   }
 
   /** {@link #number} for each of a few hundred keys in turn, faster. */

@@ -7,6 +7,8 @@ import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Prices;
 
 /** An intent that fits its verified program, and so has a demand. It need not be signed. */
 public final class Call {
@@ -15,11 +17,36 @@ public final class Call {
   private final Parties parties;
   private final Instance instance;
 
+  // A cut asks for these in pass after pass, long after they have left the processor's cache.
+  private final VerifiedProgram program;
+  private final boolean isDirect;
+  private final boolean publishes;
+  private final Hash caller;
+  private final Hash payer;
+  private final long untilMs;
+  private final int argumentBytes;
+  private final long work;
+  private final List<Name> names;
+
   private Call(Hash id, Intent intent, Parties parties, Instance instance) {
     this.id = id;
     this.intent = intent;
     this.parties = parties;
     this.instance = instance;
+    this.program = instance.program();
+    Direct direct = program.program().direct();
+    this.isDirect = direct != null;
+    this.publishes = !instance.labels().isEmpty();
+    this.caller = parties.caller();
+    this.payer = parties.payer();
+    this.untilMs = intent.window().untilMs();
+    this.argumentBytes = intent.arguments().length();
+    this.work =
+        direct == null
+            ? 0
+            : instance.directCost().work()
+                + Prices.outputTicks(direct.entry().signature().result());
+    this.names = namesOf(intent.imports(), caller, instance.labels());
   }
 
   public static Verdict<Call> of(Intent intent, VerifiedProgram program) {
@@ -63,12 +90,39 @@ public final class Call {
   }
 
   public VerifiedProgram program() {
-    return instance.program();
+    return program;
   }
 
   /** Whether it is a service or an {@code atomic} block, which runs at once and leaves no run. */
   public boolean isDirect() {
-    return program().program().direct() != null;
+    return isDirect;
+  }
+
+  /** Whether it means to publish any name. */
+  public boolean publishes() {
+    return publishes;
+  }
+
+  public Hash caller() {
+    return caller;
+  }
+
+  public Hash payer() {
+    return payer;
+  }
+
+  /** The end of its window. */
+  public long untilMs() {
+    return untilMs;
+  }
+
+  public int argumentBytes() {
+    return argumentBytes;
+  }
+
+  /** The ticks that a direct call declares, and those of showing its result. Or else 0. */
+  public long work() {
+    return work;
   }
 
   /** The fuel that the proof reserves. */
@@ -87,10 +141,18 @@ public final class Call {
 
   /** The names that it imports, then those that it means to publish. */
   public List<Name> names() {
-    List<Name> names = new ArrayList<>(1);
-    intent.imports().forEach(wanted -> names.add(wanted.name()));
-    instance.labels().forEach(label -> names.add(new Name(parties.caller(), label)));
     return names;
+  }
+
+  private static List<Name> namesOf(List<Import> imports, Hash caller, List<String> labels) {
+    Name[] names = new Name[imports.size() + labels.size()];
+    for (int i = 0; i < names.length; i++) {
+      names[i] =
+          i < imports.size()
+              ? imports.get(i).name()
+              : new Name(caller, labels.get(i - imports.size()));
+    }
+    return List.of(names);
   }
 
   private static Verdict<Call> unfit(String detail) {

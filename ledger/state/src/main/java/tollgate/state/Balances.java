@@ -46,14 +46,13 @@ public final class Balances implements Purses {
   @Override
   public void prefetch(List<Hash> addresses) {
     int known = purses.size();
-    addresses.forEach(purses::number);
+    purses.numberAll(addresses);
     readFrom(known);
   }
 
   long[] of(List<Hash> addresses) {
     int known = purses.size();
-    int[] numbers = new int[addresses.size()];
-    Arrays.setAll(numbers, i -> purses.number(addresses.get(i)));
+    int[] numbers = purses.numberAll(addresses);
     readFrom(known);
     long[] found = new long[numbers.length];
     Arrays.setAll(found, i -> balances[numbers[i]]);

@@ -6,8 +6,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
-import tollgate.kernel.service.Direct;
-import tollgate.kernel.service.Prices;
 import tollgate.machine.Accepted;
 import tollgate.machine.Deposit;
 import tollgate.machine.Machine;
@@ -61,16 +59,7 @@ record Candidate(
   DirectCall directCall(Hash id) {
     List<Hash> pins = new ArrayList<>(call.intent().imports().size());
     call.intent().imports().forEach(wanted -> pins.add(wanted.pin()));
-    return new DirectCall(id, call.instance(), call.parties().caller(), pins, keptIntent(call));
-  }
-
-  /** The ticks that a direct call declares, and those of showing its result. Or else 0. */
-  long work() {
-    Direct direct = call.program().program().direct();
-    return direct == null
-        ? 0
-        : call.instance().directCost().work()
-            + Prices.outputTicks(direct.entry().signature().result());
+    return new DirectCall(id, call.instance(), call.caller(), pins, keptIntent(call));
   }
 
   Surcharge surcharge() {
@@ -103,7 +92,7 @@ record Candidate(
 
   @Override
   public long untilMs() {
-    return call.intent().window().untilMs();
+    return call.untilMs();
   }
 
   @Override

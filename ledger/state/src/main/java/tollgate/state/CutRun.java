@@ -220,7 +220,7 @@ final class CutRun {
   private void markJudged(Candidate candidate) {
     if (candidate.deposit().keptId() == null) {
       books.judged().add(candidate.id(), candidate.untilMs());
-    } else if (books.has(SHELVES_PUBLISHERS) && !candidate.call().instance().labels().isEmpty()) {
+    } else if (books.has(SHELVES_PUBLISHERS) && candidate.call().publishes()) {
       books.judged().add(candidate.id(), cut.timeMs() + Window.BRIEF_MS_MAX);
     }
     if (candidate.origin() == null) {

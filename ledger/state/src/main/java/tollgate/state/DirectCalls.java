@@ -3,10 +3,8 @@ package tollgate.state;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -108,7 +106,7 @@ final class DirectCalls implements Elsewhere {
       }
       if (!candidate.call().isDirect()) {
         ticksMax -= PLAIN_TICKS;
-      } else if (cut.ticks() + (calls.isEmpty() ? 0 : candidate.work()) < ticksMax) {
+      } else if (cut.ticks() + (calls.isEmpty() ? 0 : candidate.call().work()) < ticksMax) {
         calls.add(noted(cut.run(candidate.directCall(candidate.id()))));
       } else {
         return position;
@@ -165,14 +163,11 @@ final class DirectCalls implements Elsewhere {
     if (due.isEmpty() && calls.isEmpty()) {
       return ofMachine;
     }
-    Map<Hash, List<Progress>> byId =
-        LinkedHashMap.newLinkedHashMap(due.size() + calls.size() + ofMachine.size());
-    Consumer<Progress> add =
-        next -> byId.computeIfAbsent(next.deployment(), _ -> new ArrayList<>(1)).add(next);
-    due.forEach(result -> add.accept(result.progress()));
-    calls.forEach(result -> add.accept(result.progress()));
-    ofMachine.forEach(add);
-    return byId.values().stream().map(Progress::joined).toList();
+    List<Progress> all = new ArrayList<>(due.size() + calls.size() + ofMachine.size());
+    due.forEach(result -> all.add(result.progress()));
+    calls.forEach(result -> all.add(result.progress()));
+    all.addAll(ofMachine);
+    return Progress.joinedById(all);
   }
 
   /** What a deployment's work took from the balances of services. */
@@ -207,9 +202,14 @@ final class DirectCalls implements Elsewhere {
 
   @Override
   public Collection<Hash> drainedPurses() {
-    List<Hash> drained = cut.pursesThatMayBeEmpty();
-    balances.prefetch(drained);
-    drained.removeIf(purse -> balances.balance(purse) + moved(purse) > 0);
+    List<Hash> lowered = cut.pursesThatMayBeEmpty();
+    long[] before = balances.of(lowered);
+    List<Hash> drained = new ArrayList<>();
+    for (int i = 0; i < before.length; i++) {
+      if (before[i] + moved(lowered.get(i)) <= 0) {
+        drained.add(lowered.get(i));
+      }
+    }
     return drained;
   }
 

@@ -1,7 +1,9 @@
 package tollgate.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,7 @@ import tollgate.machine.edition.Gate;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
+import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
@@ -26,6 +29,11 @@ import tollgate.protocol.Window;
 /** Turns a cut's entries into candidates for the merge, and drops those that are not fit for it. */
 final class Entries {
   private static final Gate TAKES_OUTSIZED = Gate.since(5);
+
+  private static final Hash[] NO_PURSES = {};
+
+  /** A call that does not run pays nothing for the balances that were read for it. */
+  private static final int BYTES_PER_GUESS = 96;
 
   private final Books books;
   private final CheckedCut cut;
@@ -37,6 +45,9 @@ final class Entries {
   // By each entry's position in the cut. It has either a call and its need, or a reason.
   private final @Nullable Call[] calls;
   private final @Nullable Need[] needs;
+  private final @Nullable Candidate[] direct;
+  private final Hash[] @Nullable [] purses;
+  private final int[] laneIndexes;
   private final Dropped.@Nullable Reason[] reasons;
 
   Entries(Books books, CheckedCut cut, Pricing pricing) {
@@ -56,6 +67,14 @@ final class Entries {
     }
     this.calls = new Call[entries.size()];
     this.needs = new Need[entries.size()];
+    this.direct = new Candidate[entries.size()];
+    this.purses = new Hash[entries.size()][];
+    this.laneIndexes = new int[entries.size()];
+    int at = 0;
+    for (CheckedCut.Lane lane : this.cut.lanes()) {
+      Arrays.fill(laneIndexes, at, at + lane.entries().size(), lane.index());
+      at += lane.entries().size();
+    }
     this.reasons = new Dropped.Reason[entries.size()];
   }
 
@@ -87,7 +106,8 @@ final class Entries {
     new EntryLookahead().warm(entries.subList(0, Math.min(entries.size(), size.deploymentsMax())));
     Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
     BitSet crowdedOut =
-        new Intake(this::program, pricing.imports(), lot, size).crowdedOut(entries, cut.height());
+        new Intake(this::program, pricing.imports(), lot, size)
+            .crowdedOut(entries, cut.height(), workers);
     workers.forEachSmall(
         entries.size(),
         at -> reasons[at] = crowdedOut.get(at) ? Dropped.Reason.CROWDED_OUT : admit(at));
@@ -98,14 +118,14 @@ final class Entries {
     for (CheckedCut.Lane lane : cut.lanes()) {
       List<Candidate> candidates = new ArrayList<>(lane.entries().size());
       for (int end = at + lane.entries().size(); at < end; at++) {
-        Authorized entry = entries.get(at).authorized();
         Call call = calls[at];
+        Candidate priced = direct[at];
         if (call != null) {
-
-          Candidate.Origin origin = new Candidate.Origin(lane.index(), entry);
-          candidates.add(pricing.candidate(call, needs[at], 0, cut.timeMs(), origin));
+          candidates.add(priced != null ? priced : priced(call, at));
         } else {
-          dropped.add(new Dropped(lane.index(), entry, Objects.requireNonNull(reasons[at])));
+          dropped.add(
+              new Dropped(
+                  lane.index(), entries.get(at).authorized(), Objects.requireNonNull(reasons[at])));
         }
       }
       if (!candidates.isEmpty()) {
@@ -119,27 +139,33 @@ final class Entries {
    * Pricing asks for each payee's balance, and the merge for each payer's: all are read at once.
    */
   private void findNeeds() {
-    List<Hash> purses = new ArrayList<>(3 * calls.length);
-    int guessesLeft = books.rules().cutSize().deploymentsMax();
+    List<Hash> all = new ArrayList<>(3 * calls.length);
     for (int at = 0; at < calls.length; at++) {
       Call call = calls[at];
-      if (call != null) {
-        Need need = pricing.needOf(call);
-        needs[at] = need;
-        if (need != null) {
-          need.payees().forEach(purses::add);
-        }
-        if (call.isDirect()) {
-          int before = purses.size();
-          addAddresses(call.instance().arguments(), before + guessesLeft, purses);
-          guessesLeft -= purses.size() - before;
-        }
-        for (Instance.Claim claim : call.instance().demand()) {
-          purses.add(claim.purse());
-        }
+      Need need = call == null ? null : pricing.needOf(call);
+      needs[at] = need;
+      if (need != null) {
+        all.addAll(need.payees());
       }
+      Collections.addAll(all, Objects.requireNonNullElse(purses[at], NO_PURSES));
     }
-    pricing.balances().prefetch(purses);
+    pricing.balances().prefetch(all);
+  }
+
+  private Candidate priced(Call call, int at) {
+    Candidate.Origin origin = new Candidate.Origin(laneIndexes[at], entries.get(at).authorized());
+    return pricing.candidate(call, needs[at], 0, cut.timeMs(), origin);
+  }
+
+  private static Hash[] pursesOf(Call call) {
+    List<Hash> purses = new ArrayList<>();
+    if (call.isDirect()) {
+      addAddresses(call.instance().arguments(), 1 + call.argumentBytes() / BYTES_PER_GUESS, purses);
+    }
+    for (Instance.Claim claim : call.instance().demand()) {
+      purses.add(claim.purse());
+    }
+    return purses.toArray(NO_PURSES);
   }
 
   /** A direct call's proof names no payee, but most are among its arguments. */
@@ -156,14 +182,17 @@ final class Entries {
   /** A run reads each label that it publishes, to see that it is free. Those reads overlap too. */
   private void prefetchLabels() {
     List<Name> names = new ArrayList<>();
+    List<Import> services = new ArrayList<>();
     for (Call call : calls) {
-      if (call != null) {
-        call.instance()
-            .labels()
-            .forEach(label -> names.add(new Name(call.parties().caller(), label)));
+      if (call != null && call.publishes()) {
+        names.addAll(call.names().subList(call.intent().imports().size(), call.names().size()));
+        if (call.isDirect()) {
+          services.add(new Import(names.getLast(), call.id()));
+        }
       }
     }
     pricing.imports().prefetch(names);
+    pricing.imports().prefetchServices(services);
   }
 
   /** Makes the call of an entry, or says why not. Any thread may. */
@@ -187,7 +216,11 @@ final class Entries {
     if (!(verdict instanceof Verdict.Valid<Admitted>(var admitted))) {
       return Dropped.Reason.INVALID;
     }
-    calls[at] = admitted.call();
+    Call call = admitted.call();
+    calls[at] = call;
+    purses[at] = pursesOf(call);
+    // Its price rests on no state.
+    direct[at] = call.isDirect() ? priced(call, at) : null;
     return null;
   }
 

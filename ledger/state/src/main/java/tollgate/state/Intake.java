@@ -1,7 +1,6 @@
 package tollgate.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -16,6 +15,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
+import tollgate.codec.Workers;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
@@ -96,20 +97,24 @@ final class Intake {
   }
 
   /** The entries that must come again, by their position in the cut. */
-  BitSet crowdedOut(List<CheckedCut.Entry> entries, long height) {
+  BitSet crowdedOut(List<CheckedCut.Entry> entries, long height, Workers workers) {
     @Nullable VerifiedProgram[] owns = new VerifiedProgram[entries.size()];
-    Arrays.setAll(
-        owns, i -> programs.apply(entries.get(i).authorized().deployment().programHash()));
-    prefetch(entries.subList(0, Math.min(entries.size(), weightMax)), owns);
     int[] weights = new int[entries.size()];
+    workers.forEachSmall(
+        owns.length,
+        i -> {
+          Intent intent = entries.get(i).authorized().deployment().intent();
+          owns[i] = programs.apply(intent.program());
+          weights[i] = weigh(intent, owns[i]);
+        });
+    prefetch(entries.subList(0, Math.min(entries.size(), weightMax)), owns);
     List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
     Set<ProgramSize> distinct = new HashSet<>();
     long total = 0;
     for (int i = 0; i < weights.length; i++) {
       Intent intent = entries.get(i).authorized().deployment().intent();
-      VerifiedProgram own = owns[i];
-      weights[i] = weigh(intent, own);
-      needs.add(programsOf(own, i < WEIGHED_CUTS_MAX * weightMax ? intent.imports() : List.of()));
+      needs.add(
+          programsOf(owns[i], i < WEIGHED_CUTS_MAX * weightMax ? intent.imports() : List.of()));
       distinct.addAll(needs.getLast());
       total += weights[i];
     }
@@ -147,10 +152,11 @@ final class Intake {
     if (order.size() - delayed <= FEW) {
       return order;
     }
-    Map<Hash, Integer> counts = HashMap.newHashMap(order.size());
+    HashIndex payers = new HashIndex(order.size());
+    int[] counts = new int[order.size()];
     List<List<Candidate>> rounds = new ArrayList<>();
     for (Candidate next : order.subList(delayed, order.size())) {
-      int round = (counts.merge(next.call().parties().payer(), 1, Integer::sum) - 1) / ROUND;
+      int round = counts[payers.number(next.call().payer())]++ / ROUND;
       if (round == rounds.size()) {
         rounds.add(new ArrayList<>());
       }
@@ -172,7 +178,7 @@ final class Intake {
     List<Candidate> heavy = new ArrayList<>(0);
     long heavyTicks = 0;
     for (Candidate next : order.subList(delayed, order.size())) {
-      long ticks = next.work();
+      long ticks = next.call().work();
       (ticks > LIGHT_TICKS_MAX ? heavy : light).add(next);
       heavyTicks += ticks > LIGHT_TICKS_MAX ? ticks : 0;
     }
@@ -182,7 +188,7 @@ final class Intake {
     if (height % CUTS_PER_HEAVY_FIRST == 1) {
       light.addAll(0, heavy);
     } else {
-      heavy.sort(Comparator.comparingLong(Candidate::work));
+      heavy.sort(Comparator.comparingLong(it -> it.call().work()));
       light.addAll(heavy);
     }
     light.addAll(0, order.subList(0, delayed));
@@ -196,7 +202,7 @@ final class Intake {
     for (Candidate candidate : order) {
       if (candidate.origin() != null) {
         VerifiedProgram program = candidate.call().program();
-        bytes += candidate.call().intent().arguments().length();
+        bytes += candidate.call().argumentBytes();
         bytes += seen.add(program.hash()) ? program.bytes().length : 0;
       }
     }

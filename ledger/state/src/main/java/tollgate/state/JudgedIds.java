@@ -34,12 +34,13 @@ public final class JudgedIds {
 
   private static final class Shelf {
     final long number;
-    final HashIndex ids = new HashIndex(16);
+    final HashIndex ids;
     final List<Long> recordHeights = new ArrayList<>();
     int savedCount;
 
-    Shelf(long number) {
+    Shelf(long number, int expectedIds) {
       this.number = number;
+      this.ids = new HashIndex(expectedIds);
     }
 
     Hash recordKey(long height) {
@@ -116,7 +117,9 @@ public final class JudgedIds {
   private Shelf shelf(long number) {
     Shelf shelf = byNumber[slot(number)];
     if (shelf == null) {
-      shelf = new Shelf(number);
+      // A steady load fills each about as much as the one before.
+      Shelf before = byNumber[slot(number - 1)];
+      shelf = new Shelf(number, before == null ? 0 : before.ids.size() / 8 * 9);
       byNumber[slot(number)] = shelf;
       shelves.add(shelf);
     }

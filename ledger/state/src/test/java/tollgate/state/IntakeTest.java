@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
+import tollgate.codec.Workers;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
@@ -126,11 +127,13 @@ class IntakeTest {
             .toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     VerifiedProgram large = Prover.prove("@1!(\"" + "x".repeat(30_000) + "\")").orThrow().program();
-    assertThat(new Intake(_ -> null, new Imports(machine, SERVICES)).crowdedOut(entries, 1))
+    assertThat(
+            new Intake(_ -> null, new Imports(machine, SERVICES))
+                .crowdedOut(entries, 1, Workers.NONE))
         .isEqualTo(new BitSet());
     assertThat(
             new Intake(_ -> large, new Imports(machine, SERVICES))
-                .crowdedOut(entries, 1)
+                .crowdedOut(entries, 1, Workers.NONE)
                 .cardinality())
         .isGreaterThan(70);
   }
@@ -147,7 +150,8 @@ class IntakeTest {
         IntStream.range(0, 80).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     BitSet out =
-        new Intake(_ -> programs.next(), new Imports(machine, SERVICES)).crowdedOut(entries, 1);
+        new Intake(_ -> programs.next(), new Imports(machine, SERVICES))
+            .crowdedOut(entries, 1, Workers.NONE);
     assertThat(80 - out.cardinality()).isBetween(2 * 10, 2 * 26).isEven();
   }
 

@@ -39,11 +39,11 @@ public final class Prices {
   public static final int TERM_TICKS = 2;
 
   /** The ticks of reaching another service. */
-  public static final int INVOKE_TICKS = 1000;
+  public static final int INVOKE_TICKS = 200;
 
   private static final int SIGNATURE_STEPS = 32;
   private static final int PRIMITIVE_TICKS = 8;
-  private static final int ROW_TICKS = 2000;
+  private static final int ROW_TICKS = 1000;
 
   /** Each stack that is made may end as a payment. */
   private static final int PAYMENT_TICKS = 400;
@@ -196,8 +196,8 @@ public final class Prices {
     return switch (op) {
       case MULTIPLY, DIVIDE, REMAINDER -> 3 * PRIMITIVE_TICKS;
       case TO_TEXT, SHA_256, KECCAK_256, BLAKE2B_256 -> 128;
-      case EMIT, ANNOUNCE -> 1_000;
       case UPGRADE -> 4 * ROW_TICKS;
+      case EMIT, ANNOUNCE -> 200;
       case VERIFY_ED25519 -> 6_000;
       case VERIFY_SECP256K1 -> 24_000;
       case MOVE, SPLIT, JOIN, REHOME, DEPOSIT, BURN -> PAYMENT_TICKS;

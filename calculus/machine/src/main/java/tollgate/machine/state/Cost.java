@@ -1,7 +1,5 @@
 package tollgate.machine.state;
 
-import tollgate.machine.edition.Edition;
-import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Rope;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
@@ -28,11 +26,8 @@ public final class Cost {
   /** A byte of a receipt. It is dearer than its time, since every validator keeps it for hours. */
   public static final int RECEIPT_BYTE_TICKS = 8;
 
-  /** Output could take a megabyte in every cut, three times what its blocks may. */
-  private static final Gate RATIONS_OUTPUT = Gate.since(6);
-
   private static final int SHORT_OUTPUT_BYTES = 256;
-  private static final int LONG_OUTPUT_BYTE_TICKS = 32;
+  private static final int LONG_OUTPUT_BYTE_TICKS = 24;
 
   /** Decoding a program, checking its proof and analysing it. */
   private static final int PROGRAM_BYTE_TICKS = 8;
@@ -50,10 +45,9 @@ public final class Cost {
 
   private Cost() {}
 
-  /** So many bytes of output, events and faults in one receipt. */
-  public static long ofOutput(long bytes, Edition edition) {
-    long longBytes = edition.has(RATIONS_OUTPUT) ? Math.max(0, bytes - SHORT_OUTPUT_BYTES) : 0;
-    return RECEIPT_BYTE_TICKS * (bytes - longBytes) + LONG_OUTPUT_BYTE_TICKS * longBytes;
+  /** What so many bytes of output, events and faults in one receipt count besides, in a cut. */
+  public static long ofLongOutput(long bytes) {
+    return LONG_OUTPUT_BYTE_TICKS * Math.max(0, bytes - SHORT_OUTPUT_BYTES);
   }
 
   /** Encoding and hashing a new term that holds these values. */

@@ -25,6 +25,9 @@ public final class Records {
   /** No record is empty. */
   private static final byte[] ABSENT = {};
 
+  /** Stands for what the source has under a key that was written without being read. */
+  private static final byte[] UNREAD = {};
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Overwritten(Slot slot, byte[] bytes) {}
 
@@ -77,7 +80,8 @@ public final class Records {
   }
 
   public void put(Hash key, byte[] bytes) {
-    put(slot(key), bytes);
+    Slot slot = slots.get(key);
+    put(slot == null ? admit(key, UNREAD) : slot, bytes);
   }
 
   public void remove(Hash key) {
@@ -119,7 +123,7 @@ public final class Records {
   public List<Outcome.Change> flush() {
     List<Outcome.Change> changes = new ArrayList<>(written.size());
     for (Slot slot : written) {
-      if (slot.bytes != slot.stored) {
+      if (slot.bytes != slot.stored && slot.bytes != UNREAD) {
         changes.add(Outcome.Change.of(slot.key, slot.bytes.length == 0 ? null : slot.bytes));
       }
     }
@@ -133,13 +137,17 @@ public final class Records {
     if (slot == null) {
       return admit(key, source.get(key));
     }
+    if (slot.bytes == UNREAD) {
+      set(slot, Objects.requireNonNullElse(source.get(key), ABSENT));
+      weigh(slot);
+    }
     slot.isUsed = true;
     return slot;
   }
 
   Slot again(Slot kept) {
     kept.isUsed = true;
-    return kept.isEvicted ? slot(kept.key) : kept;
+    return kept.isEvicted || kept.bytes == UNREAD ? slot(kept.key) : kept;
   }
 
   void put(Slot slot, byte[] bytes) {
