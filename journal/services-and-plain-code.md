@@ -26,8 +26,10 @@ The primitive needs a new version of programs, 4, since rules 5 must go on refus
 | A deployment that goes through the merge | Its payer may have spent the toll by then, or it would race with `collect()` for the service's balance |
 | **A deployment that the ledger makes in the same cut** | Chosen |
 
-The call reserves the message's fuel and room in its own constants, and at its commit gives them back unused, with each stack to its home. A small plain program, which the checker verifies like any other, then draws exactly those.
+The call reserves the message's fuel and room in its own constants, and at its commit forwards them, with its stacks. A small plain program, which the checker verifies like any other, then starts with exactly those.
 So no purse can be short, the machine needs no new kind of work, and an abort has only a list to forget. The machine starts these first, even in a full cut. A send costs the call 16,000 ticks, which bounds how many a cut has, and it fails while the machine has no vacancy.
+
+At first the call's receipt returned all that, and the message's receipt debited it again. The sums were right, but a cut's debits could then exceed what a purse had held, which is the witness's test for an overdraft.
 
 The design had the message speak for no one. It speaks for the service, as a call of another service does, so a plain contract can admit one service alone.
 

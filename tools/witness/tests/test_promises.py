@@ -44,7 +44,12 @@ class PromisesTest(unittest.TestCase):
         untested = [name for name, looks in report.findings.items() if not looks]
         # Only the vectors have real signatures. The others are in the other files.
         elsewhere = ["values-are-as-sent", "calls-are-atomic", "services-pay-rightly"]
-        elsewhere += ["services-end-empty", "waits-recover", "serves-again"]
+        elsewhere += [
+            "services-end-empty",
+            "services-work-together",
+            "waits-recover",
+            "serves-again",
+        ]
         self.assertEqual(untested, ["signed-by-a-quorum", *elsewhere])
 
     def test_a_record_with_no_history_is_not_clean(self) -> None:

@@ -9,7 +9,17 @@ from functools import cached_property
 from witness import wire
 from witness.leaders import Rota
 from witness.load import Load
-from witness.record import Closing, Echo, Exchange, Fault, Header, Line, Payment, fault_limit
+from witness.record import (
+    Closing,
+    Echo,
+    Errand,
+    Exchange,
+    Fault,
+    Header,
+    Line,
+    Payment,
+    fault_limit,
+)
 from witness.wire import Checkpoint, Handover, Receipt
 
 Finding = str | None
@@ -62,6 +72,7 @@ class Evidence:
     closing_ms: int | None = None
     payments: dict[bytes, Payment] = field(default_factory=dict)
     echoes: dict[bytes, Echo] = field(default_factory=dict)
+    errands: dict[bytes, Errand] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
     shown: list[Shown] = field(default_factory=list)
     denied: list[Exchange] = field(default_factory=list)
@@ -90,6 +101,8 @@ class Evidence:
                     evidence.payments[bytes.fromhex(line.id)] = line
                 case Echo():
                     evidence.echoes[bytes.fromhex(line.id)] = line
+                case Errand():
+                    evidence.errands[bytes.fromhex(line.id)] = line
                 case Fault():
                     evidence.faults.append(line)
                 case Closing():

@@ -119,17 +119,37 @@ class Cashier:
         id_, deployment = self._deploy(arguments, [""], *window_ms)
         return Echo(id_, text), deployment
 
+    def sign_call(
+        self, values: list[int | str | bytes], purses: int, pins: dict[str, str], lifetime_ms: int
+    ) -> tuple[str, bytes]:
+        """Of any program. Each purse is the key's main one, and each import its own, by label."""
+        own = address_of(self.key)
+        imports = [own + sized(label.encode()) + bytes.fromhex(pin) for label, pin in pins.items()]
+        window_ms = now_ms() + self.opens_ms, now_ms() + lifetime_ms
+        return self._deploy(list(map(_data, values)), [""] * purses, *window_ms, many(imports))
+
     def _deploy(
-        self, arguments: list[bytes], labels: list[str], from_ms: int, until_ms: int
+        self,
+        arguments: list[bytes],
+        labels: list[str],
+        from_ms: int,
+        until_ms: int,
+        imports: bytes = b"\0",
     ) -> tuple[str, bytes]:
         domain = self.other_domain or self.domain
         window = nat(from_ms) + nat(until_ms - from_ms)
         purses = many([b"\1\1\1\0" + sized(label.encode()) for label in labels])
         call = digest(self.program) + sized(many(arguments)) + many([self.key.public]) + purses
-        intent = b"\1" + domain + window + secrets.token_bytes(8) + call + b"\0"
+        intent = b"\1" + domain + window + secrets.token_bytes(8) + call + imports
         id_ = digest(b"D" + intent)
         signature = (self.forger or self.key).sign(statement("deployment", domain, id_))
         return id_.hex(), intent + b"\1" + signature + sized(self.program)
+
+
+def _data(value: int | str | bytes) -> bytes:
+    if isinstance(value, int):
+        return _INT + nat(2 * value)
+    return _STRING + sized(value.encode()) if isinstance(value, str) else _BYTES + sized(value)
 
 
 class Api:

@@ -7,9 +7,10 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 
+from witness.club import Clubs
 from witness.network import Api, Cashier, Network, address_of
 from witness.record import now_ms
 from witness.wire import nat
@@ -31,6 +32,8 @@ _ECHO_PIECES = '"', "\\", "`", ", ", ")", "10", "é", "\n"
 class Programs:
     transfer: bytes
     echo: bytes
+    club: dict[str, bytes] = field(default_factory=dict)
+    """By name, on a network that runs services."""
 
 
 @dataclass(frozen=True)
@@ -48,6 +51,7 @@ class Probes:
             Cashier(network.domain, programs.transfer, network.quiet_user(rank)) for rank in (0, 1)
         )
         self._echoer = Cashier(network.domain, programs.echo, network.quiet_user(2))
+        self._clubs = Clubs(network, api, programs.club, seed) if programs.club else None
         self._thief = replace(self._payer, forger=self._racer.key)
         self._cheats = [
             replace(self._payer, other_domain=bytes(32) + network.domain[32:]),
@@ -94,6 +98,7 @@ class Probes:
             (2.0, lambda: self._api.follow(self._api.handovers(self._some(1)[0]))),
             (0.2, poll_newcomers),
         ]
+        steps += [(0.1, partial(self._clubs.step, self._send_once))] if self._clubs else []
         polled: set[int] = set()
         loops: list[Future[None]] = []
         with ThreadPoolExecutor(_LOOPS_MAX) as pool:
@@ -173,6 +178,9 @@ class Probes:
         signed = Signed(payment.id, deployment, payment.signed_ms)
         self._signed.append(signed)
         return signed
+
+    def _send_once(self, id_: str, deployment: bytes) -> None:
+        self._send(self._some(1)[0], Signed(id_, deployment, now_ms()))
 
     def _send(self, validator: int, signed: Signed) -> None:
         def send() -> None:

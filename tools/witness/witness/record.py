@@ -54,6 +54,18 @@ class Echo:
 
 
 @dataclass(frozen=True)
+class Errand:
+    """A call of a club that a probe signed, or with the kind `open`, the club itself."""
+
+    id: str
+    club: str
+    kind: str
+    amount: int
+    time_ms: int
+    """When a promise is due, or the club ends."""
+
+
+@dataclass(frozen=True)
 class Exchange:
     """A request and its raw answer. The code is 0 if none came."""
 
@@ -130,8 +142,8 @@ class Closing:
     at_ms: int
 
 
-Line = Header | Payment | Echo | Exchange | Fault | Closing
-_KINDS = {kind.__name__: kind for kind in (Header, Payment, Echo, Exchange, Fault, Closing)}
+Line = Header | Payment | Echo | Errand | Exchange | Fault | Closing
+_KINDS = {kind.__name__: kind for kind in (Header, Payment, Echo, Errand, Exchange, Fault, Closing)}
 
 
 def to_text(line: Line) -> str:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterator
 
+from witness import promises_clubs as clubs
 from witness import promises_faults as faults
 from witness import promises_history as history
 from witness import promises_money as money
@@ -46,6 +47,7 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         services.calls_are_atomic,
         services.services_pay_rightly,
         services.services_end_empty,
+        clubs.services_work_together,
         faults.minority_finalizes_nothing,
         faults.nothing_old_as_current,
         faults.nothing_from_the_future,

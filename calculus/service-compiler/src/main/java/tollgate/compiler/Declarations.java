@@ -1,6 +1,7 @@
 package tollgate.compiler;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
@@ -157,8 +158,7 @@ final class Declarations {
     for (Declaration each : all) {
       if (each instanceof Declaration.Import declared
           && !declared.isService()
-          && globals.imports.get(declared.name().text()) instanceof ImportedService name
-          && name.sent().isEmpty()) {
+          && Objects.requireNonNull(globals.imports.get(declared.name().text())).sent().isEmpty()) {
         throw Rejected.invalid(
             declared.name().at(), "nothing is sent on this plain name", "Leave the import out.");
       }

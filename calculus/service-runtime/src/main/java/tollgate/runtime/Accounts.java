@@ -62,6 +62,10 @@ final class Accounts {
     add(new Movement.Credit(purse, tokens));
   }
 
+  void forward(Hash purse, long tokens) {
+    add(new Movement.Forward(purse, tokens));
+  }
+
   /** Takes what earlier cuts paid to a service. */
   Stack collect(Hash address) {
     long tokens = collectable(address);

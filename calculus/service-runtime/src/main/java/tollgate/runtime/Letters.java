@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
+import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.machine.value.Fault;
@@ -36,13 +37,15 @@ record Letters(Transaction transaction, Scope scope, Primitives primitives) {
     }
     Cost cost = Prices.letter(shape, bytes);
     transaction.work(cost.work());
+    if (!(transaction.cut.postman(shape).instantiate(data, purses) instanceof Instance instance)) {
+      return new Fault(Fault.Reason.WRONG_TYPE, "that name takes other fields");
+    }
     Letter letter =
-        new Letter(
-            transaction.nextLetterId(), scope.state().deployed, name, shape, data, purses, cost);
+        new Letter(transaction.nextLetterId(), scope.state().deployed, name, instance, cost.room());
     Fault whyNot = transaction.cut.post(letter);
     if (whyNot == null) {
       transaction.add(letter);
-      stacks.forEach(it -> transaction.accounts.credit(it.home(), it.takeAll()));
+      stacks.forEach(it -> transaction.accounts.forward(it.home(), it.takeAll()));
       primitives.announce("sent", Value.of(letter.id()));
     }
     return whyNot;

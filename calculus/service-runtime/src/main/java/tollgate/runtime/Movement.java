@@ -13,6 +13,12 @@ sealed interface Movement {
 
   record Credit(Hash purse, long tokens) implements Movement {}
 
+  /**
+   * For a {@link Letter}. The machine's books debit a purse for it, so the cut's books credit that
+   * purse first. No receipt shows either.
+   */
+  record Forward(Hash purse, long tokens) implements Movement {}
+
   /** A service holds so many more for a purse, or fewer if they are negative. */
   record Hold(Hash purse, long tokens, Hash service, boolean isDeposit) implements Movement {}
 

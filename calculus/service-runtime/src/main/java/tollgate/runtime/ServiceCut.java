@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
 import tollgate.codec.Invariant;
+import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.state.Cost;
@@ -53,6 +55,7 @@ public final class ServiceCut {
   private final Map<Hash, Integer> collections = new HashMap<>();
   private final HashIndex loaded = new HashIndex(16);
   private final Set<Hash> programs = new HashSet<>();
+  private final Map<Shape, VerifiedProgram> postmen = new HashMap<>();
   private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
@@ -161,6 +164,10 @@ public final class ServiceCut {
     return touched.has(purse);
   }
 
+  VerifiedProgram postman(Shape shape) {
+    return postmen.computeIfAbsent(shape, Postman::of);
+  }
+
   @Nullable Fault post(Letter letter) {
     return world.whyNot(letter, letters.size(), this::count);
   }
@@ -212,6 +219,7 @@ public final class ServiceCut {
     }
     switch (movement) {
       case Movement.Credit credit -> moved[number] += credit.tokens();
+      case Movement.Forward forward -> moved[number] += forward.tokens();
       case Movement.Debit debit -> {
         moved[number] -= debit.tokens();
         if (debit.isCollected()) {

@@ -54,9 +54,6 @@ final class Transaction {
 
   private List<Letter> letters = List.of();
 
-  /** What must be left of the limit for those, which draw it from the payer again. */
-  private Cost forLetters = Cost.ZERO;
-
   // Where a fault would be.
   private Hash program = Hash.ZERO;
   private int at;
@@ -127,9 +124,11 @@ final class Transaction {
   }
 
   void add(Letter letter) {
-    requireFuel(letter.reserved().steps());
-    forLetters = forLetters.plus(letter.reserved());
-    takeRoom(0);
+    long fuel = letter.instance().fuel();
+    requireFuel(fuel);
+    stepsSetAside += fuel;
+    takeRoom(letter.room());
+    accounts.forward(payer, fuel + cut.services.tariff.tokensFor(letter.room()));
     letters = letters.isEmpty() ? new ArrayList<>() : letters;
     letters.add(letter);
   }
@@ -239,14 +238,14 @@ final class Transaction {
   }
 
   private void requireFuel(long more) {
-    if (more > limit.steps() - steps - stepsSetAside - forLetters.steps()) {
+    if (more > limit.steps() - steps - stepsSetAside) {
       throw new Fault(Fault.Reason.RAN_DRY, "the call takes more steps than it declares");
     }
   }
 
   private void takeRoom(long units) {
     room += units;
-    if (room > limit.room() - forLetters.room()) {
+    if (room > limit.room()) {
       throw new Fault(Fault.Reason.RAN_DRY, "the call takes more room than it declares");
     }
   }

@@ -15,7 +15,6 @@ import tollgate.codec.Hash;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Accepted;
 import tollgate.machine.Deposit;
 import tollgate.machine.Machine;
@@ -29,8 +28,8 @@ import tollgate.protocol.Name;
 import tollgate.runtime.Letter;
 
 /**
- * Makes one cut's {@link Letter}s into deployments for the machine. They need no merge: each draws
- * only what its call has given back to the same purses, earlier in the cut.
+ * Makes one cut's {@link Letter}s into deployments for the machine. They need no merge: each has
+ * only what its call has forwarded.
  */
 final class Post {
   /** A letter as the machine runs it, and the name that it goes to. */
@@ -39,7 +38,6 @@ final class Post {
   private final Machine machine;
   private final Pricing pricing;
   private final Map<Hash, List<Import>> importsBySender = new HashMap<>();
-  private final Map<Shape, VerifiedProgram> programs = new HashMap<>();
   private final Set<Name> loaded = new HashSet<>();
 
   /** Also of calls that aborted later. A letter that commits is the last to have its id. */
@@ -63,20 +61,17 @@ final class Post {
     if (found == null || !found.deployment().equals(wanted.pin())) {
       return new Fault(Fault.Reason.NO_CONTRACT, "that name has retired");
     }
-    Shape shape = letter.shape();
-    if (!found.type().shape(shape.arity()).allowsSend(shape)
-        || !(programs
-                .computeIfAbsent(shape, Postman::of)
-                .instantiate(letter.fields(), letter.purses())
-            instanceof Instance instance)
-        || instance.fuel() > letter.reserved().steps()) {
+    Instance instance = letter.instance();
+    Shape shape =
+        instance.program().program().header().imports().getFirst().type().shapes().getFirst();
+    if (!found.type().shape(shape.arity()).allowsSend(shape)) {
       return new Fault(Fault.Reason.WRONG_TYPE, "that name takes other fields");
     }
-    if (earlier >= machine.vacancies() || machine.isBehind(letter.purses().getFirst())) {
+    if (earlier >= machine.vacancies() || machine.isBehind(instance.purses().getFirst())) {
       return new Fault(Fault.Reason.CROWDED, "too much plain work is waiting");
     }
     Tariff tariff = machine.tariff();
-    Deposit deposit = deposit(instance, found, letter.reserved().room());
+    Deposit deposit = deposit(instance, found, letter.room());
     if (!Need.fits(
         instance, false, deposit, tariff.capacityBytes() - pricing.freeBytes(), tariff)) {
       return new Fault(Fault.Reason.NO_ROOM, "the ledger is too full for this message");

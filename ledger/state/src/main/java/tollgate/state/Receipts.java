@@ -72,7 +72,7 @@ record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected
         null);
   }
 
-  /** For the cut in which a service sent a message. */
+  /** For the cut in which a service sent a message. Its call paid, so it has no debit. */
   Receipt started(Post.Mail mail, Progress progress) {
     Accepted letter = mail.deployment();
     Effects effects = effects(progress, List.of(mail.name()));
@@ -86,7 +86,7 @@ record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected
         progress.reductions(),
         new Surcharge(letter.deposit().tokens(), 0),
         charge(progress, 0),
-        movements(map(letter.demand(), it -> new Amount(it.purse(), it.amount())), progress),
+        movements(List.of(), progress),
         effects,
         null);
   }

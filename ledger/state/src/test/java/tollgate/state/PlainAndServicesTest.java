@@ -135,6 +135,8 @@ class PlainAndServicesTest {
 
     assertThat(call.effects().events().getFirst().value())
         .isEqualTo("(\"sent\", " + letter.id() + ")");
+    assertThat(letter.movements().debits()).isEmpty();
+    assertThat(call.charge().paid()).isGreaterThan(30);
     assertThat(letter.status()).isEqualTo(Receipt.Status.EXECUTED);
     assertThat(letter.effects().events().getFirst().value())
         .isEqualTo(
@@ -150,6 +152,16 @@ class PlainAndServicesTest {
     assertThat(call.reductions() + letter.reductions()).isLessThanOrEqualTo(call.bound());
     assertThat(exchange.money(1)).isEqualTo(MONEY - 30);
     assertThat(exchange.ledger.balance(shop.name().publisher())).isEqualTo(before + 30);
+  }
+
+  @Test
+  void aSendMayTakeAllThatItsPurseHas() {
+    Published shop = shop();
+    Receipt call = story.call(1, "shop.buy(5, draw(wallet, %d))".formatted(MONEY), shop);
+
+    assertThat(call.status()).isEqualTo(Receipt.Status.EXECUTED);
+    assertThat(exchange.money(1)).isZero();
+    assertThat(exchange.ledger.held(Exchange.main(1).address())).isZero();
   }
 
   @Test

@@ -64,6 +64,11 @@ final class Clients {
     }
   }
 
+  /** Sends one that is no part of a workload. */
+  void sendAt(Deployment deployment, long atMs) {
+    cluster.world().after((atMs - cluster.nowMs()) * 1000, new Errand(deployment, atMs)::send);
+  }
+
   /** Sends one more now, and returns its receipt, or nothing if it expired. */
   Optional<Receipt> deploy(Deployment deployment) {
     Errand errand = new Errand(deployment, cluster.nowMs());

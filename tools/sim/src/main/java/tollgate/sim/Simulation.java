@@ -33,6 +33,7 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Receipt;
+import tollgate.sim.club.Club;
 import tollgate.sim.faults.FollowersNemesis;
 import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Nemesis;
@@ -130,6 +131,10 @@ public final class Simulation {
     if (scenario.traffic() == Traffic.UPGRADE) {
       Upgrade.schedule(cluster, scenario.seconds() * SECOND / 2, this::tell);
     }
+    Club club = new Club(scenario.seed(), startMs, startMs + scenario.seconds() * 1000L);
+    if (scenario.traffic() == Traffic.CLUB) {
+      club.plan(loads.values().iterator().next()::sendAt);
+    }
     Nemesis nemesis = new Nemesis(cluster, scenario.faults(), this::tell);
     nemesis.start(scenario.faultGapMs() * 1000);
     FollowersNemesis theirs = new FollowersNemesis(cluster, followers, this::tell);
@@ -156,6 +161,11 @@ public final class Simulation {
           follower.countEver(Count.DRIFTS) == 0, "follower " + follower.index() + " drifted");
     }
     List<Testimony> witnesses = testify(startMs + scenario.seconds() * 1000L + LAST_TIMER_MS);
+    if (scenario.traffic() == Traffic.CLUB) {
+      List<Receipt> history =
+          witnesses.getFirst().cuts(0).stream().flatMap(it -> it.receipts().stream()).toList();
+      tell("the club paid rightly for " + club.check(history) + " calls");
+    }
     loads.forEach((plan, clients) -> audit(plan, clients, startMs, witnesses));
   }
 

@@ -12,12 +12,14 @@ public enum Traffic {
   /** Both, to a network of rules 5 that is upgraded meanwhile. Services wait for the switch. */
   UPGRADE,
   /** Plain, with half of it through followers, which are harmed and lied to. */
-  FOLLOWERS;
+  FOLLOWERS,
+  /** Services, and beside them a {@link tollgate.sim.club.Club}. */
+  CLUB;
 
   List<Contracts> contracts() {
     return switch (this) {
       case PLAIN, FOLLOWERS -> List.of(Contracts.PLAIN);
-      case SERVICES -> List.of(Contracts.SERVICES);
+      case SERVICES, CLUB -> List.of(Contracts.SERVICES);
       case BOTH, UPGRADE -> List.of(Contracts.values());
     };
   }

@@ -95,6 +95,45 @@ class PlantedBugsTest {
   }
 
   @Test
+  void aCallThatTheCalledServiceTakesForAStrangers() throws Exception {
+    plant(
+        SERVICES + "Evaluator.java",
+        "Hash caller = scope.speaker(term.purse());",
+        "Hash caller = scope.direct.service() == null ? scope.speaker(term.purse()) : transaction.deployment;");
+    assertThat(hunt(Traffic.CLUB, Fault.KILL, "a withdrawal was not")).isPresent();
+  }
+
+  @Test
+  void aCollectThatLeavesATokenBehind() throws Exception {
+    plant(
+        SERVICES + "ServiceCut.java",
+        ": world.balance(address)",
+        ": Math.max(0, world.balance(address) - 1)");
+    assertThat(hunt(Traffic.CLUB, Fault.KILL, "a sweep was not")).isPresent();
+  }
+
+  @Test
+  void anAbortThatStillSends() throws Exception {
+    plant(SERVICES + "Transaction.java", "      letters = List.of();", "");
+    assertThat(hunt(Traffic.CLUB, Fault.KILL, "halted|invariant|owes .*WAITER")).isPresent();
+  }
+
+  @Test
+  void aTimerThatRunsAnotherMethodAfterAnUpgrade() throws Exception {
+    plant(
+        SERVICES + "Turn.java",
+        "service.timed(timer.method())",
+        "service.service().methods().get(timer.method())");
+    assertThat(hunt(Traffic.CLUB, Fault.KILL, "ended early|owes .*PROMISEE")).isPresent();
+  }
+
+  @Test
+  void anEndThatPaysThePublisherInPlaceOfTheHeir() throws Exception {
+    plant(SERVICES + "Turn.java", "charter.heir()", "charter.bindings().signer()");
+    assertThat(hunt(Traffic.CLUB, Fault.KILL, "owes .HEIR")).isPresent();
+  }
+
+  @Test
   void aRemovedRowThatComesBackAtARestart() throws Exception {
     plant(SERVICES + "storage/Records.java", "changes.add(", "if (bytes.length > 0) changes.add(");
     assertThat(hunt(Traffic.SERVICES, Fault.KILL, "forked|halted|drifted")).isPresent();

@@ -33,6 +33,12 @@ class SimulationTest {
   }
 
   @Test
+  void servicesThatCallCollectSendUpgradeAndEndKeepThem() {
+    assertAllPass(
+        LongStream.rangeClosed(27, 29).mapToObj(it -> Scenario.of(it, 4).with(Traffic.CLUB)));
+  }
+
+  @Test
   void followersKeepThemWhileTheyAreHarmedAndLiedTo() {
     assertAllPass(
         LongStream.rangeClosed(23, 26).mapToObj(it -> Scenario.of(it, 4).with(Traffic.FOLLOWERS)));

@@ -1,4 +1,4 @@
-package tollgate.state;
+package tollgate.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
