@@ -62,9 +62,15 @@ final class Keeper {
         new SnapshotWriter(
             host.loop(),
             snapshots,
-            done -> syncCuts.accept(() -> history.sync(done)),
+            next -> syncCuts.accept(() -> syncHistoryAheadOf(next)),
             () -> metrics.count(Count.SNAPSHOTS_WRITTEN),
             () -> !isServing.getAsBoolean());
+  }
+
+  /** The bulk worker keeps its order and halts at a failure, so what follows need not wait. */
+  private void syncHistoryAheadOf(Runnable next) {
+    history.sync(() -> {});
+    next.run();
   }
 
   /** What is left of a phase once history is considered, which must reach a height. */

@@ -26,7 +26,8 @@ public final class SnapshotWriter {
 
   /**
    * A restart replays only from the snapshot, so {@code syncHistory} must make earlier receipts
-   * durable first. While {@code isUrgent}, no snapshot waits for our turn.
+   * durable before any later job of the bulk worker. While {@code isUrgent}, no snapshot waits for
+   * our turn.
    */
   public SnapshotWriter(
       Loop loop,
