@@ -70,7 +70,10 @@ public final class Feed implements Ordering {
   private final SequencedMap<Integer, Arrival> unchecked = new LinkedHashMap<>();
   private @Nullable Anchor tip;
   private long networkHeight;
-  private long advancedMicros;
+
+  /** When a source first said that it lacks the next cut, if one has. */
+  private @Nullable Long missedMicros;
+
   private long servedMicros;
   private boolean isChecking;
   private boolean isReady;
@@ -103,8 +106,8 @@ public final class Feed implements Ordering {
   @Override
   public void jumpTo(Anchor anchor) {
     tip = anchor;
-    advancedMicros = loop.nowMicros();
-    servedMicros = advancedMicros;
+    missedMicros = null;
+    servedMicros = loop.nowMicros();
   }
 
   @Override
@@ -195,7 +198,7 @@ public final class Feed implements Ordering {
       }
     }
     if (!hasRoom()) {
-      advancedMicros = now;
+      missedMicros = null;
       servedMicros = now;
     } else if (now - servedMicros > STALL_MICROS) {
       servedMicros = now;
@@ -296,11 +299,17 @@ public final class Feed implements Ordering {
     }
   }
 
-  /** One source's word drops no ledger: the network must be ahead, and no one else have served. */
+  /**
+   * One source's word drops no ledger: the network must be ahead, and no one else have served for a
+   * while since. Time before that does not count, as we may have been paused or cut off.
+   */
   private void onGone(int source) {
     sources.onFailure(source);
     long patienceMicros = isArchive ? ARCHIVE_SEARCH_MICROS : STALL_MICROS;
-    if (networkHeight > tipHeight() && loop.nowMicros() - advancedMicros > patienceMicros) {
+    long now = loop.nowMicros();
+    if (missedMicros == null) {
+      missedMicros = now;
+    } else if (networkHeight > tipHeight() && now - missedMicros > patienceMicros) {
       application.onHistoryGone();
     }
   }
@@ -308,7 +317,7 @@ public final class Feed implements Ordering {
   private void deliver(CheckedPage checked) {
     FeedPage page = checked.page();
     loop.work(Loop.Worker.BULK, () -> log.append(page.fromHeight(), page.cuts()), () -> {});
-    advancedMicros = loop.nowMicros();
+    missedMicros = null;
     for (WholeCut cut : checked.cuts()) {
       if (cut.cut().height() > tipHeight()) {
         FinalCut next = cut.after(Objects.requireNonNull(tip)).orElse(null);

@@ -129,6 +129,21 @@ class FollowersTest {
   }
 
   @Test
+  void anArchiveThatWasCutOffLooksForItsCutsBeforeItSkipsThem() {
+    Follower other = ready(new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false));
+    Follower archive = ready(follower(ARCHIVE, other, rig.member(0)));
+    archive.setConduct(0, SourceLie.SILENCE.conduct(rig.world.random()));
+    archive.setConduct(1, SourceLie.SILENCE.conduct(rig.world.random()));
+    rig.payFor(30);
+    archive.setConduct(1, Follower.Conduct.HONEST);
+    rig.payFor(2);
+    archive.setConduct(0, Follower.Conduct.HONEST);
+
+    assertHasAllSaved(archive);
+    assertThat(archive.countEver(Count.SNAPSHOTS_FETCHED)).isZero();
+  }
+
+  @Test
   void anAuditorSkipsNothingWhereTheCutsAreGone() {
     rig.payFor(20);
     Follower auditor = new Follower(rig.cluster, 9, rig.cluster.members(), Rig.SETTINGS, true);
