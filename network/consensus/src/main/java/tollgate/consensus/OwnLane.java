@@ -81,7 +81,7 @@ final class OwnLane {
     }
   }
 
-  /** A block that goes straight to everyone costs them what a bundle does, and keeps that pace. */
+  /** With no bundler a lane's blocks cost what bundles do, and keep their pace. */
   private long gapMicros() {
     long bundleMicros = context.pace().stretch(context.tuning().bundleMicros());
     return bundler.isDirect()
@@ -181,7 +181,7 @@ final class OwnLane {
   }
 
   private boolean mayGoWithCut(Block block) {
-    return !bundler.isDirect()
+    return context.tuning().bundleMicros() > 0
         && context.pace().isLight()
         && Bundler.isSmall(List.of(block))
         && Arrays.stream(leaders).anyMatch(context.peers()::isLinked);

@@ -16,14 +16,15 @@ import tollgate.consensus.Message.Wanted;
 /** What blocks cost when there are many. Times here are simulated. */
 final class HeavyLoadTest {
   @Test
-  void aSmallCommitteeSendsBlocksNoMoreOftenThanBundles() {
+  void aSmallCommitteeSendsSmallBlocksToTheLeaderAloneAtThePaceOfBundles() {
     Cluster cluster = ready(4);
+    int door = (cluster.leader().index + 1) % 4;
     List<Message> sent = new ArrayList<>();
     cluster.isDropped =
-        (from, message) -> from == 0 && message instanceof Blocks && !sent.add(message);
+        (from, message) -> from == door && message instanceof Blocks && !sent.add(message);
     cluster.load(1_000, 2);
     cluster.assertAllServed();
-    assertThat(sent.size() / 3).isBetween(80, 105);
+    assertThat(sent).hasSizeBetween(80, 105);
   }
 
   /** 16 MB a second is 53,000 deployments. */
