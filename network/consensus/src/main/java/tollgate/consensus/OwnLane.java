@@ -31,6 +31,8 @@ final class OwnLane {
   /** A larger block spreads its fixed cost thin, so the next may follow sooner. */
   private static final int AMPLE_BYTES = 32 << 10;
 
+  private static final double NEARLY_IDLE_SHARE = 0.1;
+
   private static final class Pending {
     final Block block;
     final long madeMicros;
@@ -81,12 +83,17 @@ final class OwnLane {
     }
   }
 
-  /** With no bundler a lane's blocks cost what bundles do, and keep their pace. */
+  /**
+   * With no bundler a lane's blocks cost what bundles do, and keep their pace. A core that is
+   * nearly idle can afford more of them.
+   */
   private long gapMicros() {
+    double share =
+        Math.min(1, application.busyShare() / NEARLY_IDLE_SHARE)
+            * AMPLE_BYTES
+            / Math.max(AMPLE_BYTES, madeBytes);
     long bundleMicros = context.pace().stretch(context.tuning().bundleMicros());
-    return bundler.isDirect()
-        ? Math.max(paceMicros, bundleMicros * AMPLE_BYTES / Math.max(AMPLE_BYTES, madeBytes))
-        : paceMicros;
+    return bundler.isDirect() ? Math.max(paceMicros, (long) (share * bundleMicros)) : paceMicros;
   }
 
   /** How long our oldest block has waited to be final. */

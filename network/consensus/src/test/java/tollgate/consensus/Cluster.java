@@ -244,7 +244,7 @@ final class Cluster {
     private long ranMicros;
     private double busyMicros;
     boolean isCopy;
-    boolean seemsBusy;
+    double seemingBusyShare;
 
     Member(int index) {
       this.index = index;
@@ -402,7 +402,7 @@ final class Cluster {
         }
       }
       busyMicros =
-          busyShare() * SECOND
+          measuredBusyMicros()
               + Math.max(0, core.nowMicros() - Math.max(busySinceMicros, ranMicros));
       ranMicros = core.nowMicros();
       core.after(0, () -> consensus.signCheckpoint(height, cut.cut().hash()));
@@ -446,9 +446,11 @@ final class Cluster {
 
     @Override
     public double busyShare() {
-      return seemsBusy
-          ? 1
-          : busyMicros * Math.exp((double) (ranMicros - core.nowMicros()) / SECOND) / SECOND;
+      return Math.max(seemingBusyShare, measuredBusyMicros() / SECOND);
+    }
+
+    private double measuredBusyMicros() {
+      return busyMicros * Math.exp((double) (ranMicros - core.nowMicros()) / SECOND);
     }
 
     @Override

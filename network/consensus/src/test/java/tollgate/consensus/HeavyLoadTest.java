@@ -18,6 +18,7 @@ final class HeavyLoadTest {
   @Test
   void aSmallCommitteeSendsSmallBlocksToTheLeaderAloneAtThePaceOfBundles() {
     Cluster cluster = ready(4);
+    cluster.members.forEach(member -> member.seemingBusyShare = 0.1);
     int door = (cluster.leader().index + 1) % 4;
     List<Message> sent = new ArrayList<>();
     cluster.isDropped =

@@ -67,12 +67,12 @@ final class StrainTest {
     Cluster seven = new Cluster(1, 7, Tuning.STANDARD);
     seven.awaitReady();
     Cluster.Member leader = seven.leader();
-    seven.get((leader.index + 1) % 7).seemsBusy = true;
-    seven.get((leader.index + 2) % 7).seemsBusy = true;
+    seven.get((leader.index + 1) % 7).seemingBusyShare = 1;
+    seven.get((leader.index + 2) % 7).seemingBusyShare = 1;
     assertThat(cutsPerSecond(seven, 100)).isGreaterThan(17);
-    seven.get((leader.index + 3) % 7).seemsBusy = true;
+    seven.get((leader.index + 3) % 7).seemingBusyShare = 1;
     assertThat(cutsPerSecond(seven, 100)).isLessThan(7);
-    seven.members.forEach(member -> member.seemsBusy = false);
+    seven.members.forEach(member -> member.seemingBusyShare = 0);
     assertThat(cutsPerSecond(seven, 100)).isGreaterThan(17);
     assertThat(seven.leader()).isSameAs(leader);
   }
