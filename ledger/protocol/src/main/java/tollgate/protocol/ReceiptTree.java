@@ -1,7 +1,6 @@
 package tollgate.protocol;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -13,20 +12,26 @@ import tollgate.codec.Workers;
  * all receipts so far, and a cut with none leaves it unchanged. The genesis root is zero.
  */
 public final class ReceiptTree {
-  private static final int LEAF_TAG = 'R';
+  static final int LEAF_TAG = 'R';
   private static final int JOIN_TAG = 'J';
-  private static final int RECEIPTS_IN_A_JOB = 32;
+
+  /** A narrower level takes less time than waking another thread. */
+  private static final int SHARED_LEVEL_MIN = 1024;
 
   private final Hash previousRoot;
   private final List<Hash[]> levels = new ArrayList<>();
   private final Hash root;
 
   public ReceiptTree(Hash previousRoot, List<Hash> leaves) {
+    this(previousRoot, leaves, Workers.NONE);
+  }
+
+  ReceiptTree(Hash previousRoot, List<Hash> leaves, Workers workers) {
     this.previousRoot = previousRoot;
     Hash[] level = leaves.toArray(Hash[]::new);
     while (level.length > 1) {
       levels.add(level);
-      level = above(level);
+      level = above(level, level.length < SHARED_LEVEL_MIN ? Workers.NONE : workers);
     }
     this.root = level.length == 0 ? previousRoot : join(previousRoot, level[0]);
   }
@@ -36,17 +41,7 @@ public final class ReceiptTree {
   }
 
   public static ReceiptTree of(Hash previousRoot, List<Receipt> receipts, Workers workers) {
-    Hash[] leaves = new Hash[receipts.size()];
-    workers.forEach(
-        Math.ceilDiv(leaves.length, RECEIPTS_IN_A_JOB),
-        job -> {
-          Encoder scratch = new Encoder(512);
-          int end = Math.min(leaves.length, (job + 1) * RECEIPTS_IN_A_JOB);
-          for (int i = job * RECEIPTS_IN_A_JOB; i < end; i++) {
-            leaves[i] = receipts.get(i).encode(scratch.reset().u8(LEAF_TAG)).digest();
-          }
-        });
-    return new ReceiptTree(previousRoot, Arrays.asList(leaves));
+    return new EncodedReceipts(receipts, workers).tree(previousRoot, workers);
   }
 
   public static Hash leaf(byte[] encodedReceipt) {
@@ -76,11 +71,13 @@ public final class ReceiptTree {
     return Encoder.hashOf(out -> out.u8(JOIN_TAG).hash(left).hash(right));
   }
 
-  private static Hash[] above(Hash[] level) {
+  private static Hash[] above(Hash[] level, Workers workers) {
     Hash[] parents = new Hash[(level.length + 1) / 2];
-    for (int i = 0; i < level.length; i += 2) {
-      parents[i / 2] = i + 1 < level.length ? join(level[i], level[i + 1]) : level[i];
-    }
+    workers.forEachSmall(
+        parents.length,
+        i ->
+            parents[i] =
+                2 * i + 1 < level.length ? join(level[2 * i], level[2 * i + 1]) : level[2 * i]);
     return parents;
   }
 }

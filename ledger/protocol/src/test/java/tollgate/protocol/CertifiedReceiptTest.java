@@ -11,6 +11,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.Workers;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
@@ -81,6 +82,15 @@ class CertifiedReceiptTest {
             .isEqualTo(tree.root());
       }
       assertThat(ReceiptTree.of(Hash.ZERO, receipts).root()).isNotEqualTo(tree.root());
+    }
+  }
+
+  @Test
+  void theBytesThatAreKeptAreThoseOfThePlainList() {
+    for (int count : new int[] {0, 1, 32, 33, 100}) {
+      List<Receipt> kept = new EncodedReceipts(receipts(count), Workers.NONE);
+      assertThat(EncodedReceipts.encode(kept, new Encoder()).toArray())
+          .isEqualTo(new Encoder().list(receipts(count), Receipt::encode).toArray());
     }
   }
 

@@ -16,6 +16,7 @@ import tollgate.merge.Demand;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
+import tollgate.protocol.Purse;
 import tollgate.protocol.Surcharge;
 import tollgate.runtime.DirectCall;
 
@@ -73,7 +74,10 @@ record Candidate(
       found.add(Objects.requireNonNull(imports.published(wanted.name())));
     }
     Hash company = call.intent().isJoint() ? call.parties().payer() : null;
-    boolean isBound = call.intent().purses().stream().anyMatch(it -> it.policy().program() != null);
+    boolean isBound = false;
+    for (Purse purse : call.intent().purses()) {
+      isBound |= purse.policy().program() != null;
+    }
     return new Accepted(
         id,
         call.instance(),

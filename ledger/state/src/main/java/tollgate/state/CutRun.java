@@ -22,6 +22,7 @@ import tollgate.merge.Merge;
 import tollgate.merge.MergeOrder;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Refusal;
@@ -84,8 +85,9 @@ final class CutRun {
         Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, cut.timeMs()));
     Outcome outcome = run(order, rulings);
 
-    List<Receipt> receipts = receipts(direct.progressWith(outcome.progress()));
-    ReceiptTree tree = ReceiptTree.of(previous.receiptsRoot(), receipts, workers);
+    EncodedReceipts receipts =
+        new EncodedReceipts(receipts(direct.progressWith(outcome.progress())), workers);
+    ReceiptTree tree = receipts.tree(previous.receiptsRoot(), workers);
     writeDown(receipts, outcome.changes());
     Checkpoint checkpoint =
         new Checkpoint(

@@ -7,6 +7,7 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.crypto.Votes;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 
@@ -67,6 +68,6 @@ public record CutRecord(
   }
 
   Encoder encodeReceipts(Encoder out) {
-    return out.list(receipts, Receipt::encode);
+    return EncodedReceipts.encode(receipts, out);
   }
 }

@@ -1,0 +1,60 @@
+package tollgate.protocol;
+
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.RandomAccess;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.Workers;
+
+/** A cut's receipts with their bytes, which are made once for its tree and for the history. */
+public final class EncodedReceipts extends AbstractList<Receipt> implements RandomAccess {
+  private static final int RECEIPTS_IN_A_JOB = 32;
+
+  private final List<Receipt> receipts;
+  private final byte[][] runs;
+  private final Hash[] leaves;
+
+  public EncodedReceipts(List<Receipt> receipts, Workers workers) {
+    this.receipts = receipts;
+    this.runs = new byte[Math.ceilDiv(receipts.size(), RECEIPTS_IN_A_JOB)][];
+    this.leaves = new Hash[receipts.size()];
+    workers.forEach(runs.length, job -> runs[job] = Encoder.bytesOf(out -> encodeRun(job, out)));
+  }
+
+  /** As a list, however they are held. */
+  public static Encoder encode(List<Receipt> receipts, Encoder out) {
+    if (!(receipts instanceof EncodedReceipts encoded)) {
+      return out.list(receipts, Receipt::encode);
+    }
+    out.nat(encoded.size());
+    for (byte[] run : encoded.runs) {
+      out.raw(run);
+    }
+    return out;
+  }
+
+  public ReceiptTree tree(Hash previousRoot, Workers workers) {
+    return new ReceiptTree(previousRoot, Arrays.asList(leaves), workers);
+  }
+
+  @Override
+  public Receipt get(int index) {
+    return receipts.get(index);
+  }
+
+  @Override
+  public int size() {
+    return receipts.size();
+  }
+
+  private void encodeRun(int job, Encoder run) {
+    Encoder leaf = new Encoder(512);
+    int end = Math.min(leaves.length, (job + 1) * RECEIPTS_IN_A_JOB);
+    for (int i = job * RECEIPTS_IN_A_JOB; i < end; i++) {
+      leaves[i] = receipts.get(i).encode(leaf.reset().u8(ReceiptTree.LEAF_TAG)).digest();
+      leaf.writeTo((bytes, size) -> run.raw(bytes, 1, size - 1));
+    }
+  }
+}
