@@ -39,6 +39,8 @@ final class Upgradability {
 
   Service.Upgrading terms(Declaration.Upgradable written, Lifecycle lifecycle) {
     at = written.at();
+    // Earlier code may have kept any Wide, and later code cannot know.
+    globals.keepsAnyWideAt = at;
     factor = written.factor() == null ? FACTOR_DEFAULT : globals.types.limit(written.factor());
     if (factor > FACTOR_MAX) {
       throw Rejected.tooLarge(
