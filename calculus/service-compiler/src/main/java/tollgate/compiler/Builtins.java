@@ -36,7 +36,8 @@ final class Builtins {
               ed25519Verify(data, signature, key); secp256k1Verify(data, signature, key);
               address(service); estate(id, height, heir);
               count(stack); home(stack); refund(stack); split(stack, amount); join(stack, other, home);
-              rehome(stack, home); deposit(stack, address); draw(purse, amount); collect()"""
+              rehome(stack, home); deposit(stack, address); draw(purse, amount); collect();
+              mint(asset, amount); burn(stack); freeze(asset, address, isFrozen)"""
                   .split(";\\s"))
           .collect(Collectors.groupingBy(it -> it.substring(0, it.indexOf('('))));
 
@@ -106,6 +107,8 @@ final class Builtins {
       case "secp256k1Verify" -> ofBytes(Primitive.VERIFY_SECP256K1, SourceType.BOOL);
       case "address" -> address();
       case "estate" -> estate();
+      case "mint" -> new Assets(body, call, arguments).mint(fallback);
+      case "freeze" -> new Assets(body, call, arguments).freeze();
       default -> new Stacks(body, call, arguments, fallback).compile();
     };
   }
@@ -114,13 +117,6 @@ final class Builtins {
     String name = call.name();
     if (call.receiver() != null) {
       var _ = body.value(call.receiver());
-    }
-    if (List.of("mint", "burn", "freeze").contains(name)) {
-      return Rejected.of(
-          "unsupported",
-          call.at(),
-          "`" + name + "` is not available",
-          "Keep other assets' balances in a table.");
     }
     return body.errors.unknown(
         call.at(),

@@ -30,6 +30,7 @@ final class Declarations {
         case Declaration.Parameter it -> globals.declare(it.name(), () -> parameter(it));
         case Declaration.Purse it -> globals.declare(it.name(), () -> purse(it.name()));
         case Declaration.Constant it -> globals.declare(it.name(), () -> constant(it));
+        case Declaration.Asset it -> globals.declare(it.name(), () -> Assets.declare(it, globals));
         case Declaration.Alias it -> globals.declare(it.name(), () -> globals.types.define(it));
         default -> {}
       }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.service.Service;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Node.Name;
 
@@ -26,6 +27,7 @@ final class Globals {
   final Map<String, Variable.Single> cells = new LinkedHashMap<>();
   final Map<String, Table> tables = new LinkedHashMap<>();
   final Map<String, ImportedService> imports = new LinkedHashMap<>();
+  final List<Service.Asset> assets = new ArrayList<>();
   final Methods methods = new Methods(this);
   final Draws draws = new Draws(this);
 

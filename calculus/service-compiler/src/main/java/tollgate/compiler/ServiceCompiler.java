@@ -156,7 +156,7 @@ public final class ServiceCompiler {
     }
     return direct(
         new Service(
-            List.of(),
+            List.copyOf(globals.assets),
             globals.cells.values().stream()
                 .map(it -> new Field(it.name(), it.type().erased()))
                 .toList(),

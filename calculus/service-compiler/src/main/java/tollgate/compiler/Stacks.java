@@ -50,6 +50,7 @@ final class Stacks {
       case "join" -> join();
       case "rehome", "deposit" -> handOver();
       case "draw" -> draw();
+      case "burn" -> burn();
       default -> collect();
     };
   }
@@ -137,6 +138,14 @@ final class Stacks {
     return stack.type().bound() == Type.TOKEN
         ? new Value(operation.with(null), result)
         : fallback.optional(call, "paying an asset with no `else`", result, operation);
+  }
+
+  private Value burn() {
+    Variable.Single stack = place(0);
+    if (stack.type().bound() < Type.FIRST_NAMED_ASSET + body.globals.parameters.size()) {
+      throw Assets.notIssued(arguments.getFirst());
+    }
+    return Value.statement(apply(Primitive.BURN, moved(stack, 0)).with(null));
   }
 
   private Value draw() {

@@ -137,11 +137,19 @@ final class TypeNames {
   }
 
   SourceType stack(@Nullable Name asset) {
-    if (asset != null && asset(asset).term() instanceof Term.Input(int index)) {
-      return new SourceType(
-          Type.stack(Type.FIRST_NAMED_ASSET + index), List.of(asset.text()), List.of());
+    if (asset == null) {
+      return SourceType.TOKENS;
     }
-    return SourceType.TOKENS;
+    Term id = asset(asset).term();
+    int own = Assets.indexOf(id);
+    int index =
+        id instanceof Term.Input(int parameter)
+            ? parameter
+            : own < 0 ? own : globals.parameters.size() + own;
+    return index < 0
+        ? SourceType.TOKENS
+        : new SourceType(
+            Type.stack(Type.FIRST_NAMED_ASSET + index), List.of(asset.text()), List.of());
   }
 
   Value asset(Name name) {

@@ -47,7 +47,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
         yield address == null ? null : applyTo(address, op, x);
       }
       case ESTATE -> estate(Scope.addressOf(x[0]), x[1], Scope.addressOf(x[2]));
-      case MINT, BURN, FREEZE -> null;
+      case MINT, BURN, FREEZE, ISSUED -> null;
       default -> Functions.apply(op, x);
     };
   }
@@ -64,7 +64,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
           Scope.addressOf(x[op.places()]) == null
               ? Scope.misfit("an address", Type.ADDRESS, x[op.places()])
               : new Fault(Fault.Reason.WRONG_TYPE, "stacks of two assets cannot be joined");
-      case MINT, BURN, FREEZE ->
+      case MINT, BURN, FREEZE, ISSUED ->
           new Fault(Fault.Reason.NO_RIGHT, "this service does not issue that asset");
       case ESTATE ->
           new Fault(

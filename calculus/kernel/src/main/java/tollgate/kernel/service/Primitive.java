@@ -85,11 +85,11 @@ public enum Primitive {
 
   /** Gives all of an asset that earlier cuts paid to the service, with the service as its home. */
   COLLECT(1),
-  /** Gives so many new units of an asset. It fails unless this service issues it, and may. */
+  /** Gives so many new units of an {@link #ISSUED} asset. It fails past the greatest supply. */
   MINT(2),
   /** Empties a place. It fails unless this service issues its asset. */
   BURN(1, 1),
-  /** An asset, an address and a Bool. It fails unless this service may freeze that asset. */
+  /** An {@link #ISSUED} asset that is freezable, an address and a Bool. */
   FREEZE(3),
 
   /**
@@ -106,7 +106,9 @@ public enum Primitive {
    * before. No bytes post none. It aborts unless the caller is the admin, and the program checks
    * and is a {@link Succession} of this one.
    */
-  UPGRADE(1);
+  UPGRADE(1),
+  /** The id of one of the service's own assets. Its operand is that one's index, as a literal. */
+  ISSUED(1);
 
   public static final int ANY_ARITY = -1;
 

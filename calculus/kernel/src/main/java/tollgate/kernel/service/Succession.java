@@ -35,6 +35,9 @@ public final class Succession {
     }
     String members = lost("cell", was.cells(), service.cells(), Field::name);
     if (members == null) {
+      members = lost("asset", was.assets(), service.assets(), Service.Asset::name);
+    }
+    if (members == null) {
       members = lost("table", was.tables(), service.tables(), Service.Table::name);
     }
     for (int i = 0; members == null && i < was.methods().size(); i++) {

@@ -36,6 +36,9 @@ public sealed interface Declaration {
 
   record Cell(Name name, TypeName type, @Nullable Node first) implements Declaration {}
 
+  /** {@code freezable asset name} */
+  record Asset(Name name, boolean isFreezable) implements Declaration {}
+
   record Table(Name name, TypeName key, TypeName row) implements Declaration {}
 
   /** {@code on start} and {@code on end} are named by their second word. */

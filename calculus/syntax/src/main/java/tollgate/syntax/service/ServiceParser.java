@@ -246,8 +246,11 @@ public final class ServiceParser {
       }
       return new Declaration.Method(kind, values.name(""), List.of(), null, statements.block());
     } else if (cursor.peek().isWord("asset") || cursor.peek().isWord("freezable")) {
-      throw new SyntaxException(
-          cursor.here(), "declaring an asset is not available; keep its balances in a table");
+      boolean isFreezable = cursor.acceptWord("freezable");
+      if (!cursor.acceptWord("asset")) {
+        throw cursor.expected("`asset`");
+      }
+      return new Declaration.Asset(values.name("an asset's name"), isFreezable);
     }
     boolean isPrivate = !cursor.acceptWord("public") && cursor.acceptWord("private");
     if (cursor.acceptWord("method")) {

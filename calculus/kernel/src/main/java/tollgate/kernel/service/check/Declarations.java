@@ -10,7 +10,6 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
 import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.check.Refuse;
-import tollgate.kernel.check.Refused;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Prices;
@@ -40,13 +39,6 @@ final class Declarations {
     checkNames();
     checkLoops();
     checkMembers();
-  }
-
-  /** Refuses what the machine does not run. */
-  static void unsupportedIf(boolean isUsed, String what) {
-    if (isUsed) {
-      throw new Refused(Cause.UNSUPPORTED, "this release does not run " + what);
-    }
   }
 
   static <T> T member(List<T> members, int index) {
@@ -188,7 +180,11 @@ final class Declarations {
   }
 
   private void checkMembers() {
-    unsupportedIf(!members.assets().isEmpty(), "assets");
+    checkNamed(members.assets(), Service.Asset::name, "assets");
+    Refuse.unless(
+        members.assets().isEmpty() || members.ending() == null,
+        Cause.EFFECT,
+        "an issuer never ends");
     checkNamed(members.methods(), it -> it.signature().name(), "methods");
     checkNamed(members.tables(), Service.Table::name, "tables");
     checkFields(members.cells());

@@ -1,11 +1,14 @@
 package tollgate.kernel.service.check;
 
 import tollgate.codec.Hash;
+import tollgate.kernel.Data;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.check.Refuse;
+import tollgate.kernel.check.Refused;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
@@ -54,6 +57,7 @@ final class PrimitiveRules {
     }
     tally.add(Prices.steps(op, bytes), Prices.room(op), Prices.ticks(op, bytes));
     permit(op);
+    permitIssuer(apply);
     return terms.orElse(result(op, operands), apply.otherwise());
   }
 
@@ -77,10 +81,39 @@ final class PrimitiveRules {
       case COLLECT, MINT, BURN, FREEZE -> {
         Refuse.unless(declared.isService(), Cause.SCOPE, "only a service collects or issues");
         scope.change();
-        Declarations.unsupportedIf(op != Primitive.COLLECT, "assets");
       }
       default -> {}
     }
+  }
+
+  /**
+   * Only an issuer mints or freezes. A stack's asset has no shape, so the machine tests a burn's.
+   */
+  private void permitIssuer(Term.Apply apply) {
+    switch (apply.op()) {
+      case ISSUED -> issued(apply);
+      case MINT -> issued(apply.operands().getFirst());
+      case FREEZE ->
+          Refuse.unless(
+              issued(apply.operands().getFirst()).isFreezable(),
+              Cause.EFFECT,
+              "this asset is not freezable");
+      case BURN ->
+          Refuse.unless(
+              !declared.members().assets().isEmpty(), Cause.EFFECT, "only an issuer burns");
+      default -> {}
+    }
+  }
+
+  private Service.Asset issued(Term asset) {
+    if (asset instanceof Term.Apply it
+        && it.op() == Primitive.ISSUED
+        && it.otherwise() == null
+        && it.operands().getFirst() instanceof Term.Literal(Data.Int(long index))) {
+      return Declarations.member(
+          declared.members().assets(), Math.clamp(index, -1, Integer.MAX_VALUE));
+    }
+    throw new Refused(Cause.EFFECT, "this needs an asset that the service itself issues");
   }
 
   private void needEnding() {
@@ -120,6 +153,7 @@ final class PrimitiveRules {
         Types.expect(Kind.BYTES, of[0]);
         yield event(of[1]);
       }
+      case ISSUED -> Type.ASSET;
       case ANNOUNCE -> event(of[0]);
       case UPGRADE -> {
         tally.add(Prices.upgrade(of[0].bytesMax(), ServiceLimits.FIELDS_BYTES_MAX));
