@@ -135,18 +135,20 @@ public final class Log {
       hasUnsyncedNames = true;
     }
     Disk.File file = segments.lastEntry().getValue();
+    long bytes = 0;
     for (byte[] part : taken) {
+      bytes += part.length;
       if (gathered.size() + part.length > WRITE_BYTES) {
         writeGathered(file);
       }
       if (part.length > WRITE_BYTES) {
         file.append(part);
-        written += part.length;
       } else {
         gathered.raw(part);
       }
     }
     writeGathered(file);
+    written += bytes;
     if (!unsynced.contains(file)) {
       unsynced.add(file);
     }
@@ -154,7 +156,6 @@ public final class Log {
 
   private void writeGathered(Disk.File file) {
     gathered.writeTo(file::append);
-    written += gathered.size();
     gathered.reset();
   }
 
