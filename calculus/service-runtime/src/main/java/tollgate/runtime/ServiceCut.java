@@ -35,6 +35,9 @@ public final class ServiceCut {
   /** Reading a service's label, charter and state, and writing the last. */
   private static final int SERVICE_TICKS = 600;
 
+  /** What each node of a large table that a cut visits costs more on a disk. */
+  private static final int COLD_NODE_TICKS = 3_000;
+
   /** Reading and writing a balance. */
   private static final int PURSE_TICKS = 300;
 
@@ -53,6 +56,7 @@ public final class ServiceCut {
   private final Map<Hash, Elsewhere.OpenedPurse> opened = new LinkedHashMap<>();
   private final Set<Hash> collected = new HashSet<>();
   private final Map<Hash, Integer> collections = new HashMap<>();
+  private final HashIndex coldNodes = new HashIndex(0);
   private final HashIndex loaded = new HashIndex(16);
   private final Set<Hash> programs = new HashSet<>();
   private final Map<Shape, VerifiedProgram> postmen = new HashMap<>();
@@ -75,16 +79,16 @@ public final class ServiceCut {
   public List<Result> runDue(long ticksMax) {
     List<Result> results = new ArrayList<>();
     for (Hash id = services.agenda.dueAt(timeMs);
-        id != null && ticks < ticksMax && !hasFullReceipt;
+        id != null && ticks() < ticksMax && !hasFullReceipt;
         id = services.agenda.dueAt(timeMs)) {
       Deployed service = Objects.requireNonNull(services.catalog.find(id));
-      long untilTicks = ticks + QUANTUM_TICKS;
+      long untilTicks = ticks() + QUANTUM_TICKS;
       do {
         new Turn(this, service).take().ifPresent(results::add);
         if (service.service().upgrading() != null) {
           service = Objects.requireNonNullElse(services.catalog.find(id), service);
         }
-      } while (ticks < untilTicks && !hasFullReceipt && services.agenda.isDue(service, timeMs));
+      } while (ticks() < untilTicks && !hasFullReceipt && services.agenda.isDue(service, timeMs));
     }
     forgettable += results.size();
     return results;
@@ -97,7 +101,12 @@ public final class ServiceCut {
 
   /** The work so far, with that of storing its results. */
   public long ticks() {
-    return ticks;
+    return ticks + (long) COLD_NODE_TICKS * coldNodes.size();
+  }
+
+  /** From now on, counts the rows of large tables as if they lay on a disk. */
+  public void countDisk() {
+    services.records.listNodesIn(coldNodes);
   }
 
   /** What was paid to a purse so far, less what was taken from it. */

@@ -47,6 +47,7 @@ final class DirectCalls implements Elsewhere {
   private final Post post;
   private final long height;
   private final long timeMs;
+  private final boolean isCold;
   private final long fullTicks;
   private final List<Result> due = new ArrayList<>();
   private final List<Result> calls = new ArrayList<>();
@@ -64,9 +65,8 @@ final class DirectCalls implements Elsewhere {
             .services()
             .begin(
                 height, timeMs, new Before(books.machine(), balances, pricing.freeBytes(), post));
-    this.fullTicks =
-        books.rules().cutSize().fullTicks(books.keptBytes() > Cost.WARM_BYTES_MAX)
-            / (pauses ? 2 : 1);
+    this.isCold = books.keptBytes() > Cost.WARM_BYTES_MAX;
+    this.fullTicks = books.rules().cutSize().fullTicks(isCold) / (pauses ? 2 : 1);
   }
 
   private record Before(Machine machine, Balances balances, long freeBytes, Post post)
@@ -97,6 +97,9 @@ final class DirectCalls implements Elsewhere {
    * that it has no time for, or else the end of the order.
    */
   int run(List<Candidate> order, List<Ruling> rulings, long priorTicks) {
+    if (isCold) {
+      cut.countDisk();
+    }
     cut.runDue(fullTicks / DUE_SHARE).forEach(result -> due.add(noted(result)));
     long ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + Budget.SURE_TICKS);
     for (int position = 0; position < rulings.size(); position++) {

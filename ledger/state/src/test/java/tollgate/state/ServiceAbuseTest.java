@@ -229,4 +229,38 @@ class ServiceAbuseTest {
   private static int bytesOf(List<Receipt> receipts) {
     return receipts.stream().mapToInt(it -> it.toBytes().length).sum();
   }
+
+  @Test
+  void scatteredRowsCountMoreOnceTheLedgerHasOutgrownItsCaches() {
+    exchange.withoutChecks();
+    Published big =
+        story.draft(
+            "big",
+            """
+            ends never {
+              cell last: Nat
+              table rows: Nat -> String<3900>
+              method fill() { each _ in %1$s { each _ in %1$s { last += 1; rows.put(last, "") } } }
+              view probe(gap: Nat): Bool {
+                each i in %1$s { each j in %1$s { let _ = rows.has((10 * i + j) * gap) } }
+                return true
+              }
+            }
+            """
+                .formatted(TEN));
+    exchange.cut(big.entry());
+
+    long[] extraTicks = new long[2];
+    for (int i = 0; i < 2; i++) {
+      while (exchange.ledger.keptBytes() < (i == 0 ? 64 : 257) << 20) {
+        exchange.cut(story.block(1, "big.fill()", big));
+      }
+      extraTicks[i] =
+          exchange.cut(story.block(1, "return big.probe(100)", big)).workTicks()
+              - exchange.cut(story.block(1, "return big.probe(1)", big)).workTicks();
+    }
+
+    assertThat(extraTicks[0]).isLessThan(1_000);
+    assertThat(extraTicks[1]).isGreaterThan(200_000);
+  }
 }

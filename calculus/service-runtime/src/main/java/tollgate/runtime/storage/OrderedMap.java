@@ -171,7 +171,7 @@ public final class OrderedMap {
 
   private Slot slotOf(Hash place) {
     if (!place.equals(root)) {
-      return records.slot(place);
+      return records.node(place);
     }
     rootSlot = rootSlot == null ? records.slot(root) : records.again(rootSlot);
     return rootSlot;

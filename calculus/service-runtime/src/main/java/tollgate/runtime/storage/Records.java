@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.machine.Outcome;
 import tollgate.machine.state.RecordSource;
 
@@ -42,6 +43,8 @@ public final class Records {
 
   /** Of the slots that may be evicted, which are those that this cut has not written. */
   private long weight;
+
+  private @Nullable HashIndex visitedNodes;
 
   public Records(RecordSource source) {
     this.source = source;
@@ -101,6 +104,11 @@ public final class Records {
     return add(Family.SERIAL.key(), 1);
   }
 
+  /** Lists the nodes below maps' roots that are visited, in memory or not, until the cut ends. */
+  public void listNodesIn(HashIndex visited) {
+    visitedNodes = visited;
+  }
+
   /** Sets the point that {@link #rollBack} returns to. */
   public void savepoint() {
     undoLog.clear();
@@ -145,6 +153,14 @@ public final class Records {
     return slot;
   }
 
+  /** The slot of a node of some map, other than its root. */
+  Slot node(Hash key) {
+    if (visitedNodes != null) {
+      visitedNodes.number(key);
+    }
+    return slot(key);
+  }
+
   Slot again(Slot kept) {
     kept.isUsed = true;
     return kept.isEvicted || kept.bytes == UNREAD ? slot(kept.key) : kept;
@@ -172,6 +188,7 @@ public final class Records {
     }
     written.clear();
     undoLog.clear();
+    visitedNodes = null;
     trim();
   }
 
