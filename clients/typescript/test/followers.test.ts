@@ -23,7 +23,7 @@ async function following(t: TestContext, standIns: StandIn[], options: Partial<O
   return { client: new Client(net.network, { followers, hedgeMs: 60_000, ...options }), asked };
 }
 
-await test("a real follower alone takes a payment, and shows its effect", async () => {
+test("a real follower alone takes a payment, and shows its effect", async () => {
   const up = await net.run("devnet", "up", "--dir", "net", "--followers", "1", "--json");
   const followers = (JSON.parse(up) as { followers: { api: string }[] }).followers.map(
     (it) => it.api,
@@ -35,35 +35,36 @@ await test("a real follower alone takes a payment, and shows its effect", async 
 
   assert.ok(fate.kind === "final");
   const now = await client.balance(Purse.of(bob).address, fate.receipt.height);
-  assert.equal(now.balance, before.balance + 5n);
+  assert.equal(now.tokens, before.tokens + 5n);
   assert.equal(
     at((await client.history(Purse.of(bob).address)).items, 0).receipt.id,
     fate.receipt.id,
   );
 });
 
-await test("a balance is asked of a follower first", async (t) => {
+test("a balance is asked of a follower first", async (t) => {
   const { client, asked } = await following(t, [passingOn]);
   await client.balance(Purse.of(bob).address);
   assert.deepEqual(asked, [1]);
 });
 
-await test("a false balance is passed over", async (t) => {
+test("a false balance is passed over", async (t) => {
   const { client, asked } = await following(t, [onlyAt(/purses/, sending("false"))]);
-  assert.ok((await client.balance(Purse.of(bob).address)).balance > 0n);
+  assert.ok((await client.balance(Purse.of(bob).address)).tokens > 0n);
   assert.deepEqual(asked, [1]);
 });
 
 for (const code of ["expired", "invalid"]) {
   const liars = Array.from({ length: 3 }, () => onlyAt(/batches/, saying(400, code)));
 
-  await test(`three followers that say ${code} only delay a payment`, async (t) => {
+  test(`three followers that say ${code} only delay a payment`, async (t) => {
     const { client, asked } = await following(t, liars);
-    assert.equal((await client.submit(payment())).kind, "final");
+    const fate = await client.submit(payment());
+    assert.ok(fate.kind === "final", "problem" in fate ? fate.problem : fate.kind);
     assert.ok(asked.every((count) => count > 0));
   });
 
-  await test(`with no one else to ask, their ${code} leaves its fate unknown`, async (t) => {
+  test(`with no one else to ask, their ${code} leaves its fate unknown`, async (t) => {
     const { client } = await following(t, liars, { onlyFollowers: true, patienceMs: 1_000 });
     assert.equal((await client.submit(payment())).kind, "unknown");
   });
