@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.function.Predicate;
 import tollgate.crypto.PublicKey;
 import tollgate.host.Host;
+import tollgate.host.Loop;
 import tollgate.node.config.NodeConfig;
+import tollgate.node.host.CopyWatch;
 import tollgate.node.link.KeptLinks;
 import tollgate.schema.BaseUrl;
 import tollgate.validator.Validator;
@@ -14,10 +16,12 @@ import tollgate.validator.feed.Following;
 
 /** A follower's links to its sources. */
 final class FollowerWiring implements Wiring {
+  private final Parts parts;
   private final SourceLinks links;
   private final Validator validator;
 
   FollowerWiring(Parts parts, Legacy before) {
+    this.parts = parts;
     NodeConfig.Follow follow = parts.files().config().follow().orElseThrow();
     links = new SourceLinks(parts.loop(), SourceLinks.apisFor(follow, parts.files().network()));
     validator =
@@ -48,6 +52,11 @@ final class FollowerWiring implements Wiring {
   public void start(EpochWatch epochWatch) {
     validator.start();
     links.start(validator);
+    // So that a copy of this folder shows as one, should it ever vote.
+    CopyWatch copies = parts.data().copyWatch();
+    if (!copies.canTell()) {
+      parts.loop().work(Loop.Worker.BULK, copies::onTrusted, () -> {});
+    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -35,6 +36,7 @@ import tollgate.node.host.UnpackedLibraries;
 import tollgate.node.link.KeptLinks;
 import tollgate.schema.NetworkFile;
 import tollgate.state.Rulebook;
+import tollgate.validator.CertifiedCut;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
@@ -61,11 +63,18 @@ final class Node {
   private final ApiServer api;
   private final NodeConfig config;
   private final Interposer interposer;
+  private final Optional<Consumer<CertifiedCut>> observer;
   private final CompletableFuture<EpochWatch.Move> nextEpoch = new CompletableFuture<>();
 
-  private Node(NodeFiles files, Legacy before, Interposer interposer, Consumer<Throwable> halt)
+  private Node(
+      NodeFiles files,
+      Legacy before,
+      Interposer interposer,
+      Optional<Consumer<CertifiedCut>> observer,
+      Consumer<Throwable> halt)
       throws IOException {
     this.interposer = interposer;
+    this.observer = observer;
     config = files.config();
     NetworkFile network = files.network();
     data = files.openData();
@@ -130,6 +139,7 @@ final class Node {
           }
           var epochWatch =
               new EpochWatch(loop, validator, files, wiring.sources(), nextEpoch::complete);
+          observer.ifPresent(validator::subscribe);
           wiring.start(epochWatch);
           new Pulse(loop, validator).start();
           epochWatch.tick();
@@ -139,7 +149,12 @@ final class Node {
         Level.INFO, wiring.description() + NodeMain.LISTENING + Addresses.toText(api.address()));
   }
 
-  static Node start(NodeConfig config, Interposer interposer, Consumer<Throwable> halt)
+  /** {@code observer} is shown each certified height, on the loop. */
+  static Node start(
+      NodeConfig config,
+      Interposer interposer,
+      Optional<Consumer<CertifiedCut>> observer,
+      Consumer<Throwable> halt)
       throws IOException {
     try {
       NodeFiles files = NodeFiles.read(config);
@@ -154,7 +169,7 @@ final class Node {
               () -> 0,
               Map.of(),
               KeptLinks.none());
-      return new Node(files, nothing, interposer, halt);
+      return new Node(files, nothing, interposer, observer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
@@ -199,7 +214,7 @@ final class Node {
     loop.awaitClosed();
     EnteredEpoch.write(config.data(), move.later().network());
     data.close();
-    return new Node(NodeFiles.read(config), legacy, interposer, halt);
+    return new Node(NodeFiles.read(config), legacy, interposer, observer, halt);
   }
 
   /** For the end of the process: stops serving, and lets the validator put its files in order. */

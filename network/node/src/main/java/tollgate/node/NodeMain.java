@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import tollgate.codec.MalformedException;
@@ -50,7 +51,7 @@ public final class NodeMain {
     NodeConfig config = NodeConfig.read(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> halt(cause));
     AtomicReference<Node> running =
-        new AtomicReference<>(Node.start(config, interposer, NodeMain::halt));
+        new AtomicReference<>(Node.start(config, interposer, Optional.empty(), NodeMain::halt));
     // A signal waits for a move to the next epoch, and no move begins after one.
     Semaphore turn = new Semaphore(1);
     Runnable onSignal =

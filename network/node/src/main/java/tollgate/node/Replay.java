@@ -3,11 +3,17 @@ package tollgate.node;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.SetupException;
 import tollgate.protocol.Checkpoint;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
+import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
 import tollgate.validator.ValidatorStatus;
 
@@ -20,14 +26,23 @@ public final class Replay {
   private Replay() {}
 
   /** The greatest height that a source says it has run. */
-  public static long heightOf(URI source) throws IOException {
-    return ApiQuery.within(
-        SOURCE_SILENCE_MAX,
-        () -> new ApiQuery(source, SOURCE_SILENCE_MAX).status().get("executedHeight").nat());
+  public static long heightOf(URI source, NetworkFile network) {
+    JsonValue status;
+    try {
+      status =
+          ApiQuery.within(SOURCE_SILENCE_MAX, new ApiQuery(source, SOURCE_SILENCE_MAX)::status);
+    } catch (IOException _) {
+      throw new SetupException("unreachable", BaseUrl.of(source) + " gives no status");
+    }
+    if (!status.get("networkId").hash().equals(network.networkId())) {
+      throw new SetupException("other-network", BaseUrl.of(source) + " is of another network");
+    }
+    return status.get("executedHeight").nat();
   }
 
   /**
-   * Returns the first certified checkpoint at or above a height that its own run has matched.
+   * Returns the checkpoint of a height once its own run has matched it, or a later one if an
+   * earlier run in this folder went past it.
    *
    * @param patience how long no cut may come, once the ledger is open
    * @throws SetupException if a result differs, or no source has the next cut
@@ -36,18 +51,22 @@ public final class Replay {
       long height, NodeConfig config, Duration patience, Consumer<String> progress)
       throws IOException, InterruptedException {
     Logs.install();
-    Node node = Node.start(config, Interposer.NONE, NodeMain::halt);
+    CompletableFuture<Checkpoint> matched = new CompletableFuture<>();
+    Consumer<CertifiedCut> observer =
+        cut -> {
+          if (cut.record().height() >= height) {
+            matched.complete(cut.record().checkpoint());
+          }
+        };
+    Node node = Node.start(config, Interposer.NONE, Optional.of(observer), NodeMain::halt);
     HeapSizer.start();
     try {
       long reached = -1;
       long reachedNanos = System.nanoTime();
       long toldNanos = reachedNanos;
-      for (; ; Thread.sleep(POLL)) {
+      for (; !matched.isDone(); Thread.sleep(POLL)) {
         ValidatorStatus status = node.status();
-        Checkpoint matched = status.checkpoint();
-        if (matched != null && matched.height() >= height) {
-          return matched;
-        }
+
         requireAgreement(status, config);
         long now = System.nanoTime();
         if (status.executedHeight() != reached || status.phase() == Phase.STARTING) {
@@ -69,6 +88,7 @@ public final class Replay {
           node = node.moveOn(NodeMain::halt);
         }
       }
+      return matched.join();
     } finally {
       node.stop();
     }

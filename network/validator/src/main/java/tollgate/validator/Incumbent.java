@@ -10,6 +10,7 @@ import tollgate.crypto.Certificate;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
+import tollgate.protocol.Window;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
@@ -52,7 +53,17 @@ record Incumbent(
 
   @Override
   public boolean isReadyToVote() {
-    return ordering.get().isReady();
+    return !isFollower() && ordering.get().isReady();
+  }
+
+  @Override
+  public boolean isFollower() {
+    return !(ordering.get() instanceof Consensus);
+  }
+
+  @Override
+  public boolean seesThePresent() {
+    return freshness.phase() == Phase.READY && Math.abs(freshness.ageMs()) < Window.CLOCK_SLACK_MS;
   }
 
   @Override

@@ -200,8 +200,8 @@ class PlantedBugsTest {
   void aHandoverThatCountsAsARestart() throws Exception {
     plant(
         "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
-        "return hasServed;",
-        "return false;");
+        "return hasServed ||",
+        "return false &&");
     assertFails("RestoredDisksTest", "aSlowHandoverWithAMemberDownNeedsNoOperator");
   }
 
@@ -218,6 +218,15 @@ class PlantedBugsTest {
     assertThatThrownBy(
             () -> runStory("FollowersTest", "aSourceThatSwallowsDeploymentsIsPassedOver"))
         .hasRootCauseMessage("no progress: waited in vain until a validator answered");
+  }
+
+  @Test
+  void anyFollowerThatJoinsWithAFormattedLog() throws Exception {
+    plant(
+        "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
+        "return FollowedSince.isBefore(host.disk(), later);",
+        "return true;");
+    assertFails("PromotionTest", "oneThatIsWipedAfterItHasVotedArrivesLostTheSecondTime");
   }
 
   /** Runs one scripted story on the patched code. */

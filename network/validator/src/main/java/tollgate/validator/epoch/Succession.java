@@ -17,6 +17,7 @@ import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
+import tollgate.host.Loop;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.CommitteeChange;
@@ -52,6 +53,11 @@ public final class Succession {
 
     /** Whether it is ready, or votes on its disk's word. */
     boolean mayVote();
+
+    boolean isFollower();
+
+    /** Whether its last certified cut is the newest that it knows of, and recent by its clock. */
+    boolean seesThePresent();
 
     long savedHeight();
 
@@ -93,6 +99,9 @@ public final class Succession {
   private @Nullable Handover handover;
   private long signedMicros;
   private long busyMicros;
+
+  /** When this process, as a follower, first saw the present. */
+  private long followedMs = Long.MAX_VALUE;
 
   public Succession(Host host, Committee committee, Incumbent incumbent) {
     this.host = host;
@@ -219,15 +228,25 @@ public final class Succession {
   }
 
   /**
-   * Whether this process could vote before the epoch ended. No earlier run can then have reached a
-   * later one, so however long the move takes, it may {@link Consensus#presumeDiskCurrent} there.
+   * Whether this process could vote, or was following, before the epoch ended. No earlier run can
+   * then have reached a later one, so however long the move takes, it may {@link
+   * Consensus#presumeDiskCurrent} there.
    */
   public boolean hasServed() {
-    return hasServed;
+    return hasServed || (handover != null && followedMs < handover.last().timeMs());
   }
 
   private void noteService() {
-    hasServed |= last == null && handover == null && incumbent.mayVote();
+    boolean goesOn = last == null && handover == null;
+    hasServed |= goesOn && incumbent.mayVote();
+    if (goesOn
+        && followedMs == Long.MAX_VALUE
+        && incumbent.isFollower()
+        && incumbent.seesThePresent()) {
+      long nowMs = host.loop().wallMicros() / 1000;
+      followedMs = nowMs;
+      host.loop().work(Loop.Worker.BULK, () -> FollowedSince.keep(host.disk(), nowMs), () -> {});
+    }
   }
 
   public void tick() {
@@ -273,7 +292,7 @@ public final class Succession {
     var disk = EpochDisk.of(host.disk(), later);
     disk.names().forEach(disk::delete);
     disk.syncNames();
-    if (!isSureOfNoLaterVote()) {
+    if (!isSureOfNoVoteIn(later)) {
       return false;
     }
     Consensus.format(disk);
@@ -284,7 +303,10 @@ public final class Succession {
   }
 
   /** The survivors' word counts only where the handover shows that it was taken. */
-  private boolean isSureOfNoLaterVote() {
+  private boolean isSureOfNoVoteIn(Committee later) {
+    if (incumbent.isFollower()) {
+      return FollowedSince.isBefore(host.disk(), later);
+    }
     return switch (incumbent.voteMemory()) {
       case OWN -> true;
       case BORROWED -> handover != null && handover.next().isRecovery();

@@ -28,6 +28,12 @@
  *   <li><b>No vote is forgotten.</b> An epoch's vote log is formatted only on the way from a disk
  *       that is not lost, and is used only once the move is durable. A wiped disk is lost in the
  *       epoch that it starts in, and so arrives lost in every later one.
+ *   <li><b>A follower that joins</b> has no vote log to go by. Its new one is formatted only if its
+ *       disk saw the present before the epoch began, by a clock within seconds of a certified cut's
+ *       time. No key votes in an epoch before it begins, so any vote would have been cast from this
+ *       very disk, which forgets that time as it first starts as a member. A disk that is wiped
+ *       after a vote sees the present too late, and arrives lost. A restored one is an old disk, as
+ *       a member's would be. A follower's readiness shows no quorum, so it always passes the fence.
  *   <li><b>No fence is needed</b> by a process that was ready, and ran the last cut just now. To
  *       become ready it saw a quorum still at work in the old epoch, which an old disk that replays
  *       the handover later cannot. So no earlier run of its key has voted in the new one.

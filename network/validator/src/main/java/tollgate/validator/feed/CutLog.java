@@ -71,6 +71,12 @@ final class CutLog {
   void append(long fromHeight, List<byte[]> cuts) {
     open();
     if (fromHeight > unwritten.endHeight()) {
+      if (level != Deflater.NO_COMPRESSION && fromHeight > 1) {
+        LOG.log(
+            WARNING,
+            "no source had the cuts at heights %d to %d, so this archive lacks their deployments, and a replay needs another for them"
+                .formatted(Math.max(1, unwritten.endHeight()), fromHeight - 1));
+      }
       flush();
       seal();
       unwritten = new Chunk(fromHeight, new ArrayList<>());

@@ -18,6 +18,7 @@ import tollgate.node.NodeMain;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.ValidatorKeyFile;
+import tollgate.node.host.DataFolder;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
 
@@ -77,13 +78,24 @@ final class FollowCommand implements Action {
       throw Failure.of(
           "is-validator", dir + " is a validator's folder. Run it with: node --config");
     }
+    if (Files.exists(key)) {
+      // A folder that is in use, or is another network's, must keep its config.
+      DataFolder.open(
+              dir.resolve(config.data()),
+              known.fingerprint(),
+              ValidatorKeyFile.read(key).identity())
+          .close();
+    }
     NodeMain.serve(Followers.prepare(dir, config), Interposer.NONE);
     return OK;
   }
 
   private NodeConfig updated(NodeConfig kept) {
     NodeConfig.Follow given =
-        new NodeConfig.Follow(sources.stream().map(BaseUrl::parse).toList(), onlySources, false);
+        new NodeConfig.Follow(
+            sources.stream().map(BaseUrl::parse).toList(),
+            onlySources || kept.follow().filter(NodeConfig.Follow::onlySources).isPresent(),
+            false);
     InetSocketAddress api =
         listen
             .map(Addresses::parse)

@@ -62,10 +62,10 @@ final class ReplayCommand implements Action {
     if (to.orElse(1L) < 1) {
       throw Failure.usage("--to takes a height of 1 or more");
     }
-    NetworkFile.read(network);
+    NetworkFile file = NetworkFile.read(network);
     List<URI> apis = sources.stream().map(BaseUrl::parse).toList();
     requireOwnFolder();
-    long height = to.isPresent() ? to.get() : Math.max(1, Replay.heightOf(apis.getFirst()));
+    long height = to.isPresent() ? to.get() : Math.max(1, Replay.heightOf(apis.getFirst(), file));
     NodeConfig config =
         NodeConfig.beside(NetworkFile.fileIn(network).toAbsolutePath(), NodeConfig.Development.OFF)
             .following(

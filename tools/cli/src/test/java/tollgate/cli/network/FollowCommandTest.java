@@ -61,7 +61,7 @@ class FollowCommandTest {
 
     JsonValue replayed =
         replay("--source", api, "--dir", dir.resolve("audit"), "--to", "" + height);
-    assertThat(replayed.get("height").nat()).isGreaterThanOrEqualTo(height);
+    assertThat(replayed.get("height").nat()).isEqualTo(height);
     assertThat(replayed.get("receipts").nat()).isEqualTo(2);
     assertThat(followersAfter("down")).containsExactly("stopped");
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -44,6 +45,7 @@ import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
+import tollgate.validator.feed.Following;
 
 /**
  * A network whose committee changes, with users who pay all the time, half of whom take short
@@ -325,6 +327,7 @@ final class EpochRig {
       loop.setClockSkewMicros(micros);
     }
 
+    /** As a follower, if it has no seat in its disk's epoch. */
     void start() {
       start(null);
     }
@@ -349,8 +352,10 @@ final class EpochRig {
       Committee ours = committees.get(epoch);
       Host host = new Host(loop, networkOf(ours), disk, world.random().split());
       Validator started =
-          new Validator(
-              host, ours, FakeSignatures.signer(key), GenesisSource.of(GENESIS), settings);
+          sitsIn(ours)
+              ? new Validator(
+                  host, ours, FakeSignatures.signer(key), GenesisSource.of(GENESIS), settings)
+              : followerOn(host, ours);
       validator = started;
       started.subscribe(
           cut -> {
@@ -374,9 +379,43 @@ final class EpochRig {
       if (isUnbroken) {
         started.succession().carryOn(handovers.getLast());
       }
-      started.inheritTime(passedMs);
+      if (sitsIn(ours)) {
+        started.inheritTime(passedMs);
+      }
       started.start();
       loop.after(0, this::watch);
+    }
+
+    /** Its sources are the first two machines, and it forwards nothing. */
+    private Validator followerOn(Host host, Committee ours) {
+      FakeLoop own = loop;
+      Network sources =
+          new Network() {
+            @Override
+            public void send(int source, byte[] request) {
+              Consumer<byte[]> deliver =
+                  it -> own.after(1_000, () -> validator().onFrame(source, it));
+              at(source)
+                  .loop()
+                  .after(
+                      1_000,
+                      () ->
+                          at(source)
+                              .validator()
+                              .serveFollower(request, it -> it.ifPresent(deliver)));
+            }
+
+            @Override
+            public boolean isLinked(int source) {
+              return at(source).isUp();
+            }
+          };
+      return new Validator(
+          new Host(own, sources, host.disk(), host.random()),
+          ours,
+          new Following(2, (_, _, _) -> {}, false),
+          GenesisSource.of(GENESIS),
+          settings);
     }
 
     private boolean sitsIn(Committee committee) {
@@ -452,7 +491,7 @@ final class EpochRig {
       if (succession.mayMoveOn() && sitsIn(committee())) {
         boolean isUnbroken = succession.prepareFor(committee());
         epoch = handovers.size();
-        start(null, isUnbroken, validator().passedMs().getAsLong());
+        start(null, isUnbroken, validator().isFollower() ? 0 : validator().passedMs().getAsLong());
         if (succession.hasServed()) {
           validator().presumeDiskCurrent();
         }

@@ -1,0 +1,68 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.stories.EpochRig.SECOND;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.consensus.Consensus;
+import tollgate.consensus.EpochDisk;
+import tollgate.host.Disk;
+import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.metrics.Count;
+
+/** Followers that join the committee. */
+class PromotionTest {
+  private final EpochRig rig = new EpochRig(38, 4);
+
+  @Test
+  void twoJoinAtOnceThoughThoseWhoStayAreNoQuorum() {
+    follow(4, 5);
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3, 4, 5)));
+
+    rig.awaitEpoch(1);
+    assertThat(rig.at(4).validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
+    assertThat(rig.longestSilenceMicros).isLessThan(5 * SECOND);
+    rig.audit();
+  }
+
+  @Test
+  void oneThatIsDownAtTheHandoverStillCompletesTheQuorum() {
+    follow(4, 5);
+    rig.at(4).losePower();
+    rig.at(5).losePower();
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3, 4, 5)));
+    rig.world.runFor(20 * SECOND);
+    rig.at(4).start();
+    rig.at(5).start();
+
+    rig.awaitEpoch(1);
+    rig.audit();
+  }
+
+  @Test
+  void oneThatIsWipedAfterItHasVotedArrivesLostTheSecondTime() {
+    follow(4);
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3, 4)));
+    rig.awaitEpoch(1);
+    Machine joiner = rig.at(4);
+    assertThat(joiner.disk().names()).noneMatch(name -> name.startsWith("followed-since"));
+
+    joiner.wipe(0);
+    joiner.start();
+    rig.await("it joins again", () -> joiner.epoch() == 1);
+
+    Disk votes = EpochDisk.of(joiner.disk().copy(), rig.committee());
+    assertThat(Consensus.remembersVotes(votes, 0)).isFalse();
+    rig.audit();
+  }
+
+  private void follow(int... keys) {
+    IntStream.of(keys).forEach(key -> rig.at(key).start());
+    for (int key : keys) {
+      rig.await("follower " + key + " is ready", () -> rig.at(key).validator().isReady());
+    }
+    rig.world.runFor(SECOND);
+  }
+}
