@@ -31,6 +31,7 @@ import tollgate.protocol.Window;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.state.store.DamagedStateException;
+import tollgate.state.store.KeptTree;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
 import tollgate.state.store.Store;
@@ -80,7 +81,13 @@ public final class Ledger {
   /** Goes on from a height that was saved. */
   public static Ledger open(
       Storage storage, SavedRoot saved, Checkpoint checkpoint, Rulebook rulebook) {
-    Store store = Store.open(storage, saved, checkpoint.supply().purses());
+    return open(storage, saved, checkpoint, rulebook, KeptTree.NONE);
+  }
+
+  /** The same, sooner if it is the height at which a ledger's tree was kept. */
+  public static Ledger open(
+      Storage storage, SavedRoot saved, Checkpoint checkpoint, Rulebook rulebook, KeptTree kept) {
+    Store store = Store.open(storage, saved, checkpoint.supply().purses(), kept);
     if (!store.commit().equals(checkpoint.stateRoot())) {
       throw new DamagedStateException(saved.endOffset() - 1);
     }
@@ -153,6 +160,11 @@ public final class Ledger {
   /** Puts this height in the log, for {@link #open}. It costs only the last changes. */
   public SavedRoot save() {
     return commons.store().save();
+  }
+
+  /** Ends this ledger's use. See {@link KeptTree}. */
+  public KeptTree keepTree() {
+    return commons.store().keepTree();
   }
 
   public long balance(Hash address) {

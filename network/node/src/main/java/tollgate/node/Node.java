@@ -36,6 +36,7 @@ import tollgate.node.host.UnpackedLibraries;
 import tollgate.node.link.KeptLinks;
 import tollgate.schema.NetworkFile;
 import tollgate.state.Rulebook;
+import tollgate.state.store.KeptTree;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
@@ -69,6 +70,7 @@ final class Node {
   private Node(
       NodeFiles files,
       Legacy before,
+      KeptTree tree,
       Interposer interposer,
       Optional<Consumer<CertifiedCut>> observer,
       Consumer<Throwable> halt)
@@ -113,6 +115,7 @@ final class Node {
             ? new FollowerWiring(parts, before)
             : new MemberWiring(parts, before, interposer);
     validator = wiring.validator();
+    validator.inheritTree(tree);
     LOG.log(
         Level.INFO,
         "%s, network %s, epoch %d, data in %s"
@@ -169,7 +172,7 @@ final class Node {
               () -> 0,
               Map.of(),
               KeptLinks.none());
-      return new Node(files, nothing, interposer, observer, halt);
+      return new Node(files, nothing, KeptTree.NONE, interposer, observer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
@@ -214,7 +217,7 @@ final class Node {
     loop.awaitClosed();
     EnteredEpoch.write(config.data(), move.later().network());
     data.close();
-    return new Node(NodeFiles.read(config), legacy, interposer, observer, halt);
+    return new Node(NodeFiles.read(config), legacy, validator.keepTree(), interposer, observer, halt);
   }
 
   /** For the end of the process: stops serving, and lets the validator put its files in order. */

@@ -32,6 +32,7 @@ import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
+import tollgate.state.store.KeptTree;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Subscription;
@@ -262,6 +263,16 @@ public final class Validator implements Network.Receiver {
   /** Before the start: see {@link Recovery#trustState}. */
   public void trustState() {
     recovery.trustState();
+  }
+
+  /** Once no thread of this validator runs any more: the state's tree, for the next epoch's. */
+  public KeptTree keepTree() {
+    return executor.ledger().map(Ledger::keepTree).orElse(KeptTree.NONE);
+  }
+
+  /** Before the start: takes that tree. */
+  public void inheritTree(KeptTree tree) {
+    keeper.snapshots.saved().inherit(tree);
   }
 
   /** Before the start: says which former validators may have history that no member has. */

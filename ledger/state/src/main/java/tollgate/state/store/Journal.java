@@ -102,7 +102,9 @@ final class Journal {
     }
     endRun();
     runs.dropBelow(log.end() - Cleaner.lengthMax(storage, root));
-    long place = runs.isEmpty() ? basePlace : Version.write(log, root, basePlace, runs, spentBytes);
+    // A turn that a restart cuts short is begun again at once.
+    long spent = turn == null ? spentBytes : spentBytesMax(root);
+    long place = runs.isEmpty() ? basePlace : Version.write(log, root, basePlace, runs, spent);
     return new SavedRoot(place, Math.min(baseFromOffset, runs.fromOffset()));
   }
 

@@ -223,6 +223,31 @@ class JournalTest {
   }
 
   @Test
+  void aKeptTreeOpensItsOwnVersionUnreadAndNoOther() {
+    Storage storage = new Storage(log, 1 << 30, SLACK_BYTES, true);
+    Store store = funded(storage, 20_000, 9);
+    store.view().close();
+    SavedRoot earlier = changed(store, 1);
+    SavedRoot saved = changed(store, 2);
+    log.reads = 0;
+    Store next = Store.open(storage, saved, 0, store.keepTree());
+    assertThat(log.reads).isOne();
+
+    try (StoreView view = next.view()) {
+      SavedRoot later = changed(next, 4);
+      assertThat(view.balance(address(5))).isEqualTo(12);
+      assertThat(Store.open(storage, later, 0).balance(address(5))).isEqualTo(16);
+    }
+    assertThat(Store.open(storage, earlier, 0, next.keepTree()).balance(address(5))).isEqualTo(10);
+  }
+
+  private static SavedRoot changed(Store store, long tokens) {
+    IntStream.range(0, 1000).forEach(i -> store.move(address(i), 0, tokens));
+    store.commit();
+    return store.save();
+  }
+
+  @Test
   void changesFromAnotherRunsLogAreNoticed() {
     MemoryLog other = new MemoryLog();
     changedBy(other, 1);
@@ -244,10 +269,7 @@ class JournalTest {
   }
 
   private static SavedRoot changedBy(MemoryLog on, long tokens) {
-    Store store = funded(new Storage(on, 1 << 30, SLACK_BYTES), 1000, 9);
-    IntStream.range(0, 1000).forEach(i -> store.move(address(i), 0, tokens));
-    store.commit();
-    return store.save();
+    return changed(funded(new Storage(on, 1 << 30, SLACK_BYTES), 1000, 9), tokens);
   }
 
   @ParameterizedTest

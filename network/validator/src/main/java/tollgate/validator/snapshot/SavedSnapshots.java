@@ -20,6 +20,7 @@ import tollgate.state.Ledger;
 import tollgate.state.Restorer;
 import tollgate.state.Rulebook;
 import tollgate.state.store.DamagedStateException;
+import tollgate.state.store.KeptTree;
 import tollgate.state.store.Storage;
 import tollgate.validator.files.FramedFile;
 
@@ -35,6 +36,7 @@ public final class SavedSnapshots {
   private final Storage storage;
   private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
   private @Nullable Restorer unfinished;
+  private KeptTree kept = KeptTree.NONE;
   private boolean isSyncing;
   private long lentFromOffset = Long.MAX_VALUE;
 
@@ -62,6 +64,11 @@ public final class SavedSnapshots {
           discardUnnamed();
           done.run();
         });
+  }
+
+  /** Before the start: offers the first ledger that is opened the last epoch's tree. */
+  public void inherit(KeptTree tree) {
+    kept = tree;
   }
 
   Storage storage() {
@@ -102,7 +109,7 @@ public final class SavedSnapshots {
   }
 
   Ledger ledgerOf(Snapshot snapshot) {
-    return Ledger.open(storage, snapshot.root(), snapshot.certified().checkpoint(), rulebook);
+    return Ledger.open(storage, snapshot.root(), snapshot.certified().checkpoint(), rulebook, kept);
   }
 
   /** Makes a snapshot durable. It replaces those above it, and those that were only ours. */

@@ -356,6 +356,9 @@ final class EpochRig {
               ? new Validator(
                   host, ours, FakeSignatures.signer(key), GenesisSource.of(GENESIS), settings)
               : followerOn(host, ours);
+      if (isUnbroken) {
+        started.inheritTree(validator().keepTree());
+      }
       validator = started;
       started.subscribe(
           cut -> {
