@@ -6,10 +6,13 @@
  * few kilobytes is one {@link tollgate.state.store.Page}, which is read, hashed and written whole.
  * No hash depends on where pages end, or on what is in memory.
  *
- * <p><b>Disk.</b> A node is saved by appending it to a {@link tollgate.state.store.NodeLog}, after
- * its children, and is never overwritten. So a saved root is a whole snapshot, which shares with
- * earlier ones all that has not changed. The {@link tollgate.state.store.Cache} bounds what stays
- * in memory, and the {@link tollgate.state.store.Cleaner} what stays needed in the log.
+ * <p><b>Disk.</b> All is appended to a {@link tollgate.state.store.NodeLog}, and nothing is
+ * overwritten. The {@link tollgate.state.store.Journal} logs changed keys as {@link
+ * tollgate.state.store.Run}s, and now and then has a {@link tollgate.state.store.Rotation} write
+ * the changed nodes. A saved {@link tollgate.state.store.Version} names only what lies before it in
+ * the log, so it is whole once that much is synced, and nothing after it matters to it. The {@link
+ * tollgate.state.store.Cache} bounds what stays in memory, and the {@link
+ * tollgate.state.store.Cleaner} what stays needed in the log.
  *
  * <p><b>Threads.</b> One thread writes, and may hand out the subtrees of a {@link
  * tollgate.state.store.Batch}. It changes a node in place unless a {@link
