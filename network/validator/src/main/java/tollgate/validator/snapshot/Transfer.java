@@ -186,9 +186,16 @@ final class Transfer {
           return () -> {
             target = new Target(head, restorer, sinceHeights);
             snapshots.saved().setUnfinished(restorer);
-            lacking.forEach(fetcher::want);
+            wantAll(lacking, /* isRetry= */ unfinished != null);
           };
         });
+  }
+
+  /** A retry begins anywhere, or each server could be asked first for the same damaged chunk. */
+  private void wantAll(List<Integer> pieces, boolean isRetry) {
+    int first = isRetry && !pieces.isEmpty() ? host.random().nextInt(pieces.size()) : 0;
+    pieces.subList(first, pieces.size()).forEach(fetcher::want);
+    pieces.subList(0, first).forEach(fetcher::want);
   }
 
   private void takeChunk(Request request, int piece, byte[] bytes) {
