@@ -217,7 +217,8 @@ final class Node {
     loop.awaitClosed();
     EnteredEpoch.write(config.data(), move.later().network());
     data.close();
-    return new Node(NodeFiles.read(config), legacy, validator.keepTree(), interposer, observer, halt);
+    return new Node(
+        NodeFiles.read(config), legacy, validator.keepTree(), interposer, observer, halt);
   }
 
   /** For the end of the process: stops serving, and lets the validator put its files in order. */
