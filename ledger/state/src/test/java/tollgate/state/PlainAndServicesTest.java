@@ -192,7 +192,18 @@ class PlainAndServicesTest {
 
   @Test
   void everyLetterOfAFullCutRuns() {
-    Published shop = shop();
+    String check = "\"00\".hexToBytes()";
+    String dear =
+        """
+        new till, verify(`rho:crypto:secp256k1Verify`), ack in {
+          publish till as "till" |
+          contract till(@note: Nat, pay: Stack) = {
+            deposit(pay, deployer()) | emit(note) | verify!(%1$s, %1$s, %1$s, *ack) | verify!(%1$s, %1$s, %1$s, *ack)
+          } |
+          contract ack(_) = { Nil }
+        }
+        """.formatted(check);
+    Published shop = story.deploy("shop", SHOP, story.deployPlain("till", dear));
     String many = "shop.many(" + IntStream.rangeClosed(1, 100).boxed().toList() + ")";
     int before = exchange.receipts.size();
     exchange.cut(
