@@ -13,7 +13,7 @@ Only the chosen side of each choice was built, so there are no figures for the o
 | **One primitive with a fixed reserve** | Chosen. The checker adds 129 steps as it adds any primitive's. The merge knows nothing of it |
 
 The machine runs the view with 128 steps at most, burns those that it took, and charges the view's declared work and its program's loading before it starts.
-The price is that a dearer view cannot be read, and that a misspelt name shows only when it runs. The prover counts every read as a possible fault, as it does a division.
+The price is that a dearer view cannot be read, and that a misspelt name shows only when it runs. The prover refuses a read in a later body unless it is under `try`. Counting it as a possible fault was not enough, since those checks ask only what a caller can cause.
 
 The primitive needs a new version of programs, 4, since rules 5 must go on refusing what release 0.5.0 cannot decode.
 

@@ -20,6 +20,8 @@ export interface Terms {
   readonly intent?: Intent;
   /** For a name, the deployment whose code now answers its calls, if it has been upgraded. */
   readonly upgrade?: Hash;
+  /** For a service, who can now replace its code, and so take all that it holds. */
+  readonly admin?: Hash;
 }
 
 /** Takes nothing from the readable copy that the hashed bytes can tell. */
@@ -30,11 +32,13 @@ export function readTerms(json: Json, deployment: Hash): Terms {
   const tail = new Encoder().text(uncheckedSource).toBytes();
   demand(Buffer.from(tail).equals(code.subarray(-tail.length)), "the program has another source");
   const upgrade = json.find("upgrade")?.hash();
+  const admin = json.find("upgradable")?.get("admin").hash();
   const outline = {
     deployment,
     program,
     uncheckedSource,
     ...(upgrade && { upgrade }),
+    ...(admin && { admin }),
   };
   const signed = json.find("intent")?.base64();
   if (signed === undefined)
@@ -64,6 +68,6 @@ export function readTerms(json: Json, deployment: Hash): Terms {
 
 /** What validators must agree on. The rest follows from it. */
 export function gistOfTerms(terms: Terms): string {
-  const { deployment, program, uncheckedSource, signers, intent, upgrade } = terms;
-  return JSON.stringify([deployment, program, uncheckedSource, signers, !intent, upgrade]);
+  const { deployment, program, uncheckedSource, signers, intent, upgrade, admin } = terms;
+  return JSON.stringify([deployment, program, uncheckedSource, signers, !intent, upgrade, admin]);
 }

@@ -51,13 +51,21 @@ final class Inquiry {
     };
   }
 
-  /** A view as a plain body runs it. */
-  Elsewhere.View forBody(String name) {
+  /** No {@code try} catches a body that has done too much work, so a view must leave it some. */
+  static void requireLight(long ticks) {
+    if (ticks > ServiceLimits.WORK_MAX * 3 / 4) {
+      throw new Fault(Fault.Reason.SIZE_LIMIT, "that view may do too much work for plain code");
+    }
+  }
+
+  /** A view as a plain body runs it, once loading has taken so many ticks. */
+  Elsewhere.View forBody(String name, long loadTicks) {
     int index = service.indexOf(name);
     if (index == Service.NO_METHOD || !service.methods().get(index).signature().isView()) {
       throw new Fault(Fault.Reason.NO_RIGHT, "plain code can call only a service's public views");
     }
     Routine view = service.methods().get(index);
+    requireLight(loadTicks + view.cost().work());
     return new Elsewhere.View() {
       @Override
       public long ticks() {

@@ -91,8 +91,11 @@ public final class Services {
     if (listing == null) {
       throw new Fault(Fault.Reason.NO_CONTRACT, "there is no such service");
     }
-    loading.accept(Cost.ofLoadingProgram(listing.size().bytes()));
-    return new Inquiry(begin(height, timeMs, _ -> 0), find(listing), Steps.VIEW_MAX).forBody(name);
+    long loadTicks = Cost.ofLoadingProgram(listing.size().bytes());
+    Inquiry.requireLight(loadTicks);
+    loading.accept(loadTicks);
+    return new Inquiry(begin(height, timeMs, _ -> 0), find(listing), Steps.VIEW_MAX)
+        .forBody(name, loadTicks);
   }
 
   /**

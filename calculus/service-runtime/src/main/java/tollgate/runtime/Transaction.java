@@ -119,7 +119,7 @@ final class Transaction {
   }
 
   Hash nextLetterId() {
-    long serial = cut.letters().size() + letters.size();
+    int serial = cut.letters().size() + letters.size();
     return new Encoder().text("letter").hash(deployment).nat(cut.height).nat(serial).digest();
   }
 

@@ -15,6 +15,7 @@ import tollgate.machine.Budget;
 import tollgate.protocol.Receipt;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
+import tollgate.prover.Proof;
 import tollgate.prover.Prover;
 import tollgate.prover.Unproved;
 import tollgate.state.ServiceStory.Published;
@@ -28,6 +29,7 @@ class PlainAndServicesTest {
         method set(item: String<8>, price: Nat) { prices.put(item, price) }
         view price(item: String<8>): Nat { return prices.get(item) else abort "unknown" }
         view sum(ns: List<Nat, 200>): Wide { var all = 0; each n in ns { all += n }; return all }
+        view heavy(): Nat { return length(prices.rows(1800)) }
         private view secret(): Nat { return 1 }
       }
       """;
@@ -77,7 +79,14 @@ class PlainAndServicesTest {
     Published prices = story.deploy("prices", PRICES);
     String tooLong = "sum(" + IntStream.range(0, 50).boxed().toList() + ")";
     for (String call :
-        List.of("price(\"rum\")", "price(1)", "price(Nil)", "set(\"a\", 1)", "secret()", tooLong)) {
+        List.of(
+            "price(\"rum\")",
+            "price(1)",
+            "price(Nil)",
+            "set(\"a\", 1)",
+            "secret()",
+            "heavy()",
+            tooLong)) {
       Receipt receipt = story.run(reading(prices, call));
       assertThat(receipt.effects().output()).as(call).containsExactly("\"none\"");
       assertThat(receipt.reductions()).isLessThanOrEqualTo(receipt.bound());
@@ -106,6 +115,23 @@ class PlainAndServicesTest {
     Receipt asked =
         story.run(story.entry(1, "import quote from \"quote.rho\"\nquote!(\"tea\")", quote));
     assertThat(asked.effects().events()).map(it -> it.value()).containsExactly("7");
+  }
+
+  @Test
+  void aReadInALaterBodyNeedsTry() {
+    String source =
+        """
+        new ask, seen in {
+          publish ask | seen!(0) |
+          for (_ <= ask & @n <= seen) { %s }
+        }
+        """;
+    String read = "seen!(service(deployer(), \"s\").v())";
+    assertThat(Prover.prove(source.formatted(read)))
+        .isInstanceOfSatisfying(
+            Unproved.class, it -> assertThat(it.message()).contains("its view aborts"));
+    assertThat(Prover.prove(source.formatted("try { " + read + " } else { seen!(n) }")))
+        .isInstanceOf(Proof.class);
   }
 
   @Test
@@ -202,7 +228,8 @@ class PlainAndServicesTest {
           } |
           contract ack(_) = { Nil }
         }
-        """.formatted(check);
+        """
+            .formatted(check);
     Published shop = story.deploy("shop", SHOP, story.deployPlain("till", dear));
     String many = "shop.many(" + IntStream.rangeClosed(1, 100).boxed().toList() + ")";
     int before = exchange.receipts.size();

@@ -23,6 +23,7 @@ public final class Checks {
       List.of(
           new Check(Set.of(SOURCE), it -> LostCallers.check(it.written)),
           new Check(Set.of(BUILT), it -> LostCallers.checkBuilt(it.flow)),
+          new Check(CODE, it -> ViewReads.check(it.flow.draft().body())),
           new Check(CODE, it -> PooledRefunds.check(it.flow, it.routes, it.publishers)),
           // A source gets this one with its proof, even if it allows faults.
           new Check(Set.of(BUILT), it -> Declines.check(it.flow, it.routes, false)),

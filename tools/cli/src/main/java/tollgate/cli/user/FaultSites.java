@@ -1,13 +1,10 @@
 package tollgate.cli.user;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Collectors;
 import tollgate.cli.ReceiptText;
-import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
-import tollgate.kernel.service.ServiceLimits;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
@@ -23,28 +20,18 @@ final class FaultSites {
             .filter(it -> it.line() > 0 && !it.program().equals(receipt.program()))
             .map(Effects.Fault::program)
             .toList();
-    List<Name> names = new ArrayList<>(programs.isEmpty() ? List.of() : receipt.effects().names());
-    StringBuilder rows = new StringBuilder();
-    for (int i = 0; i < Math.min(names.size(), ServiceLimits.FOOTPRINT_MAX); i++) {
-      Name name = names.get(i);
-      Optional<Published> found = TollProbe.published(name, session.client());
-      var service = found.flatMap(Published::running).filter(it -> it.program().service() != null);
-      if (service.isEmpty()) {
-        continue;
-      }
-      if (programs.contains(service.get().hash())) {
-        String publisher = TextForm.ADDRESS.format(name.publisher());
-        rows.append('\n')
-            .append(
-                ReceiptText.row(
-                    "in",
-                    "the code of service " + Shown.quoted(name.label()) + " of " + publisher));
-      }
-      found.flatMap(Published::intent).stream()
-          .flatMap(it -> it.imports().stream())
-          .filter(it -> !names.contains(it.name()))
-          .forEach(it -> names.add(it.name()));
-    }
-    return rows.toString();
+    List<Name> names = programs.isEmpty() ? List.of() : receipt.effects().names();
+    return LiveService.reachedFrom(names, session).entrySet().stream()
+        .filter(
+            it ->
+                it.getValue().running().filter(code -> programs.contains(code.hash())).isPresent())
+        .map(it -> "\n" + row(it.getKey()))
+        .collect(Collectors.joining());
+  }
+
+  private static String row(Name service) {
+    String publisher = TextForm.ADDRESS.format(service.publisher());
+    return ReceiptText.row(
+        "in", "the code of service " + Shown.quoted(service.label()) + " of " + publisher);
   }
 }

@@ -4,7 +4,9 @@ import static tollgate.cli.ReceiptText.row;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import tollgate.cli.Failure;
@@ -14,8 +16,10 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
+import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
@@ -58,6 +62,40 @@ record LiveService(Name name, Hash id, Service declared, long minHeight, Session
               .formatted(kind, wanted, names.isEmpty() ? "none" : others));
     }
     return members.get(names.indexOf(wanted));
+  }
+
+  /** The services among some names, and those that they import in turn, each once. */
+  static Map<Name, Published> reachedFrom(List<Name> first, Session session) {
+    List<Name> names = new ArrayList<>(first);
+    Map<Name, Published> services = new LinkedHashMap<>();
+    for (int i = 0; i < Math.min(names.size(), ServiceLimits.FOOTPRINT_MAX); i++) {
+      Published found = TollProbe.published(names.get(i), session.client()).orElse(null);
+      if (found != null && isService(found)) {
+        services.put(names.get(i), found);
+        importsOf(found).stream().filter(it -> !names.contains(it)).forEach(names::add);
+      }
+    }
+    return services;
+  }
+
+  /** Who can replace the code of a service that is about to be called, or of any that it calls. */
+  static List<String> upgradeRowsThrough(String label, Published called, Session session) {
+    List<String> rows = upgradeRows(Shown.quoted(label) + ": ", called);
+    if (isService(called)) {
+      reachedFrom(importsOf(called), session)
+          .forEach(
+              (name, it) ->
+                  rows.addAll(upgradeRows(Shown.quoted(name.label()) + ", which it calls: ", it)));
+    }
+    return rows;
+  }
+
+  private static boolean isService(Published found) {
+    return found.program().map(it -> it.program().service()).isPresent();
+  }
+
+  private static List<Name> importsOf(Published found) {
+    return found.intent().stream().flatMap(it -> it.imports().stream()).map(Import::name).toList();
   }
 
   /** Who can replace a service's code as it stands, and what is posted. */

@@ -55,8 +55,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
             .flatMap(review -> review.warnings().stream())
             .distinct()
             .map(warning -> ReceiptText.row("warning", Shown.quoted(label) + ": " + warning));
-    return Stream.concat(
-            LiveService.upgradeRows(Shown.quoted(label) + ": ", name).stream(), warnings)
+    return Stream.concat(LiveService.upgradeRowsThrough(label, name, session).stream(), warnings)
         .toList();
   }
 

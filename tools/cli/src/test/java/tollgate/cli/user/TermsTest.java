@@ -240,6 +240,12 @@ class TermsTest {
     String park = "call dev:0 meter park --arg plate=A1 --arg hours=1 --arg pay=100 --from dev:2";
     assertThat(desk.run(park).err()).contains("upgradable  \"meter\": by " + operator);
 
+    deploy(
+        write(
+            "import service meter\nservice \"valet\" ends never { method m() { emit(meter.until(\"\")) } }"));
+    assertThat(desk.run("call dev:0 valet m").err())
+        .contains("\"meter\", which it calls: by " + operator);
+
     String upgrade = "upgrade dev:0 meter examples/services/meter-2.rho";
     assertThat(desk.run(upgrade + " --from dev:2").out()).contains("only the service's admin");
     assertThat(desk.run("upgrade dev:0 meter examples/services/registry.rho --json").errorCode())
