@@ -20,3 +20,5 @@ for 12 to 15 s, on a shared machine at a load average of 45 to 80. Each row is o
 
 It keeps up at twice the documented rate, and caught up after a pause of 2 s. Pairings take 45% of its time at 833 a second, and fewer are made the busier it is. It falls behind only when it has less CPU than about 0.6 ms for each submission.
 Then its own backlog passes `hedgeMs`, it sends second copies, and the cost of each rises. That matches the first report, whose machine was probably that short of CPU, but we cannot show it. The copies have the same id, so none pays twice.
+
+It has since been [made to carry 3,000 a second](../second-validator.md#the-typescript-client).

@@ -1,9 +1,10 @@
-import { setImmediate } from "node:timers/promises";
 import { type Decoder, demand, Encoder } from "./codec.js";
 import { type Checkpoint, type Committee, decodeCheckpoint, decodeVotes } from "./committee.js";
 import { type ReceiptForm, SHORT_VERSION, VERSION } from "./proofs.js";
 
 const CHAIN_MAX = 16;
+const BUSY_PER_SECOND = 1_500;
+const BUSY_TURN_MS = 150;
 
 /** What receipts that were certified together share. It is not yet verified. */
 export interface Certificate {
@@ -51,20 +52,42 @@ export class Chains {
   }
 }
 
-/** Chains what arrives in one turn of the event loop. The busier the process, the more that is. */
+/**
+ * Chains what arrives in one turn of the event loop. The busier the process, the more that is.
+ * At high rates a turn lasts several cuts, since a pairing for each would take most of a core.
+ */
 export class ProofAssembler {
-  #turn: { chains: Chains; end: Promise<void> } | undefined;
+  #turn: { chains: Map<object, Chains>; claims: number; end: Promise<void> } | undefined;
+  #endedMs = 0;
+  #perSecond = 0;
 
   constructor(private readonly committee: Committee) {}
 
-  async proofOf(claim: Claim): Promise<Uint8Array> {
-    const { chains, end } = (this.#turn ??= {
-      chains: new Chains(this.committee),
-      end: setImmediate().then(() => (this.#turn = undefined)),
+  /** Each validator's claims are chained apart, so that a liar spoils only its own. */
+  async proofOf(claim: Claim, peer: object): Promise<() => Uint8Array> {
+    const turn = (this.#turn ??= {
+      chains: new Map<object, Chains>(),
+      claims: 0,
+      end: this.#endTurn(),
     });
+    const chains = turn.chains.get(peer) ?? new Chains(this.committee);
+    turn.chains.set(peer, chains);
+    turn.claims++;
     chains.add(claim);
-    await end;
-    return chains.proofOf(claim);
+    await turn.end;
+    return () => chains.proofOf(claim);
+  }
+
+  async #endTurn(): Promise<void> {
+    const restMs =
+      this.#perSecond < BUSY_PER_SECOND ? 0 : this.#endedMs + BUSY_TURN_MS - performance.now();
+    await new Promise((resolve) =>
+      restMs > 0 ? setTimeout(resolve, restMs) : setImmediate(resolve),
+    );
+    const sinceMs = performance.now() - this.#endedMs;
+    this.#endedMs += sinceMs;
+    this.#perSecond = this.#perSecond * Math.exp(-sinceMs / 1000) + (this.#turn?.claims ?? 0);
+    this.#turn = undefined;
   }
 }
 

@@ -1,7 +1,11 @@
 import { Buffer } from "node:buffer";
-import { type Certificate, type Claim, decodeCertificate, ProofAssembler } from "./assembler.js";
+import {
+  type Certificate,
+  type Claim,
+  decodeCertificate,
+  type ProofAssembler,
+} from "./assembler.js";
 import { Decoder, demand, Encoder } from "./codec.js";
-import type { Committee } from "./committee.js";
 import type { Peer } from "./peer.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
 import { type ReceiptForm, skimReceiptAndPath } from "./proofs.js";
@@ -11,7 +15,16 @@ const DEPLOYMENTS_MAX = 256;
 const BYTES_MAX = 128 * 1024;
 const FRAME_BYTES_MAX = 32 * 1024 * 1024;
 const LENGTH_BYTES = 4;
-const WAIT_MS = 10_000;
+/**
+ * Each kind travels in requests of its own. A retry has been refused room again and again, and a
+ * busy door takes new ones first. A watch waits by id.
+ */
+const PATHS = {
+  submission: "/v1/batches?waitMs=10000",
+  retry: "/v1/batches?waitMs=10000&retry=true",
+  watch: "/v1/receipts?waitMs=2000",
+};
+export type Kind = keyof typeof PATHS;
 /** Requests to one validator are this far apart, and what comes between shares the next one. */
 const GAP_MS = 10;
 const KINDS = ["admitted", "rejected", "full", "asBefore", "short"] as const;
@@ -20,14 +33,13 @@ const KINDS = ["admitted", "rejected", "full", "asBefore", "short"] as const;
 interface Parcel {
   readonly bytes: Uint8Array;
   readonly signal: AbortSignal;
-  onAdmitted(): void;
-  resolve(proof: Promise<Uint8Array>): void;
+  readonly onAdmitted: (() => void) | undefined;
+  resolve(proof: Promise<() => Uint8Array>): void;
   reject(thrown: unknown): void;
 }
 
-/** Gathers the deployments for one validator into batches, and hands out what streams back. */
+/** Gathers the parcels of one kind for one validator into batches, and hands out what streams back. */
 export class Batcher {
-  readonly #assembler: ProofAssembler;
   #waiting: Parcel[] = [];
   #waitingBytes = 0;
   #timer: NodeJS.Timeout | undefined;
@@ -35,14 +47,17 @@ export class Batcher {
 
   constructor(
     private readonly peer: Peer,
-    committee: Committee,
+    private readonly kind: Kind,
+    private readonly assembler: ProofAssembler,
     private readonly formNow: () => ReceiptForm,
-  ) {
-    this.#assembler = new ProofAssembler(committee);
-  }
+  ) {}
 
   /** What the validator gives as the final receipt's proof. The caller verifies it. */
-  submit(bytes: Uint8Array, signal: AbortSignal, onAdmitted: () => void): Promise<Uint8Array> {
+  submit(
+    bytes: Uint8Array,
+    signal: AbortSignal,
+    onAdmitted?: () => void,
+  ): Promise<() => Uint8Array> {
     return new Promise((resolve, reject) => {
       this.#waiting.push({ bytes, signal, onAdmitted, resolve, reject });
       this.#waitingBytes += bytes.length;
@@ -73,8 +88,10 @@ export class Batcher {
       parcel.signal.addEventListener("abort", drop);
     }
     const out = new Encoder().u8(BATCH_VERSION);
-    const body = out.list(parcels, ({ bytes }) => out.bytes(bytes)).toBytes();
-    const path = `/v1/batches?waitMs=${WAIT_MS}&form=${this.formNow()}`;
+    const body = out
+      .list(parcels, ({ bytes }) => (this.kind === "watch" ? out.raw(bytes) : out.bytes(bytes)))
+      .toBytes();
+    const path = `${PATHS[this.kind]}&form=${this.formNow()}`;
     let framesLeft = 2 * parcels.length + 1;
     // Each deployment is admitted once, and ends once.
     let answersLeft = 2 * parcels.length;
@@ -86,10 +103,10 @@ export class Batcher {
         const parcel = parcels[index];
         demand(parcel !== undefined, "there is an answer for no deployment");
         if (answer === "admitted") {
-          if (open.has(parcel)) parcel.onAdmitted();
+          if (open.has(parcel)) parcel.onAdmitted?.();
         } else if (open.delete(parcel)) {
           if (answer instanceof ApiError) parcel.reject(answer);
-          else parcel.resolve(this.#assembler.proofOf(answer));
+          else parcel.resolve(this.assembler.proofOf(answer, this.peer));
         }
       }
     }

@@ -1,5 +1,6 @@
-import { Batcher } from "./batch.js";
-import { Decoder, demand, type Hash } from "./codec.js";
+import { ProofAssembler } from "./assembler.js";
+import { Batcher, type Kind } from "./batch.js";
+import { Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
 import type { Data } from "./data.js";
 import type { Deployment, Import, Name, Window } from "./deployment.js";
@@ -48,6 +49,8 @@ import { Waits } from "./waits.js";
  * would queue, so the full form is then the quicker.
  */
 const OPEN_FOR_SHORT_MAX = 4;
+/** A validator of release 0.5.0 has no route for waiting by id. */
+const WATCH_REST_MS = 30_000;
 /** More lines or events than the work of a dry run can make. */
 const DRY_RUN_ITEMS_MAX = 1 << 19;
 
@@ -115,7 +118,8 @@ export class Client {
   readonly #present: Present;
   readonly #histories: Histories;
   readonly #followers: Followers;
-  readonly #batchers = new Map<Peer, Batcher>();
+  readonly #batchers = new Map<Peer, Partial<Record<Kind, Batcher>>>();
+  readonly #assembler: ProofAssembler;
   readonly #waits = new Waits();
   #openSubmissions = 0;
 
@@ -127,6 +131,7 @@ export class Client {
     this.#committee = new Committee(network);
     const { prefer, followers, onlyFollowers } = this.#options;
     this.#roster = new Roster(this.#committee, prefer, followers, onlyFollowers);
+    this.#assembler = new ProofAssembler(this.#committee);
     this.#present = new Present(this.#roster, this.#options);
     this.#histories = new Histories(this.#roster, this.#present, this.#options);
     this.#followers = new Followers(this.#histories, this.#roster, this.#options);
@@ -137,23 +142,40 @@ export class Client {
     const window = this.#options.form === "short" ? deployment.intent : undefined;
     const bytes = deployment.toBytes();
     const testimony = new Testimony(deployment, this.network, this.#roster, this.#present);
-    const send: Job<Fate>["ask"] = async (peer, signal, onAdmitted) => {
-      const proof = await this.#batcherOf(peer).submit(bytes, signal, onAdmitted);
-      const receipt = this.#receiptOf(deployment.id, proof, window);
+    let [refusalsOfRoom, isRetry] = [0, false];
+    let fate: Fate | undefined;
+    const send = async (peer: Peer, kind: Kind, signal: AbortSignal, onAdmitted?: () => void) => {
+      const parcel = kind === "watch" ? new Encoder().hash(deployment.id).toBytes() : bytes;
+      const proof = await this.#batcherOf(peer, kind).submit(parcel, signal, onAdmitted);
+      // A second proof in one turn could cost a pairing of its own.
+      if (fate !== undefined) return fate;
+      const receipt = this.#receiptOf(deployment.id, proof(), window);
       demand(isFinal(receipt), "the receipt is not the final one");
-      return { kind: "final", receipt };
+      return (fate = { kind: "final", receipt });
     };
     const job: Job<Fate> = {
       waits: this.#waits,
       ask: (peer, signal, onAdmitted) =>
         this.#roster
-          .following(peer, signal, () => send(peer, signal, onAdmitted))
+          .following(peer, signal, () =>
+            send(peer, isRetry ? "retry" : "submission", signal, onAdmitted),
+          )
           .catch(async (thrown: unknown) => {
             const denial = thrown instanceof ApiError && (await testimony.weigh(thrown, peer));
             if (!denial) throw thrown;
             return denial;
           }),
+      watch: async (peer, signal) => {
+        demand(performance.now() >= peer.watchFromMs, "its last watch failed");
+        return send(peer, "watch", signal).catch((thrown: unknown) => {
+          const hasEnded =
+            signal.aborted || (thrown instanceof ApiError && thrown.reason === "pending");
+          if (!hasEnded) peer.watchFromMs = performance.now() + WATCH_REST_MS;
+          throw thrown;
+        });
+      },
       onProblem: (problem, peer) => {
+        isRetry = ["busy", "throttled"].includes(problem.reason ?? "") && ++refusalsOfRoom >= 2;
         this.#roster.hear(problem, peer);
         const isNews = testimony.hear(problem, peer);
         if (testimony.isSweepOver) return { result: job.onTimeout(problem) };
@@ -378,12 +400,12 @@ export class Client {
     });
   }
 
-  #batcherOf(peer: Peer): Batcher {
+  #batcherOf(peer: Peer, kind: Kind): Batcher {
     const formNow = () =>
       this.#openSubmissions > OPEN_FOR_SHORT_MAX ? "full" : this.#options.form;
-    const batcher = this.#batchers.get(peer) ?? new Batcher(peer, this.#committee, formNow);
-    this.#batchers.set(peer, batcher);
-    return batcher;
+    const batchers = this.#batchers.get(peer) ?? {};
+    this.#batchers.set(peer, batchers);
+    return (batchers[kind] ??= new Batcher(peer, kind, this.#assembler, formNow));
   }
 
   #receiptOf(id: Hash, proof: Uint8Array, window?: Window): Certified<Receipt> {

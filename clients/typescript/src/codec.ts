@@ -1,6 +1,5 @@
 import { Buffer } from "node:buffer";
-import { createHash } from "node:crypto";
-import { utf8 } from "@scure/base";
+import { hash } from "node:crypto";
 
 /** 32 bytes as 64 lower-case hexadecimal digits: an id, an address, a digest or a public key. */
 export type Hash = string;
@@ -19,12 +18,12 @@ export function demand(holds: boolean, rule: string): asserts holds {
 }
 
 export function checkHash(value: string): Hash {
-  demand(/^[0-9a-f]{64}$/.test(value), `expected 64 lower-case hexadecimal digits, not "${value}"`);
-  return value;
+  if (/^[0-9a-f]{64}$/.test(value)) return value;
+  throw new MalformedError(`expected 64 lower-case hexadecimal digits, not "${value}"`);
 }
 
 export function hashOf(bytes: Uint8Array): Hash {
-  return createHash("sha256").update(bytes).digest("hex");
+  return hash("sha256", bytes, "hex");
 }
 
 export function toHex(bytes: Uint8Array): string {
@@ -32,13 +31,15 @@ export function toHex(bytes: Uint8Array): string {
 }
 
 function int64(value: bigint): bigint {
-  demand(BigInt.asIntN(64, value) === value, `${value} does not fit in 64 bits`);
-  return value;
+  if (BigInt.asIntN(64, value) === value) return value;
+  throw new MalformedError(`${value} does not fit in 64 bits`);
 }
 
 /** Writes the network's binary encoding, in which each value has exactly one form. */
 export class Encoder {
-  readonly #parts: Uint8Array[] = [];
+  /** A small one is a slice of Node's pool, which costs far less than an array of its own. */
+  #buffer = Buffer.allocUnsafe(128);
+  #length = 0;
 
   /** Starts with the letter that keeps one kind of hash apart from the others. */
   static tagged(letter: string): Encoder {
@@ -46,12 +47,15 @@ export class Encoder {
   }
 
   raw(bytes: Uint8Array): this {
-    this.#parts.push(bytes);
+    const at = this.#take(bytes.length);
+    this.#buffer.set(bytes, at);
     return this;
   }
 
   u8(value: number): this {
-    return this.raw(Uint8Array.of(value));
+    const at = this.#take(1);
+    this.#buffer[at] = value;
+    return this;
   }
 
   bool(value: boolean): this {
@@ -59,8 +63,11 @@ export class Encoder {
   }
 
   nat(value: number): this {
-    demand(Number.isSafeInteger(value) && value >= 0, `${value} is not a natural number`);
-    return this.#unsigned(BigInt(value));
+    if (!Number.isSafeInteger(value) || value < 0)
+      throw new MalformedError(`${value} is not a natural number`);
+    let rest = value;
+    for (; rest >= 0x80; rest = Math.floor(rest / 0x80)) this.u8((rest % 0x80) | 0x80);
+    return this.u8(rest);
   }
 
   signed(value: bigint): this {
@@ -68,13 +75,15 @@ export class Encoder {
   }
 
   fixed64(value: bigint): this {
-    const bytes = new Uint8Array(8);
-    new DataView(bytes.buffer).setBigInt64(0, int64(value));
-    return this.raw(bytes);
+    const at = this.#take(8);
+    this.#buffer.writeBigInt64BE(int64(value), at);
+    return this;
   }
 
   hash(value: Hash): this {
-    return this.raw(Buffer.from(checkHash(value), "hex"));
+    const at = this.#take(HASH_BYTES);
+    this.#buffer.write(checkHash(value), at, "hex");
+    return this;
   }
 
   bytes(value: Uint8Array): this {
@@ -83,7 +92,7 @@ export class Encoder {
 
   text(value: string): this {
     demand(!/\p{Surrogate}/u.test(value), "text holds half of a surrogate pair");
-    return this.bytes(utf8.decode(value));
+    return this.bytes(Buffer.from(value));
   }
 
   list<T>(items: readonly T[], write: (item: T) => unknown): this {
@@ -93,24 +102,33 @@ export class Encoder {
   }
 
   toBytes(): Uint8Array {
-    const bytes = new Uint8Array(this.#parts.reduce((sum, part) => sum + part.length, 0));
-    let offset = 0;
-    for (const part of this.#parts) {
-      bytes.set(part, offset);
-      offset += part.length;
-    }
-    return bytes;
+    return new Uint8Array(this.#buffer.subarray(0, this.#length));
+  }
+
+  get length(): number {
+    return this.#length;
   }
 
   digest(): Hash {
-    return hashOf(this.toBytes());
+    return hashOf(this.#buffer.subarray(0, this.#length));
   }
 
   #unsigned(value: bigint): this {
-    const bytes = [];
     let rest = value;
-    for (; rest >= 0x80n; rest >>= 7n) bytes.push(Number(rest & 0x7fn) | 0x80);
-    return this.raw(Uint8Array.of(...bytes, Number(rest)));
+    for (; rest >= 0x80n; rest >>= 7n) this.u8(Number(rest & 0x7fn) | 0x80);
+    return this.u8(Number(rest));
+  }
+
+  /** Makes room, and returns where it begins. */
+  #take(length: number): number {
+    const at = this.#length;
+    this.#length += length;
+    if (this.#length > this.#buffer.length) {
+      const larger = Buffer.allocUnsafe(2 * this.#length);
+      this.#buffer.copy(larger, 0, 0, at);
+      this.#buffer = larger;
+    }
+    return at;
   }
 }
 
@@ -119,6 +137,7 @@ const UTF_8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 /** Reads what {@link Encoder} wrote, and throws {@link MalformedError} on anything else. */
 export class Decoder {
   readonly #buffer: Uint8Array;
+  #text: Buffer | undefined;
   #position = 0;
   #isSkimming = false;
 
@@ -168,7 +187,7 @@ export class Decoder {
   tag<T>(constants: readonly T[]): T {
     const index = this.u8();
     const constant = constants[index];
-    demand(constant !== undefined, `unknown tag ${index}`);
+    if (constant === undefined) throw new MalformedError(`unknown tag ${index}`);
     return constant;
   }
 
@@ -178,12 +197,13 @@ export class Decoder {
 
   version(known: number, format: string): void {
     const found = this.u8();
-    demand(found === known, `${format} has version ${found}, but this release reads ${known}`);
+    if (found !== known)
+      throw new MalformedError(`${format} has version ${found}, but this release reads ${known}`);
   }
 
   /** An amount of tokens, which may be past 2^53. */
   tokens(): bigint {
-    return int64(this.#unsigned());
+    return int64(BigInt(this.#unsigned()));
   }
 
   /** A height, a time or a count. */
@@ -195,7 +215,7 @@ export class Decoder {
   }
 
   signed(): bigint {
-    const zigzag = this.#unsigned();
+    const zigzag = BigInt(this.#unsigned());
     return int64((zigzag >> 1n) ^ -(zigzag & 1n));
   }
 
@@ -204,8 +224,14 @@ export class Decoder {
   }
 
   hash(): Hash {
-    const bytes = this.raw(HASH_BYTES);
-    return this.#isSkimming ? "" : toHex(bytes);
+    const at = this.#skip(HASH_BYTES);
+    if (this.#isSkimming) return "";
+    const { buffer, byteOffset, length } = this.#buffer;
+    return (this.#text ??= Buffer.from(buffer, byteOffset, length)).toString(
+      "hex",
+      at,
+      this.#position,
+    );
   }
 
   bytes(): Uint8Array {
@@ -244,14 +270,16 @@ export class Decoder {
     return this.#position - length;
   }
 
-  #unsigned(): bigint {
-    let value = 0n;
-    for (let shift = 0n; shift < 64n; shift += 7n) {
+  /** Its first seven bytes are added up as a `number`, which holds them exactly and is quicker. */
+  #unsigned(): bigint | number {
+    let [low, high] = [0, 0];
+    for (let place = 0; place < 10; place++) {
       const next = this.u8();
-      value |= BigInt(next & 0x7f) << shift;
+      if (place < 7) low += (next & 0x7f) * 0x80 ** place;
+      else high += (next & 0x7f) << (7 * (place - 7));
       if (next < 0x80) {
-        demand(next > 0 || shift === 0n, "a number is not in its shortest form");
-        return value;
+        demand(next > 0 || place === 0, "a number is not in its shortest form");
+        return high === 0 ? low : (BigInt(high) << 49n) | BigInt(low);
       }
     }
     throw new MalformedError("a number is too large");

@@ -64,11 +64,23 @@ export class Deployment {
     readonly intent: Intent,
     private readonly signatures: readonly (Uint8Array | undefined)[],
     private readonly program: Uint8Array,
+    /** Of the same intent and program, if they have been checked. */
+    id?: Hash,
   ) {
+    this.id = id ?? Deployment.#checkedId(intent, program);
+  }
+
+  static #checkedId(intent: Intent, program: Uint8Array): Hash {
     checkLimits(intent);
-    this.id = encodeIntent(intent, Encoder.tagged("D")).digest();
-    const bytes = this.toBytes().length + this.awaitedSigners.length * SIGNATURE_BYTES;
+    const out = encodeIntent(intent, Encoder.tagged("D"));
+    const id = out.digest();
+    const bytes =
+      out.nat(program.length).length -
+      1 +
+      program.length +
+      intent.signers.length * (1 + SIGNATURE_BYTES);
     demand(bytes <= BYTES_MAX, `a deployment has at most ${BYTES_MAX} bytes, not ${bytes}`);
+    return id;
   }
 
   static unsigned(intent: Intent, program: Uint8Array): Deployment {
@@ -190,7 +202,12 @@ export class Deployment {
   }
 
   #with(index: number, signature: Uint8Array): Deployment {
-    return new Deployment(this.intent, this.signatures.with(index, signature), this.program);
+    return new Deployment(
+      this.intent,
+      this.signatures.with(index, signature),
+      this.program,
+      this.id,
+    );
   }
 }
 

@@ -7,6 +7,9 @@ const QUICK_RETRIES = 3;
 const PAUSE_MS_MIN = 50;
 const PAUSE_MS_MAX = 1_000;
 
+/** One for all, since an error costs more to make than a receipt to check. */
+const OVER = new DOMException("the answer has come from elsewhere", "AbortError");
+
 export interface Timing {
   /** With no answer in this long, a second validator is asked too, and a third after twice that. */
   readonly hedgeMs: number;
@@ -21,6 +24,8 @@ export interface Job<T> {
   /** A submission has these, and sends an early copy when an answer is overdue by them. */
   readonly waits?: Waits;
   ask(peer: Peer, signal: AbortSignal, onAdmitted: () => void): Promise<T>;
+  /** Waits for the result at a validator that was not asked. A failure counts for nothing. */
+  watch?(peer: Peer, signal: AbortSignal): Promise<T>;
   onProblem(problem: ApiError, peer: Peer): Verdict<T>;
   onTimeout(lastProblem: ApiError): T;
 }
@@ -62,11 +67,21 @@ export class Itinerary {
 
   /** The best validator that is not in use, which it then is. */
   next(): Peer | undefined {
-    const free = this.peers.filter((peer) => !this.#inUse.has(peer));
-    if (free.length === 0) return undefined;
-    const best = free.reduce((a, b) => (this.#rank(b) < this.#rank(a) ? b : a));
+    const best = this.peek();
+    if (best === undefined) return undefined;
     this.#tries.set(best, (this.#tries.get(best) ?? 0) + 1);
     this.#inUse.add(best);
+    return best;
+  }
+
+  /** Who would be next. */
+  peek(): Peer | undefined {
+    let [best, bestRank]: [Peer | undefined, number] = [undefined, Infinity];
+    for (const peer of this.peers) {
+      const rank = this.#inUse.has(peer) ? Infinity : this.#rank(peer);
+      if (rank < bestRank) [best, bestRank] = [peer, rank];
+      if (rank === 0) break;
+    }
     return best;
   }
 
@@ -122,6 +137,7 @@ class Carrier<T> {
   #hedgeMs: number;
   #setbacks = 0;
   #hasCopiedEarly = false;
+  #isWatched = false;
   #isLate = false;
   #isOver = false;
 
@@ -158,9 +174,13 @@ class Carrier<T> {
 
   #onResult(attempt: Attempt, result: T): void {
     this.#open.delete(attempt);
-    attempt.usual?.receipt.add(attempt.ageMs);
-    if (!this.#isLate) this.job.waits?.onPromptReceipt();
+    this.#learn(attempt);
     this.#finish(result);
+  }
+
+  #learn(served: Attempt): void {
+    served.usual?.receipt.add(served.ageMs);
+    if (!this.#isLate) this.job.waits?.onPromptReceipt();
   }
 
   #onFailure(attempt: Attempt, thrown: unknown): void {
@@ -197,7 +217,35 @@ class Carrier<T> {
     });
   }
 
+  /** Asking for all would double the receipts that are sent, and shorten only short waits. */
   #awaitReceipt(attempt: Attempt): void {
+    const slowMs = attempt.usual?.receipt.slowMs ?? this.#hedgeMs / 3;
+    if (this.#isWatched || this.job.watch === undefined || slowMs >= this.#hedgeMs) {
+      this.#awaitOverdue(attempt);
+    } else {
+      this.#after(slowMs - attempt.ageMs, () => this.#watchElsewhere(attempt));
+    }
+  }
+
+  #watchElsewhere(slow: Attempt): void {
+    this.#isWatched = true;
+    const peer = this.#itinerary.peek();
+    if (peer !== undefined) {
+      const attempt = new Attempt(peer, undefined);
+      this.#open.add(attempt);
+      this.job.watch?.(peer, attempt.request.signal).then(
+        (result) => {
+          this.#open.delete(attempt);
+          if (!this.#isOver) this.#learn(slow);
+          this.#finish(result);
+        },
+        () => this.#open.delete(attempt),
+      );
+    }
+    this.#awaitOverdue(slow);
+  }
+
+  #awaitOverdue(attempt: Attempt): void {
     const overdueMs = this.#isLate ? undefined : attempt.usual?.receipt.overdueMs;
     this.#whenOverdue(attempt, overdueMs ?? Infinity, () => {
       this.#isLate = true;
@@ -248,7 +296,7 @@ class Carrier<T> {
     this.#isOver = true;
     clearTimeout(this.#deadline);
     clearTimeout(this.#timer);
-    for (const { request } of this.#open) request.abort();
+    for (const { request } of this.#open) request.abort(OVER);
     this.resolve(result);
   }
 }

@@ -56,7 +56,7 @@ export function parseNetwork(text: string): Network {
 /** The 32 bytes to sign in order to say `content` for one purpose, here and nowhere else. */
 export function statement(domain: Domain, purpose: string, content: Hash): Uint8Array {
   const out = new Encoder().text(`tollgate/${purpose}`).hash(domain.networkId).nat(domain.epoch);
-  return hex.decode(out.hash(content).digest());
+  return new Encoder().hash(out.hash(content).digest()).toBytes();
 }
 
 export function quorumOf(validators: readonly Validator[]): number {

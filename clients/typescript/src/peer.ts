@@ -42,6 +42,8 @@ export class Peer {
   readonly cutReads = new Seats(1);
   /** A request failed for want of an answer, and none has come since. */
   isUnreachable = false;
+  /** Until then it is not asked to wait by id. */
+  watchFromMs = 0;
   readonly #largeAnswers = new Seats(LARGE_ANSWERS_MAX);
   #avoidedUntilMs = 0;
   #silentUntilMs = 0;

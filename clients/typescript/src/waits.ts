@@ -10,6 +10,8 @@ const SAVED_COPIES_MAX = 200;
 export class UsualWait {
   /** Somewhat past 19 in 20 recent waits. Until enough are known, none is overdue. */
   overdueMs = Infinity;
+  /** What four in five recent waits did not exceed, once enough are known. */
+  slowMs: number | undefined;
   readonly #samplesMs: number[] = [];
   #count = 0;
 
@@ -17,6 +19,7 @@ export class UsualWait {
     this.#samplesMs[this.#count++ % SAMPLES_MAX] = waitMs;
     if (this.#count % SAMPLES_MIN === 0) {
       const sorted = this.#samplesMs.toSorted((a, b) => a - b);
+      this.slowMs = sorted[Math.floor((sorted.length * 4) / 5)];
       const highMs = sorted[Math.floor((sorted.length * 19) / 20)] ?? Infinity;
       this.overdueMs = (highMs * 9) / 8 + MARGIN_MS;
     }

@@ -4,15 +4,14 @@ import { test, type TestContext } from "node:test";
 import { carry, type Job } from "../src/failover.js";
 import { Peer } from "../src/peer.js";
 import { Waits } from "../src/waits.js";
+import { stoppedClock } from "./clock.js";
 import { at } from "./vectors.js";
 
 const TIMING = { hedgeMs: 1_200, patienceMs: 30_000 };
 
 /** Two neighbours and a far validator, who usually admit in 8 ms and answer in 400. */
 function rig(t: TestContext) {
-  t.mock.timers.enable({ apis: ["setTimeout", "setImmediate"] });
-  let nowMs = 0;
-  t.mock.method(performance, "now", () => nowMs);
+  const pass = stoppedClock(t);
   const peers = ["near", "near", "far"].map(
     (region) => new Peer({ api: "", region, voteKey: new Uint8Array() }),
   );
@@ -22,11 +21,12 @@ function rig(t: TestContext) {
     waits.in("near").receipt.add(400);
   }
   const asked: { peer: number; atMs: number }[] = [];
-  const submit = (admits: boolean) => {
+  const submit = (admits: boolean, more: Pick<Job<void>, "watch"> = {}) => {
     const job: Job<void> = {
+      ...more,
       waits,
       ask: (peer, _, onAdmitted) => {
-        asked.push({ peer: peers.indexOf(peer), atMs: nowMs });
+        asked.push({ peer: peers.indexOf(peer), atMs: performance.now() });
         if (admits) setTimeout(onAdmitted, 8);
         return new Promise(() => undefined);
       },
@@ -35,12 +35,7 @@ function rig(t: TestContext) {
     };
     void carry(job, peers, TIMING);
   };
-  const runUntil = (endMs: number) => {
-    while (nowMs < endMs) {
-      nowMs++;
-      t.mock.timers.tick(1);
-    }
-  };
+  const runUntil = (endMs: number) => pass(endMs - performance.now());
   return { peers, asked, submit, runUntil };
 }
 
@@ -59,6 +54,30 @@ test("a silent validator costs one short wait, and is avoided until it is heard"
 test("an overdue receipt is sought from a neighbour", (t) => {
   const { asked, submit, runUntil } = rig(t);
   submit(true);
+  runUntil(489);
+  assert.equal(asked.length, 1);
+  runUntil(495);
+  assert.equal(at(asked, 1).peer, 1);
+});
+
+test("a slow receipt is awaited by id at a neighbour, which spares the copy", async (t) => {
+  const { peers, asked, submit, runUntil } = rig(t);
+  const watch = t.mock.fn((peer: Peer) => Promise.resolve(assert.equal(peer, at(peers, 1))));
+  submit(true, { watch });
+  runUntil(399);
+  assert.equal(watch.mock.callCount(), 0);
+  runUntil(405);
+  assert.equal(watch.mock.callCount(), 1);
+  await Promise.resolve();
+  runUntil(2_000);
+  assert.equal(asked.length, 1);
+});
+
+test("a watch that fails changes nothing", async (t) => {
+  const { asked, submit, runUntil } = rig(t);
+  submit(true, { watch: () => Promise.reject(new Error("no such route")) });
+  runUntil(405);
+  await Promise.resolve();
   runUntil(489);
   assert.equal(asked.length, 1);
   runUntil(495);

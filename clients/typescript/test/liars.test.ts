@@ -30,6 +30,7 @@ import { ApiError } from "../src/problem.js";
 import { Roster } from "../src/roster.js";
 import { Agreement } from "../src/tally.js";
 import { Timers } from "../src/timers.js";
+import { stoppedClock } from "./clock.js";
 import { Devnet } from "./devnet.js";
 import {
   clientOf,
@@ -509,12 +510,15 @@ test("the time that checking a page takes is no validator's", async () => {
   assert.deepEqual([items.length, asked.length], [all.length, 1]);
 });
 
-test("a read's timers go on once its own work is done", async () => {
+test("a read's timers go on once its own work is done", async (t) => {
+  const pass = stoppedClock(t);
   const timers = new Timers();
   const order: string[] = [];
-  const rung = new Promise((resolve) => timers.after(1, () => resolve(order.push("timer"))));
-  await timers.offTheClock(() => sleep(20).then(() => order.push("work")));
-  await rung;
+  timers.after(10, () => order.push("timer"));
+  await timers.offTheClock(() => Promise.resolve(pass(20)).then(() => order.push("work")));
+  pass(9);
+  assert.deepEqual(order, ["work"]);
+  pass(2);
   assert.deepEqual(order, ["work", "timer"]);
 });
 

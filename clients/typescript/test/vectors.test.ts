@@ -162,7 +162,9 @@ test("a batch's frame gives each receipt a proof of its own, in its form", async
   const answers = (frame: string) =>
     Promise.all(
       [...answersIn(hex.decode(frame).subarray(4))].map(async ({ answer }) =>
-        answer === "admitted" || answer instanceof ApiError ? answer : assembler.proofOf(answer),
+        answer === "admitted" || answer instanceof ApiError
+          ? answer
+          : (await assembler.proofOf(answer, network))(),
       ),
     );
   const [admitted, rejected, full] = await answers(api.batchFrame);
@@ -188,9 +190,9 @@ test("certificates that arrive together are chained to the newest, but a full on
     const assembler = new ProofAssembler(new Committee(network));
     const proofs = certificates.map((certificate) => {
       assert.ok(certificate !== undefined);
-      return assembler.proofOf({ receiptAndPath: new Uint8Array(), certificate });
+      return assembler.proofOf({ receiptAndPath: new Uint8Array(), certificate }, network);
     });
-    return at(await Promise.all(proofs), 0).subarray(1);
+    return at(await Promise.all(proofs), 0)().subarray(1);
   };
   assert.deepEqual(await proofOfFirst(older, newer), both);
   const short = newer && { ...newer, finality: { cut: genesis, votes } };
