@@ -12,6 +12,7 @@ A long audit passed over refusals on purses past the 50,000 whose opening balanc
 
 **Fix.** The audit reads the closing balance of each such purse, and works back through the receipts to the refusal. Reading every purse beforehand would cost over a kilobyte of proof for each, and few are ever refused.
 Its result is `clean` only if nothing was left out, and `tools/stages` goes by that. Its exit code still tells only of violations, as 0.5.0 documents.
+A record whose lines differ from its plan is not clean either: a model tester had removed the slowest hundred unnoticed.
 The witness is not clean if half its load went unserved, or if none was served during a fault within the limit. It ends by naming the promises that nothing tested.
 
 **Left.** `no-overdraft` and the replay of balances still follow 50,000 purses for each process. The audit counts the debits that this leaves out.

@@ -3,6 +3,7 @@ package tollgate.cli.load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +16,7 @@ import tollgate.load.audit.ApiWitness;
 import tollgate.load.audit.Audit;
 import tollgate.load.audit.AuditResult;
 import tollgate.load.record.Run;
+import tollgate.load.record.Share;
 import tollgate.load.report.Report;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
@@ -51,6 +53,14 @@ final class AuditCommand implements Action {
     try (Client client = Client.open(network)) {
       Duration patience = Duration.ofSeconds(patienceSeconds);
       result = new Audit(run, ApiWitness.allOf(client), patience, console::progress).run();
+    }
+    List<Share> shares = new ArrayList<>();
+    for (Path history : histories) {
+      shares.add(Run.readHeader(history).share());
+    }
+    if (!run.followsThePlan(shares)) {
+      result =
+          result.leavingOut("the plan's deployments, since the record's lines differ from them");
     }
     Report report = Report.of(run);
     console.result(

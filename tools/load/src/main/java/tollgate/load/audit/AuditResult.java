@@ -2,6 +2,7 @@ package tollgate.load.audit;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The outcome of an audit.
@@ -21,6 +22,11 @@ public record AuditResult(
   public record Violation(Promise promise, String message) {}
 
   public record Unreachable(int validator, String reason) {}
+
+  public AuditResult leavingOut(String what) {
+    List<String> all = Stream.concat(unchecked.stream(), Stream.of(what)).toList();
+    return new AuditResult(violations, violationCount, unreachable, all, checked);
+  }
 
   /** Whether it found nothing wrong, and had to leave nothing out. */
   public boolean isClean() {

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import tollgate.codec.MalformedException;
+import tollgate.load.plan.Planned;
 
 /**
  * All that one or more processes of a run recorded.
@@ -36,6 +38,18 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
       }
       return new Run(earliest, openings, sent.finish());
     }
+  }
+
+  /** Whether the lines are just those that the plan has for these shares. */
+  public boolean followsThePlan(List<Share> shares) {
+    Iterator<Line.Sent> lines = sent.iterator();
+    for (Planned planned : header.plan()) {
+      if (shares.stream().anyMatch(share -> share.holds(planned))
+          && !(lines.hasNext() && lines.next().planned().equals(planned))) {
+        return false;
+      }
+    }
+    return !lines.hasNext();
   }
 
   /** Reads only the first line of a record. */

@@ -58,6 +58,17 @@ class AuditTest {
   }
 
   @Test
+  void aRecordThatLacksOrChangesALineDoesNotFollowThePlan() {
+    Share share = new Share(2, 1, 3);
+    assertThat(TRUE.record(share).followsThePlan(List.of(share))).isTrue();
+    assertThat(TRUE.record(share).followsThePlan(List.of(Share.ALL))).isFalse();
+    assertThat(RECORD.followsThePlan(List.of(share))).isFalse();
+    List<Line.Sent> sent = new ArrayList<>(RECORD.sent());
+    sent.set(9, with(sent.get(9), "planned", with(sent.get(9).planned(), "atMs", 7_999L)));
+    assertThat(with(RECORD, "sent", sent).followsThePlan(List.of(Share.ALL))).isFalse();
+  }
+
+  @Test
   void oneShareIsAuditedAlone() throws IOException {
     assertThat(audit(TRUE.record(new Share(2, 1, 3)), TRUE).violations()).isEmpty();
   }
