@@ -161,6 +161,11 @@ public final class Member implements Machine {
     cluster.referee().forgetVotesOf(index);
   }
 
+  /** After a fork: it voted to skip later views only on the word of the abandoned branch. */
+  public void forgiveSkipsAbove(long view) {
+    cluster.referee().forgetSkipsOf(index, view);
+  }
+
   public void setClockSkewMicros(long micros) {
     skewMicros = micros;
     loop().setClockSkewMicros(micros);

@@ -79,6 +79,14 @@ final class Referee {
     voters.set(member, new Voter());
   }
 
+  void forgetSkipsOf(int member, long aboveView) {
+    voters
+        .get(member)
+        .votes
+        .keySet()
+        .removeIf(it -> it.kind() == Ballot.Kind.SKIP && it.view() > aboveView);
+  }
+
   void onCertified(int member, Checkpoint checkpoint, long nowMs) {
     BrokenPromise.unless(
         checkpoint.timeMs() <= nowMs + AHEAD_MS_MAX,

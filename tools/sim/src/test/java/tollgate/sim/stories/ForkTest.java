@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message;
 import tollgate.consensus.Standing;
+import tollgate.consensus.Tuning;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
@@ -81,6 +83,7 @@ class ForkTest {
     SECOND_BRANCH.forEach(rig::start);
     SECOND_BRANCH.forEach(rig::awaitReady);
     rig.payFor(secondSeconds);
+    long ownView = Objects.requireNonNull(rig.at(2).status().consensus()).view();
     rig.start(0);
     rig.world.runFor(30 * SECOND);
     assertThat(SECOND_BRANCH).allMatch(member -> rig.at(member).phase() == Phase.FORKED);
@@ -88,6 +91,8 @@ class ForkTest {
     ALL.forEach(rig::kill);
     SECOND_BRANCH.forEach(member -> rig.member(member).disk().delete("fork-evidence.txt"));
     // Their votes on the abandoned branch bind no one.
+    SECOND_BRANCH.forEach(
+        it -> rig.member(it).forgiveSkipsAbove(ownView + Tuning.STANDARD.termViews()));
     CURRENT.forEach(member -> rig.member(member).rollBack(new MemoryDisk()));
     for (int round = 0; round < 2; round++) {
       ALL.forEach(rig::start);
