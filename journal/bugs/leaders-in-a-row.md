@@ -1,11 +1,13 @@
-# Lying or silent leaders in a row add up, past the 5 s in which finality should resume
+# Lying leaders in a row add up, past the 5 s in which finality should resume
 
 - Ids: N24, N33
 - Status: open
 - Found by: a model developer, on real validators and in the simulator
 - Test: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)
-- Exposed: networks in which over four liars, or over about 25 silent validators, are next in the order of leaders
+- Exposed: networks in which over four liars are next in the order of leaders
 - Meanwhile: wait; remove liars from the committee
+
+**Silent leaders are mended:** [a stand-in is elected](../stand-ins.md), and any run of them costs one timeout. What follows is the bug as it was found. It still holds for liars who answer the roll call.
 
 **How it shows.** Two liars in a row made a silence of 4.7 s on real validators of 0.4.0. Thirty-three silent leaders of 100 cost 6.0 s in the simulator.
 
@@ -29,5 +31,5 @@ Leaders drawn by a common coin would only make long runs unlikely, and need a sh
 **Tried, for silent leaders.** A roll call of ten leaders gained nothing. With every validator an aggregator, the 6.0 s became 5.4. A roll call of forty, with skip votes sent straight to everyone, gave 5.45.
 No routing can do much better: with every vote needed, each skip takes the widest journey, so 33 take 3.9 s, beside the first timeout and the first receipt.
 
-**Not built.** One skip could cover all the terms whose leaders have not answered, which would make the silent ones cost a constant. It changes the voting rules, the vote log's meaning and the fence's argument, and needs every peer to know it.
+**Not built then.** One skip could cover all the terms whose leaders have not answered, which would make the silent ones cost a constant. It changes the voting rules, the vote log's meaning and the fence's argument, and needs every peer to know it.
 That risks safety, for faults that must be picked to match the order. Skip votes cast ahead for later terms are unsafe: a validator that loses its disk becomes ready before it reaches them.

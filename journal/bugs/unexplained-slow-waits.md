@@ -24,3 +24,5 @@ So this is the cost of [leaders in a row](leaders-in-a-row.md), and has that bug
 With the term ended on purpose, 1 seed of 150 had a wait over 2 s among 13. The test puts all who rejoin next in the order. That may be what happened on 300. The rolling upgrade's wait was not reproduced.
 
 Another search, of 670 seeds under random faults on 4, 7 and 13 validators, found no stall. But testers found two ways in which a busy machine makes one: [slow syncs](slow-disk-outlasts-timeouts.md) and [copies behind a backlog](burst-on-thin-links.md). Both are fixed. With no logs, it cannot be shown that either was the cause.
+
+**Since [stand-ins](../stand-ins.md)** that test passes. Over twelve seeds its longest wait fell from 2.3 to 2.9 s to 0.8 to 1.2 s, but for one seed at 3.0 s. The runs on real validators are still not explained.

@@ -37,6 +37,7 @@ final class Agreement {
   private final Attendance attendance;
   private final Proposer proposer;
   private List<Ballot> votesToResend = List.of();
+  private int lastLeader;
   private boolean wasVoting;
   private long newsMicros;
 
@@ -289,6 +290,10 @@ final class Agreement {
       voter.voteToSkip();
     }
     lanes.onLeaders(trustedLeaders());
+    if (leader() != lastLeader && certificates.hasFailedSinceFinal() && isFit) {
+      lanes.onSuccessor(leader());
+    }
+    lastLeader = leader();
     if (!pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))) {
       proposer.next().ifPresent(this::lead);
     }

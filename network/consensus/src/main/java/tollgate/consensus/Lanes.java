@@ -59,6 +59,10 @@ final class Lanes {
     ownLane.offer();
   }
 
+  void onSuccessor(int leader) {
+    ownLane.onSuccessor(leader);
+  }
+
   void onLeaders(int[] trusted) {
     ownLane.onLeaders(trusted);
   }

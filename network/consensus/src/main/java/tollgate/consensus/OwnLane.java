@@ -120,6 +120,14 @@ final class OwnLane {
     }
   }
 
+  /** What went round a failed leader may have met relays that failed with it. */
+  void onSuccessor(int leader) {
+    List<Block> ours = pending.values().stream().map(it -> it.block).toList();
+    if (!ours.isEmpty() && ours.stream().mapToLong(Block::sizeBytes).sum() < Peers.BULKY_BYTES) {
+      context.peers().send(leader, new Message.Blocks(Message.Hop.TO_LEADER, ours));
+    }
+  }
+
   /** A block that a leader has taken needs no resending, unless that cut fails. */
   void onProposal(Cut cut) {
     for (Block.Id id : cut.blocks()) {

@@ -91,9 +91,10 @@
  * another. When cores run short, the {@link tollgate.consensus.Pace} slows.
  *
  * <p>The voting rules hold whoever proposes, however often, and whenever a skip is cast. So the
- * order of leaders may change, and a cut may leave before its leader's sync. A relay may pass on a
- * sum unverified, since only {@link tollgate.crypto.Committee#certify} makes a certificate. A cut
- * counts by its leader's signature, whoever brings it, so relays also pass it to one another: a
- * leader cannot leave out a region that is too small to have it skipped.
+ * order of leaders may change, an {@link tollgate.consensus.Election} may give a term to a
+ * stand-in, and a cut may leave before its leader's sync. A relay may pass on a sum unverified,
+ * since only {@link tollgate.crypto.Committee#certify} makes a certificate. A cut counts by its
+ * leader's signature, whoever brings it, so relays also pass it to one another: a leader cannot
+ * leave out a region that is too small to have it skipped.
  */
 package tollgate.consensus;
