@@ -1,4 +1,3 @@
-import { hex } from "@scure/base";
 import { demand, Encoder, type Hash } from "./codec.js";
 import { proofsIn } from "./handovers.js";
 import { Json } from "./json.js";

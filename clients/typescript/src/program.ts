@@ -1,5 +1,5 @@
 import { randomInt } from "node:crypto";
-import { Decoder, demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
+import { demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
 import { checkConditions } from "./conditions.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
 import { Deployment, type Import, type Window, windowStarting } from "./deployment.js";

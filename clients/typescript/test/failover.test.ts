@@ -62,7 +62,10 @@ test("an overdue receipt is sought from a neighbour", (t) => {
 
 test("a slow receipt is awaited by id at a neighbour, which spares the copy", async (t) => {
   const { peers, asked, submit, runUntil } = rig(t);
-  const watch = t.mock.fn((peer: Peer) => Promise.resolve(assert.equal(peer, at(peers, 1))));
+  const watch = t.mock.fn((peer: Peer) => {
+    assert.equal(peer, at(peers, 1));
+    return Promise.resolve();
+  });
   submit(true, { watch });
   runUntil(399);
   assert.equal(watch.mock.callCount(), 0);

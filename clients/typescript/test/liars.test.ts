@@ -515,7 +515,10 @@ test("a read's timers go on once its own work is done", async (t) => {
   const timers = new Timers();
   const order: string[] = [];
   timers.after(10, () => order.push("timer"));
-  await timers.offTheClock(() => Promise.resolve(pass(20)).then(() => order.push("work")));
+  await timers.offTheClock(() => {
+    pass(20);
+    return Promise.resolve(order.push("work"));
+  });
   pass(9);
   assert.deepEqual(order, ["work"]);
   pass(2);
