@@ -29,7 +29,7 @@ import tollgate.validator.rules.SwitchCertificate;
 /** Checks blocks from their arrival, so that a cut finds them done. Final blocks go first. */
 public final class BlockChecks {
   private static final int BATCH_BYTES = 128 << 10;
-  private static final int OWN_ENTRIES_MAX = 16_384;
+  private static final int OWN_ENTRIES_MAX = Payload.ENTRIES_MAX;
 
   // A block that is not final waits this long for others, unless there are enough to fill the
   // vectors' lanes twice. See journal/key-tables.md.
