@@ -465,7 +465,10 @@ final class Delivery implements Dispatch.Job {
     current = peer;
     door = attempts++ == 0 ? peer.index() : door;
     Bytes bytes = Bytes.wrap(copy.toBytes());
-    boolean isRetry = refusalsOfRoom >= 2 && NO_ROOM.contains(lastProblem.reason());
+    // One that has waited for the budget is part of a backlog, though it was refused only once.
+    boolean isOld =
+        dispatch.clock().nanos() - startNanos > TimeUnit.MILLISECONDS.toNanos(PAUSE_MS_MAX);
+    boolean isRetry = (refusalsOfRoom >= 2 || isOld) && NO_ROOM.contains(lastProblem.reason());
     Attempt.Kind kind = isRetry ? Attempt.Kind.RETRY : Attempt.Kind.SUBMISSION;
     Attempt attempt =
         new Attempt(

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -148,6 +149,23 @@ class SubmitTest {
     assertThat(submit().validator()).isEqualTo(2);
     assertThat(Stream.of(0, 1, 2).map(it -> network.get(it).queries.getFirst().contains("retry")))
         .containsExactly(false, false, true);
+  }
+
+  @Test
+  void soIsWhatWasRefusedOnceAndIsOverASecondOld() {
+    reopen(PATIENT.withOnly(List.of(0, 1, 2)).withHedgeMs(1_500).withPatienceMs(30_000));
+    Problem busy = new Problem(ErrorCode.NOT_ADMITTED, "busy", "no room");
+    network.get(0).onSubmit = _ -> Optional.of(Answer.Pending::new);
+    AtomicBoolean hasRefused = new AtomicBoolean();
+    for (int validator = 1; validator <= 2; validator++) {
+      var honest = network.get(validator).onSubmit;
+      network.get(validator).onSubmit =
+          it ->
+              hasRefused.getAndSet(true)
+                  ? honest.apply(it)
+                  : Optional.of(i -> new Answer.Rejected(i, busy));
+    }
+    assertThat(network.get(submit().validator()).queries).anyMatch(it -> it.contains("retry"));
   }
 
   /** The options alone would wait for ever. */

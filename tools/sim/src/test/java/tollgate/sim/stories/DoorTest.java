@@ -5,11 +5,13 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.host.Loop;
+import tollgate.host.fake.FakeLinks;
 import tollgate.hostile.Family;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
@@ -19,6 +21,7 @@ import tollgate.protocol.Refusal;
 import tollgate.protocol.Window;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
+import tollgate.validator.door.Arrival;
 import tollgate.validator.metrics.Count;
 
 /** What the door says to one deployment at a time. */
@@ -141,6 +144,25 @@ class DoorTest {
     assertThat(served.size() + withdrawn.size()).isEqualTo(admitted);
     assertThat(served).isNotEmpty().doesNotContainAnyElementsOf(withdrawn);
     assertThat(withdrawn).isNotEmpty();
+  }
+
+  @Test
+  void whileThereIsAQueueRetriesGetOnlyTheirPartAndNewDeploymentsEnter() {
+    rig.deploy(0, rig.payment());
+    assertThat(rig.at(0).whyNoRetries()).isEmpty();
+    rig.cluster.conditions().add((_, _, _) -> FakeLinks.LinkConditions.LOST);
+    List<Arrival> retries =
+        Stream.generate(() -> Arrival.of(rig.payment().toBytes(), true)).limit(200).toList();
+    List<Admission> answers = new ArrayList<>();
+    rig.at(0).submit(1, retries, (admission, _) -> answers.add(admission));
+    rig.world.runFor(SECOND / 100);
+
+    assertThat(answers)
+        .hasSize(200)
+        .filteredOn(Admission.Admitted.class::isInstance)
+        .hasSizeBetween(80, 120);
+    assertThat(rig.at(0).whyNoRetries()).isPresent();
+    assertThat(rig.submit(0, rig.payment())).isInstanceOf(Admission.Admitted.class);
   }
 
   @Test
