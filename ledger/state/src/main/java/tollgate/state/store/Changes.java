@@ -50,7 +50,7 @@ final class Changes {
   void addBalance(Hash key, long balance) {
     int length = Long.BYTES - Long.numberOfLeadingZeros(balance) / Byte.SIZE;
     int at = begin(key, length);
-    Words.set(bytes, at, balance << Byte.SIZE * (Long.BYTES - length));
+    Words.set(bytes, at, balance << (Byte.SIZE * (Long.BYTES - length)));
   }
 
   void add(Hash key, byte[] from, int offset, int length) {

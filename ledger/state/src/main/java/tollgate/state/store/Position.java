@@ -28,7 +28,7 @@ record Position(Section section, long prefix, int depth) {
   }
 
   Position above(int lesserDepth) {
-    return new Position(section, prefix & ~(-1L >>> 2 * lesserDepth), lesserDepth);
+    return new Position(section, prefix & ~(-1L >>> (2 * lesserDepth)), lesserDepth);
   }
 
   /** Which child of its parent it is. */
@@ -43,11 +43,11 @@ record Position(Section section, long prefix, int depth) {
 
   /** The greatest first word of a key in it. */
   long last() {
-    return prefix | -1L >>> 2 * depth;
+    return prefix | -1L >>> (2 * depth);
   }
 
   boolean holds(long firstWord) {
-    return (firstWord | -1L >>> 2 * depth) == last();
+    return (firstWord | -1L >>> (2 * depth)) == last();
   }
 
   /** The branch whose child it is, or would be if the tree had more entries. */

@@ -51,7 +51,7 @@ final class SortedKeys {
   /** Which child of a branch at some depth leads to a key. */
   int slotAt(int at, int depth) {
     return depth >= 0 && depth < PACKED_DIGITS
-        ? (int) (order[at] >>> Integer.SIZE + 2 * (PACKED_DIGITS - 1 - depth)) & 3
+        ? (int) (order[at] >>> (Integer.SIZE + 2 * (PACKED_DIGITS - 1 - depth))) & 3
         : section.slotOf(keyAt(at), depth);
   }
 

@@ -168,7 +168,7 @@ class JournalTest {
         byte[] honest = keys.chunkSince(index, 0).orElseThrow();
         for (int at = 0; at < honest.length; at++) {
           byte[] chunk = honest.clone();
-          chunk[at] ^= (byte) (1 << (at + 2) % Byte.SIZE);
+          chunk[at] ^= (byte) (1 << ((at + 2) % Byte.SIZE));
           assertThatThrownBy(() -> loader.add(index, chunk)).isInstanceOf(MalformedException.class);
         }
         loader.add(index, honest);
