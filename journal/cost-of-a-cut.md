@@ -28,6 +28,10 @@ So three certificates and three votes take 2.8 ms a cut, or 0.056 of a core, and
 In a committee under 12 each block goes straight to everyone: a signature, three writes, and at each peer a wake, a lone signature check and a batch of one for the checker. Lanes made one every 4 ms. They now make one every 20, as a bundler would.
 By arithmetic that adds up to 8 ms to the mean wait. It did not show in the runs below, perhaps since the cores had more room. Timing each block to just meet the next cut would halve the count again, but a miss costs 50 ms, and it was not built.
 
+At first every lane kept that pace. Four `FloodTest` stories then failed, as a payment behind another block missed a cut on an idle core. So the gap now shrinks while cuts take under a tenth of the time.
+
+Small blocks now also [travel with the cut](blocks-with-the-cut.md), as in larger committees. Between the last two runs below, checking blocks' signatures fell from 11 ms a second to about 6, sending from 15 to 11, and the checking thread from 24 to 19.
+
 ## Bytes
 
 The vote log overwrites zeros, so that a sync need not change the file's length. The zeros were written 128 KiB at a time, Linux cached them as large folios, and each sync was counted as a whole folio.
@@ -60,6 +64,17 @@ Two smaller things did change. A log no longer copies its records into one growi
 | p50, p99 | 370, 480 | 368, 476 |
 
 They were not timed apart, but the profiles split them: pairings fell from 73 to 58 ms a second, and signing and verifying blocks from 31 to 12. The first figure of each pair is from a shorter run. Stages that did not change also fell by 10 to 20%, so some of the gain is the host's.
+
+**The target is missed on four validators.** Two later runs had every change of that day so far, to the door and the store too. The host's load average was 50 to 90, and a pairing took 1.1 ms.
+
+| | Before blocks went with the cut | After |
+|---|---|---|
+| µs; share of a core | 569; 0.47 | 573; 0.48 |
+| Votes; links; compilers | 110; 102; 85 | 107; 91; 91 |
+| Bytes written | 2,296 | 2,361 |
+| p50, p99 | 371, 506 | 372, 451 |
+
+In the first, the kernel took 84 ms a second, mostly for wakes, BLS 75, running cuts 80, the compilers 70 in their third minute, and the API and door about 65. One of 300 validators has almost none of the last. That was not measured.
 
 ## Handshakes: a wrong guess
 

@@ -12,6 +12,7 @@
 | 10,000 | 500 | Before | 819, 1,499 | 13; 790 |
 | 10,000 | 500 | **Forwarding shared** | 510, 648 | 19; 681 |
 | 10,000 | 1,000 | The same, as 99 die with the leader's region | 697, 1,154; the third second's p99 is 760 | 15; 551 |
+| 10,000 | 1,000 | The same, at about 66 µs, with 79% of one core | 632, 803 | 16; 524 |
 | 20,000 | 1,000 | The same, at about 25 µs | 488, 625 | 30; 907 |
 
 Each validator sends 25 Mbit/s on average at 10,000. But a bundler also forwarded its own region's blocks to 74 neighbours, for four views: 460 Mbit/s. Under load it now hands each bundle to a neighbour, which costs a hop within the region. A bundle also leaves at 32 KiB, where it could reach 1 MiB.
@@ -30,7 +31,7 @@ In `HeavyLoadTest`, 16 MB a second on four validators queues for over 1.5 s with
 
 ## The pace
 
-Cuts slowed by the time that one took to run, over 25 ms. But that time grows with the slowdown. So any load over half a thread drove the pace on until cuts were full, even with cores to spare. The pace now follows the [door's estimate](one-load.md) of the time with no cut to run:
+Cuts slowed by the time that one took to run, over 25 ms. But that time grows with the slowdown. So any load over half a thread drove the pace on until cuts were full, even with cores to spare. The pace now follows the door's estimate of the time with no cut to run:
 as usual while that is half, and twice as slow at a quarter.
 
 | Four validators of one core, services, 8,000 a second | p50, p99 | Cuts a second | µs |
@@ -39,6 +40,8 @@ as usual while that is half, and twice as slow at a quarter.
 | **By the idle share** | 532, 1,104 | 15.6 | 116 |
 
 These are single audited runs, of 25 s after 45 of warm-up, with the compilers still busy. Both failed the limit of 1 s; the second's slowest answers were nearly all in its first two seconds.
+
+Terms go to members whose cores have room, so a leader's own strain would seldom slow cuts. It now takes the lag that a quorum reports with its clocks, which is up to 3 s old. `StrainTest` shows it; it was not timed on real processes.
 
 ## History
 
