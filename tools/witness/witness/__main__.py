@@ -101,7 +101,9 @@ def _new_devnet(options: argparse.Namespace) -> tuple[Path, Devnet]:
     folder: Path = options.dir or Path(tempfile.mkdtemp(prefix="witness-")) / "run"
     folder.mkdir(parents=True)
     print(f"seed {options.seed}; the record and the logs are in {folder}", file=sys.stderr)
-    return folder, Devnet(folder.resolve() / "net", options.validators, options.purses, options.release)
+    return folder, Devnet(
+        folder.resolve() / "net", options.validators, options.purses, options.release
+    )
 
 
 def run_record(options: argparse.Namespace) -> bool:
@@ -212,14 +214,22 @@ def _parser() -> argparse.ArgumentParser:
     following.add_argument("--rounds", nargs="+", choices=followers.ROUNDS, help="these alone")
     for harming in (faults, following):
         harming.add_argument("--dir", type=Path, help="a new folder for the network and the record")
-        harming.add_argument("--validators", type=int, default=13, choices=range(4, 65), metavar="N")
+        harming.add_argument(
+            "--validators", type=int, default=13, choices=range(4, 65), metavar="N"
+        )
         harming.add_argument("--purses", type=int, default=2_000_000)
         harming.add_argument("--rate", type=int, default=833, help="of the freight workload")
         harming.add_argument("--contracts", default="plain", choices=("plain", "services"))
-        harming.add_argument("--mix", type=int, default=0, help="percent of the mixed load, beside it")
-        harming.add_argument("--release", type=Path, default=ROOT, help="an older one, to start from")
+        harming.add_argument(
+            "--mix", type=int, default=0, help="percent of the mixed load, beside it"
+        )
+        harming.add_argument(
+            "--release", type=Path, default=ROOT, help="an older one, to start from"
+        )
         harming.add_argument("--lead", type=int, default=10, help="seconds for the load to prepare")
-        harming.add_argument("--warm-up", type=int, default=20, help="seconds of load before any fault")
+        harming.add_argument(
+            "--warm-up", type=int, default=20, help="seconds of load before any fault"
+        )
     rounds = ROUNDS + NAMED_ROUNDS
     faults.add_argument("--rounds", nargs="+", choices=rounds, help="these alone, in this order")
     recording = commands.add_parser("record", help="probe a network while others harm it")

@@ -1,4 +1,4 @@
-"""Followers under faults. Each takes a validator's place for the probes, and is held to its promises."""
+"""Followers under faults. Each answers in a validator's place, and is held to its promises."""
 
 import http.client
 import random

@@ -52,7 +52,7 @@ final class SimCommand implements Action {
       names = "--contracts",
       paramLabel = "KIND",
       description =
-          "plain, the default; services; both; club: services that call one another; or upgrade: both, across a switch from rules 5.")
+          "plain, the default; services; both; followers; club: services that call one another; or upgrade: both, across a switch from rules 5.")
   Traffic traffic = Traffic.PLAIN;
 
   @Option(

@@ -11,12 +11,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
+import tollgate.kernel.Tariff;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.sim.faults.SourceLie;
 import tollgate.sim.world.Follower;
 import tollgate.sim.world.Machine;
+import tollgate.state.Rulebook;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
@@ -75,6 +77,23 @@ class FollowersTest {
     assertThat(deploy(follower, rig.payment()).isValid(rig.committee)).isTrue();
     assertThat(follower.countEver(Count.DRIFTS)).isZero();
     assertHasAllSaved(follower);
+  }
+
+  @Test
+  void oneFollowsASwitchOfRules() {
+    Rulebook both = Rulebook.from(5, Tariff.DEVELOPMENT);
+    Rig old = new Rig(38, 4, Rig.SETTINGS.withRulebook(Rulebook.of(both.first())));
+    Settings upgraded = Rig.SETTINGS.withRulebook(both);
+    Follower follower = new Follower(old.cluster, 8, old.cluster.members(), upgraded, true);
+    old.payFor(2);
+    assertThat(follower.validator().status().rules().inForce()).isEqualTo(5);
+
+    old.cluster.members().forEach(member -> member.install(upgraded));
+    old.members().forEach(old::awaitReady);
+    old.payFor(5);
+
+    assertThat(follower.validator().status().rules().inForce()).isEqualTo(6);
+    old.assertHasAllSaved(follower);
   }
 
   @Test

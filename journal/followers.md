@@ -1,0 +1,67 @@
+# Followers
+
+## The problem
+
+A node needed a seat, so every read and stream landed on a machine that votes, and receipts lasted about two hours. A model tester saw balance reads take over 10 s beside 9,000 slow readers.
+
+## The seam
+
+`Validator` used about twenty methods of `Consensus`. Ten are all that the ledger needs, and they are now `Ordering`. The rest concern a voter, and have a non-voter's answer as their default.
+`Role` holds what differs: consensus and the switcher, or the feed and the forwarder. Other parts reach it through `Validator`, and none keeps it. It is still fixed for a `Validator`'s life, since the committee is too.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why. None of these was built |
+|---|---|---|
+| What is fed | Certified cuts. One pairing covers a page of up to 32, and a follower never holds a result that awaits a certificate, so a balance takes no round of votes | Final cuts, ahead of their certificates, as the first design had it: two pairings a cut, to save one run of a cut. The whole lag measured 40 ms at the median |
+| Transport | Requests to the API, held for up to 1 s. No new port or key, and proxies and TLS work as they are | A port for listed followers. It would keep strangers from using up the budget, which is this design's weak point |
+| Two sources | Both are asked for every cut, and the slower copy costs no check | One for cuts and one for heights halves the bytes, but a paused source then costs a timeout |
+| Snapshots, history | The validators' own frames and fetchers, with sources as peers. `Census` says how far peers' word goes. A follower draws one source's offer at random, since all but one may lie | Mapping sources onto the committee's seats would have made one liar look like a quorum |
+| Forwarding | The follower's own door checks first, so only the follower's certified state gives a final answer, and no client's junk spoils its connection's record at a validator | Passing bodies through |
+| Returning validators | `Detour` puts a request to a follower, and hands the answer over as the peer's | Followers as further peers: every count of offers and denials would need to know them |
+
+## Wrong guesses
+
+- **Ready at the first recent page.** An empty follower got that page while it was still choosing between the genesis and a snapshot, called itself ready seconds behind, and turned a payment away. A page now counts only once there is a ledger.
+- **A follower may join as a lost disk.** It is safe, and one in five worked. A model tester added two to four, and the network stopped: see [the bug](bugs/joining-followers-stall.md).
+- **Validators need not serve an ended epoch.** A follower's last page came 2 ms after the first refused connection. One a little later would have left a gap in an archive, so the last cuts now pass to the next epoch.
+
+## Readers
+
+`tools/readers`: four validators with the regions' delays, 833 deployments a second for 20 s a phase, audited. One run each. In the first two rows each validator had one quiet core and each of two followers four,
+while the generators shared a machine with a load average near 100.
+
+| Readers | Result | The load's p99, alone and beside |
+|---|---|---|
+| Balances, receipts and views in equal parts, 64 connections to each follower | 22,056 a second, p99 of 20 ms, none failed | 512, 482 |
+| 19,000 streams | Lag of 40 ms at the median, 86 at the p99; none lost | 1,347, 470. The first was disturbed, and says nothing |
+| One follower on the shared machine | 10,602 a second. The bulk worker took 47% of a core, the API 40% | 474, 594 |
+
+The reads' statuses were counted, and their proofs not verified. The receipts were those of 20 s of history, so the files were in memory. The machine allows a process 20,000 open files, so 40,000 streams were not tried.
+Two changes came before the first run, and were not timed apart: a follower's budget for reads is ten times a validator's, and errands go to a worker up to 32 at a time.
+What limits it next is that budget, and then a receipt's look-up, which decodes its whole cut and builds its tree.
+
+## Slow readers
+
+9,000 streams that no one reads, half of `/v1/live` and half of busy purses from the genesis, beside 1,000 prompt ones, on one validator of the shared machine (`--followers 0 --streams 1000 --slow 9000`):
+
+| | A balance, at most | Prompt streams' p99 lag | Lost |
+|---|---|---|---|
+| Before | 6,894 ms | 6,285 ms | 6 |
+| After | 249 ms | 54 ms | 0 |
+
+Turns were fair by connection, so a prompt reader had one share in 4,500. And the kernel took megabytes for each socket, so a reader who read nothing was served as fast as any. Four changes went in together:
+streams that are behind, and `/v1/live`, have budgets of their own; the kernel holds 16 KiB unsent; stalled answers give up memory first; and a stream that waits 5 s for the disk is ended.
+
+## Archives
+
+A shelf of 20 million made-up receipts, 42 to a cut, took 3.2 GB with its indexes. With its files dropped from the page cache, 2,000 look-ups at random took 3 ms at the median, 26 at the p99 and 117 at most, and each proof was verified.
+That is the shelf alone, without HTTP, on the busy machine. Deflating each cut's receipts saved a third of a real devnet's at 100 a second. They are mostly hashes, so more would take a dictionary of purses and programs.
+Only followers compress receipts, since 0.5.0 would take such a file for damage, and a validator may have to go back to it.
+
+An archive cannot yet fill a gap in its cuts from another.
+
+## Checks
+
+`sim --contracts followers` passed seeds 1 to 40. It catches a follower that runs a cut which its certificate does not name, one that keeps forwarding to a source that swallows, and one that joins with a formatted log after a wipe.
+`tools/witness/run followers` was clean over eleven rounds at 200 a second, and caught a build that passed a source's refusal on as `expired`.
