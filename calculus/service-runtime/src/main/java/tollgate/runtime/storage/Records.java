@@ -16,6 +16,7 @@ import tollgate.machine.Outcome;
 import tollgate.machine.state.RecordSource;
 
 /** The stored records with one cut's writes on top. No one may change an array that it has seen. */
+@SuppressWarnings("ReferenceEquality") // An array that no one changes is told by its identity.
 public final class Records {
   private static final long CACHE_BYTES = 24 << 20;
   private static final int SLOT_BYTES = 128;
