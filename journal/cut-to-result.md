@@ -2,7 +2,7 @@
 
 ## The problem
 
-The ledger took 36 µs for a deployment of the services' workload, against a budget of 25 with the tree. A bid was metered at 8,500 ticks, so a cut held under 1,000 on any hardware.
+The ledger took 24 to 36 µs for a deployment of the services' workload, by how busy its host was. A bid was metered at 8,500 ticks, so a cut held under 1,000 on any hardware.
 
 The profile was flat. The tree was 28% of it, and no other method over 5%. The hottest instructions were first reads of objects: a cut's deployments are 3 KB each,
 and it walks them a dozen times. So the gains had to come from fewer records, and fewer objects touched.
@@ -23,7 +23,22 @@ as the calling thread's CPU. Unless a row says otherwise, two builds ran side by
 
 Only the second row's gain is outside the noise. Reading together should pay when services are not in memory, which this workload does not show.
 
-QUIET
+## The whole
+
+Old and new ran in turn on a core of their own, but beside other benchmarks, on a host whose load average was over 100 and whose last cache all share. The new build includes the store's changes.
+
+| µs | Before | After |
+|---|---|---|
+| Services | 30.2, 23.9 | 26.3, 22.2 |
+| Plain | 44.8, 40.2 | 46.9, 53.4 |
+| Plain, side by side on shared cores | 52.5, 51.5 | 47.6, 48.5 |
+| Services on six threads, in cuts of 2,500: wall time | Such a cut did not fit | 14.3, 15.2 |
+
+So one core gained about a tenth with services, of which under 1 µs only moved to the pool, and nothing that can be shown with plain contracts.
+The larger gain is that a cut can now grow with the cores. On six the ledger alone would carry about 67,000 a second. No network was timed.
+
+The merge of 300 × 2,000 had become a quarter slower, since the store's new walk read each key from a cold place in the heap. A loop that touches them first brought it back:
+542, 669 and 556 ms for the old, the slow and the mended build, side by side on a busy host.
 
 ## Choices
 

@@ -68,6 +68,7 @@ final class Walk {
   /** Shows the page of each key that has one, or is to change, from a branch above them all. */
   void visit(Branch top, int topDepth, int from, int to, ObjIntConsumer<Page> visitor) {
     toPages.count = 0;
+    touchKeys(from, to);
     branchOut(top, topDepth, from, to);
     for (int depth = topDepth + 1; nextLevel.count > 0; depth++) {
       Links done = level;
@@ -98,6 +99,15 @@ final class Walk {
       end = keys.endOfSlot(start, to, depth);
       nextLevel.add(branch, keys.slotAt(start, depth), start, end);
     }
+  }
+
+  /** In their sorted order they lie all over the heap. */
+  private void touchKeys(int from, int to) {
+    long sum = 0;
+    for (int at = from; at < to; at++) {
+      sum += keys.keyAt(at).w0() + keys.keyAt(at).w3();
+    }
+    loaded += (int) sum;
   }
 
   private void touchChildren() {
