@@ -120,6 +120,32 @@ class ServiceEndTest {
   }
 
   @Test
+  void aTimerWithTooManyEstatesToCollectTakesItsElse() {
+    String members =
+        """
+        {
+          method pay(ids: List<Nat, 16>, all: Stack) {
+            each id in ids { deposit(all.split(1) else (), estate(sha256(toByteArray(id)), 0, owner)) }
+            deposit(all, self())
+            gather(ids) at now() + 1
+          }
+          private method gather(ids: List<Nat, 16>) {
+            each id in ids { let _ = estate(sha256(toByteArray(id)), 0, owner) else owner }
+            deposit(collect(), owner)
+          }
+        }
+        """;
+    Published heirs = story.deploy("heirs", ENDS + members);
+    story.call(
+        1,
+        "heirs.pay(%s, draw(wallet, 116))".formatted(IntStream.range(0, 16).boxed().toList()),
+        heirs);
+    exchange.cut();
+
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 14 + 100);
+  }
+
+  @Test
   void aTimerThatAbortsIsUndoneAndTheRestGoOn() {
     Published clock = story.deploy("clock", ENDS + CLOCK);
     story.call(1, "clock.doom(draw(wallet, 50)); clock.set(1, 0, draw(wallet, 1))", clock);
