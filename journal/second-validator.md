@@ -15,6 +15,9 @@ The client turned elsewhere only at nine-eighths of the usual p95 plus 40 ms, wh
 
 A failed wait counts for nothing, and that validator is not asked again for 30 s. That covers release 0.5.0, which has no such route.
 
+**Its gain is not yet shown.** Eight real validators had 100 deployments a second, and one in Asia was stopped for 150 ms of every 600. In runs of 20 s, in turn, each with a new seed and none audited, the p99 was 696 and 538 ms with the old Java client,
+and 594 and 581 with the new. Copies fell from 10 and 23 to 4 and 5. The seed decides how many users that validator has, so the runs differ by more than the clients do.
+
 **What it costs at 10,000 a second** is counted, and not measured. A fifth are asked for: 2,000 a second, or 7 at each of 300 validators, and about 100 at the favourite's neighbour.
 A request costs about 70 µs, and an id that is already certified a look-up of about 100. That is at most 0.1% of a core on average, and 1.7% there.
 

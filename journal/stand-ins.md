@@ -23,7 +23,7 @@ My first sign of slowness was that a quorum certifies a cut before we have run i
 
 ## Figures
 
-All are simulated, on the real consensus code, one seed each. Times are in ms.
+Unless it says otherwise, a figure is simulated, on the real consensus code, one seed each. Times are in ms.
 
 | `tools/forecast 300 833 4 1.5 standard FAULT 1`: the worst second's p99; the next three | Before | After |
 |---|---|---|
@@ -33,6 +33,8 @@ All are simulated, on the real consensus code, one seed each. Times are in ms.
 
 In the first row the mandate comes 700 ms after the fault, and the first receipt at 1,690, so **1.5 s is missed at 300**. The first cut takes 490 ms to be notarized, where later ones take half that. I did not find out why.
 With 160 validators the first receipt comes after 1,410 to 1,430, and with free CPU and 13 after 1,200.
+
+On eight real validators at 100 a second, the leader and the next were stopped for 6 s. The longest silence was 755 ms, the worst second's p99 1,196, and the audit clean. That is one run.
 
 Blocks that had gone round the dead leader were often lost at silent relays, and waited for their own timeout. Sending them to the new leader took the longest wait among 160 from 1,962 and 2,193 to 1,606 and 1,809.
 At 300 it took `silence` from 1,941 to 1,514, and `silence:60` only from 2,458 to 2,349.
