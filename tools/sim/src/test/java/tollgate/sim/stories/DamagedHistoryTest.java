@@ -57,7 +57,9 @@ class DamagedHistoryTest {
       rig.start(0);
       rig.awaitReady(0);
     }
-    for (CertifiedReceipt known : rig.saved) {
+    // The last receipts may still come meanwhile.
+    for (int i = 0; i < rig.saved.size(); i++) {
+      CertifiedReceipt known = rig.saved.get(i);
       Answer<Trail> answer = rig.result(it -> rig.at(0).receipts().find(known.receipt().id(), it));
       assertThat(answer)
           .matches(it -> !(it instanceof Answer.Given<Trail>(var trail)) || trail.hasFinal());
