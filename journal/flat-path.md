@@ -92,6 +92,8 @@ rate at once, and the plain parent was still clearing its backlog while it was t
 
 ## What is left, largest first
 
+[The second part](flat-door.md) takes up 1, 4 and 7.
+
 Times are from the services' profile above. At that rate requests and cuts are small, so the first
 two weigh more than they would on a full validator.
 

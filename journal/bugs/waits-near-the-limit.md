@@ -17,4 +17,5 @@
 So the size alone is not the cause. The runs that showed it had hundreds of validators on about a core each, and slower disks, so it stays open.
 Filling at 1,800 a second left none unserved (N39), though some waited 17 s in one spell when the machine was overloaded.
 
-**N38** shows in the model of the doors: 5 s after a burst of twice the capacity, the p99 is 8.3 s. What was turned away is sent again, and must be worked off at the spare rate. [Shedding it](../admission-on-real-cores.md#past-the-limit) was built, and left users worse off.
+**N38** is mended in the model of the doors, whose clients now mark their retries: 5 s after a burst of twice the capacity the p99 is 0.5 s, where it was 8.3, and the test passes.
+On real validators the median is under 0.65 s some 6 s after a burst, where the aim is 3. Calls to auctions that were shed still wait, so the p99 does not recover. See [one load](../one-load.md).

@@ -151,9 +151,8 @@ final class SignaturesTest {
     List<Signed> all = traffic(signers(40), 200);
     for (int length : new int[] {1, 63, 64, 65, 129, 200, 3}) {
       List<Signed> some = new ArrayList<>(all.subList(0, length));
-      Signed first = some.getFirst();
-      some.add(first);
-      some.add(new Signed(first.key(), Bytes.EMPTY, first.signature()));
+      Signed good = sign(signers(1).getFirst());
+      some.addAll(List.of(good, good, new Signed(good.key(), Bytes.EMPTY, good.signature())));
       Collections.shuffle(some, random);
       assertThat(memo.verify(some)).isEqualTo(verifyEveryWay(some));
     }

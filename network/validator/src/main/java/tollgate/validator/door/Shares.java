@@ -105,7 +105,8 @@ final class Shares {
     if (sign > 0 || claim.isDear()) {
       int payer = open(claim.payer());
       add(payer, LAST_SECOND, Math.max(0, sign * claim.cost()));
-      add(payer, PENDING_EXCESS, Math.max(-read(payer, PENDING_EXCESS), sign * claim.excess()));
+      long pending = (long) read(payer, PENDING_EXCESS);
+      add(payer, PENDING_EXCESS, Math.max(-pending, sign * claim.excess()));
     }
   }
 
@@ -129,7 +130,7 @@ final class Shares {
 
   /** Anyone can copy a deployment, so copies add nothing to its payer's load. */
   void onCopied(Hash payer) {
-    payers.setDouble(open(payer), COPIED_UNTIL_MICROS, loop.nowMicros() + MEMORY_MICROS);
+    payers.setDouble(open(payer), COPIED_UNTIL_MICROS, (double) (loop.nowMicros() + MEMORY_MICROS));
   }
 
   private void creditRun(int payer) {
@@ -165,7 +166,7 @@ final class Shares {
     return payer == RecentRows.ABSENT ? 0 : payers.getDouble(payer, field);
   }
 
-  private void add(int payer, int field, double amount) {
+  private void add(int payer, int field, long amount) {
     payers.setDouble(payer, field, payers.getDouble(payer, field) + amount);
   }
 
