@@ -39,7 +39,7 @@ final class Script {
     }
   }
 
-  /** A file with no {@code test} line is one test. */
+  /** A file that names no test is one test. */
   static List<Script> allIn(String text) {
     List<Line> common = new ArrayList<>();
     Map<String, List<Line>> tests = new LinkedHashMap<>();
