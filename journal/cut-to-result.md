@@ -39,6 +39,7 @@ The larger gain is that a cut can now grow with the cores. On six the ledger alo
 
 The merge of 300 × 2,000 had become a quarter slower, since the store's new walk read each key from a cold place in the heap. A loop that touches them first brought it back:
 542, 669 and 556 ms for the old, the slow and the mended build, side by side on a busy host.
+In turn on cores of their own, the old took 252 and 338 ms, and the mended 234 and 315. The goal of 150 was missed: reading the balances is over two fifths of it.
 
 ## Choices
 
