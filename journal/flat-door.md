@@ -36,14 +36,14 @@ Checks of 128 entries or more are shared among the cores. That was tested for it
 
 Audited runs of 30 s after 40 or 45 of warming, each with a new seed. They were not run in turn, and the later builds have others' changes too.
 
-| | Base, 5,000 | `53bf465d`, 5,000 | Later, 6,000, twice | Budget |
-|---|---|---|---|---|
-| Signatures | 16.9 | 24.8 | 14.9, 14.7 | 12 |
-| Decoding, and after the base the call | 10.9 | 9.3 | 9.5, 8.8 | 3 |
-| Admission | 10.7 | 7.3 | 6.8, 7.1 | 5 with HTTP |
-| HTTP | 10.8 | 10.8 | 11.0, 10.1 | |
+| | Base, 5,000 | `53bf465d`, 5,000 | Later, 6,000, twice | With fuller batches, 8,000 | Budget |
+|---|---|---|---|---|---|
+| Signatures | 16.9 | 24.8 | 14.9, 14.7 | 12.0 | 12 |
+| Decoding, and after the base the call | 10.9 | 9.3 | 9.5, 8.8 | 7.1 | 3 |
+| Admission | 10.7 | 7.3 | 6.8, 7.1 | 6.3 | 5 with HTTP |
+| HTTP | 10.8 | 10.8 | 11.0, 10.1 | 6.8 | |
 
-**No budget is met.** HTTP is nearly all by the request: parsing, two or three writes and the wakes, each on cold caches. At the peak a request holds one or two deployments, and HTTP takes 66 µs and admission 29, of 685.
+The run at 8,000 failed, with a p99 of 1,097 ms. **Only signatures meet their budget,** and only there. HTTP is nearly all by the request: parsing, two or three writes and the wakes, each on cold caches. At the peak a request holds one or two deployments, and HTTP takes 66 µs and admission 29, of 685.
 
 ## Not built, and what failed
 
