@@ -83,6 +83,24 @@ class HeavyRequestsTest {
         .isGreaterThan(24 << 20);
   }
 
+  /** Its first event fills the socket, and the next push each other out of memory. */
+  @Test
+  void aStreamThatFallsBehindIsToldSoAndMissesNothing() throws Exception {
+    try (Socket stream = send("GET /v1/purses/" + purse(11) + "/events")) {
+      BufferedReader lines = linesOf(stream);
+      assertThat(lines.lines().anyMatch(line -> line.startsWith("id: "))).isTrue();
+      for (int i = 0; i < 5; i++) {
+        byte[] deployment = Calls.of(validator, 11, LOUD, "\1".repeat(117)).toBytes();
+        assertThat(api.postBinary(SUBMIT, deployment).status()).isEqualTo(200);
+      }
+
+      assertThat(lines.lines().filter(line -> line.startsWith("event: ")).limit(6).toList())
+          .containsOnlyOnce("event: behind")
+          .filteredOn("event: receipt"::equals)
+          .hasSize(5);
+    }
+  }
+
   @Test
   void aBatchOfCopiesOfALargeReceiptGetsAnAnswerForEach() throws Exception {
     List<byte[]> copies = Collections.nCopies(256, loud.getFirst().withoutProgram().toBytes());
