@@ -60,27 +60,25 @@ public final class FollowersNemesis {
 
   private Runnable harm(Follower follower, RandomGenerator random) {
     String name = "follower " + follower.index();
-    switch (random.nextInt(8)) {
+    return switch (random.nextInt(8)) {
       case 0 -> {
         tell.accept(name + " loses power");
         follower.losePower();
-        return follower::restart;
+        yield follower::restart;
       }
       case 1 -> {
         tell.accept(name + " loses its disk");
         follower.wipe();
         follower.restart();
-        return deceive(follower, random);
+        yield deceive(follower, random);
       }
       case 2 -> {
         tell.accept(name + " is paused");
         follower.loop().pause();
-        return follower.loop()::resume;
+        yield follower.loop()::resume;
       }
-      default -> {
-        return deceive(follower, random);
-      }
-    }
+      default -> deceive(follower, random);
+    };
   }
 
   /** Its first few sources lie alike, and they may be all that it has. */
