@@ -135,7 +135,10 @@ class PlantedBugsTest {
 
   @Test
   void aRemovedRowThatComesBackAtARestart() throws Exception {
-    plant(SERVICES + "storage/Records.java", "changes.add(", "if (bytes.length > 0) changes.add(");
+    plant(
+        SERVICES + "storage/Records.java",
+        "changes.add(",
+        "if (slot.bytes.length > 0) changes.add(");
     assertThat(hunt(Traffic.SERVICES, Fault.KILL, "forked|halted|drifted")).isPresent();
   }
 
