@@ -155,7 +155,7 @@ class JournalTest {
     store.commit();
     SavedRoot base = store.save();
     store.beginHeight(1);
-    IntStream.range(0, 12).forEach(i -> store.move(address(i), i % 2 * 9, 1 - i % 2));
+    IntStream.range(0, 12).forEach(i -> store.move(address(i), i % 2 * 9L, 1 - i % 2));
     store.put(RecordKind.MACHINE, address(1), new byte[] {1});
     store.remove(RecordKind.MACHINE, address(2));
     Hash root = store.commit();
