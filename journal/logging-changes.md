@@ -41,10 +41,31 @@ The longest save took 3.6 to 12 ms. So it stays with the writer: a thread of its
 **One walk.** A batch went down to each key twice, to warm the cache and to change it. It now goes through each node once. On a busy machine, in turn, services took 14.1 and 13.7 µs before, and 10.6 and 12.9 after. **The budget of 9 µs is missed.**
 A third of what is left is SHA-256, and about a third is waiting for memory.
 
+**Over whole rotations,** in a ledger with no network that ran 12 minutes of the peak, plain contracts wrote 295 bytes a deployment between rotations, and about 100 MB in one every 6 minutes: **about 650 in all.** Services wrote 210, with a rotation after 8 minutes: about 465.
+
+Four real validators at the peak, plain, in one audited minute with no rotation, wrote 1,943 bytes in all files, 284 of them the state's. A rotation's share brings that to about 2,300. The tree took 26 µs there and saving 2.4, in cuts of 42.
+
 ### Flat arrays
 
 I had planned to move the nodes into flat arrays. Under the same emptied caches, in cuts of 670 purses, the prototype took 1.57 µs for an update, and the objects 2.22 before the single walk, which took off 8 to 29%. The prototype has no inserts, views or paging.
 And nodes that are changed in place cost the collector next to nothing, as the table shows. So about 2 µs a deployment was not worth a second way to hold a node. It is what remains to be tried, with hashing many leaves at once in vectors.
+
+## At full size
+
+A committee of one on one quiet core, with no regional delays, 20 million purses and a million open auctions and escrows, and half of the bids on old ones. Its files were dropped from the page cache before each start, but that cache had no cap. Single, unaudited runs.
+
+| | p99, ms | CPU, µs | Bytes written |
+|---|---|---|---|
+| **1 GiB, plain, the first 70 s at the peak:** 0.5.0 | 743 | 1,331 | 21,400 |
+| This store, on the same files | 373 | 1,166 | 16,000 |
+| **8 GiB, services:** the first 60 s at the peak; and a small ledger | 390; 241 | 968; 761 | 2,893; 2,004 |
+| Then 5,000 a second; and a small ledger | 165; 264 | 151; 151 | 1,832; 1,412 |
+| Then 8,000; and a small ledger | overloaded; 4,263 | ; 108 | ; 2,036 |
+
+The plain fill had left 2.8% of its openings unserved, and 0.4% of each plain run went unserved, probably the bids on those. At 8,000 the full ledger answered about 6,300 a second. Neither limit was searched, so 0.8 of the small rate is not shown.
+
+**A second start, with [other collector options](sizing.md#measured-again), could not carry 5,000.** The check of the state on disk ran for 104 s, beside the load, and markings took 10 s. That check now replays each chunk, and so is dearer than it was.
+A state that fits the cache has just been read whole, so it is no longer checked again. That was not run again at full size.
 
 ## Changed keys for those who return
 

@@ -64,3 +64,22 @@ programs that return 57 KB. By that figure a stranger could prune everyone's rec
 
 History therefore still has no budget in bytes within the hour. Any ceiling that prunes by age lets the loudest sender decide how long others'
 receipts last. Untried: price or meter a receipt's bytes, so that the hour itself is bounded, or refuse large results when the hour nears its budget.
+
+## Measured again
+
+Once [snapshots had stopped copying pages](logging-changes.md): four validators of one network, each on a quiet core with 4 GiB and other options, for 45 s after 35 of warm-up. Single, unaudited runs.
+
+| Pauses | Young, MiB | Median, longest ms | µs a deployment |
+|---|---|---|---|
+| **Services, 6,000 a second: as it is** | 340 | 37, 60 | 2.8 |
+| A heap of 2 GiB, 7% of it young | 140 | 39, 58 | 5.9 |
+| The same, promoting at once | 140 | 54, 85 | 7.3 |
+| 3% young | 60 | 28, 60 | 11.6 |
+| **Plain, 3,500 a second: as it is** | 340 | 27, 81 | 3.2 |
+| A heap of 400 MiB | 80 | 16, 49 | 9.7, and markings |
+| A heap of 2 GiB, touched beforehand | 350 | 24, 31 | 2.6, and 2.3 GiB resident |
+
+**The sizing stays.** A pause is mostly the copying of objects, and grows far more slowly than the young generation. So a grown heap pauses a third or a quarter as long in all, for about 10 ms more each time.
+
+**Full size is not settled.** A heap of 4.1 GiB has 800 MiB young, and paused for 89 ms at 5,000 a second, and up to 277 when overloaded. `-XX:G1NewSizePercent=7 -XX:MaxGCPauseMillis=50` gave medians of 45 and 82 and at most 138, at three times the cost,
+in a run that was overloaded throughout, so it was not taken. Marking that heap takes over 3 s of the one core, and G1 leaves it so full that it soon marks again. `HeapSizer` does not count that time, and stops at two thirds of the limit. That is the next thing to change.

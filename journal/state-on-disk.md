@@ -1,5 +1,7 @@
 # The store on disk
 
+Snapshots have since become [logged changes](logging-changes.md).
+
 ## The problem
 
 The whole tree lay in the heap, at 50 bytes a purse, and every minute all of it was copied to a snapshot file. A genesis of 8 million purses ran out of heap. The target is 20 million purses

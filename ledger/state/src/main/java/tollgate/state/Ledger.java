@@ -162,6 +162,11 @@ public final class Ledger {
     return commons.store().save();
   }
 
+  /** See {@link Store#wasReadWhole}. */
+  public boolean wasReadWhole() {
+    return commons.store().wasReadWhole();
+  }
+
   /** Ends this ledger's use. See {@link KeptTree}. */
   public KeptTree keepTree() {
     return commons.store().keepTree();

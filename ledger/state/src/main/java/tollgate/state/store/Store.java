@@ -36,6 +36,7 @@ public final class Store {
 
   private long purseTotal;
   private long height;
+  private boolean wasReadWhole;
   private @Nullable SavedRoot lastSaved;
   private long committedChangedBytes;
 
@@ -73,13 +74,16 @@ public final class Store {
       store.tree.goOnFrom(nodes.generation());
       return store;
     }
-    if (storage.isWarmed()) {
-      WarmUp.fill(storage, store.cache, root);
-    }
+    store.wasReadWhole = storage.isWarmed() && WarmUp.fill(storage, store.cache, root);
     version.replayInto(store.tree, store.cache);
     store.cache.trim(store.root());
     store.committedChangedBytes = store.tree.changedBytes();
     return store;
+  }
+
+  /** Whether opening it read, and so checked, all that its version needs. */
+  public boolean wasReadWhole() {
+    return wasReadWhole;
   }
 
   /** Neither this store nor its views may be used afterwards. */

@@ -34,8 +34,11 @@ final class WarmUp {
             : Math.max(Page.WEIGHT_MAX, TOP_BYTES * weight / Math.max(1, cacheBytes));
   }
 
-  static void fill(Storage storage, Cache cache, Branch root) {
-    new WarmUp(storage, cache, Summary.weight(root.summary())).loadBelow(root);
+  /** Returns whether it has read every node. */
+  static boolean fill(Storage storage, Cache cache, Branch root) {
+    WarmUp warmUp = new WarmUp(storage, cache, Summary.weight(root.summary()));
+    warmUp.loadBelow(root);
+    return warmUp.skippedWeightMax == 0 && cache.bytes() < storage.cacheBytes();
   }
 
   private void loadBelow(Branch top) {

@@ -277,6 +277,7 @@ class JournalTest {
   void aWarmedStoreReadsNothingIfItFitsAndElseOnlyPages(long cacheBytes, int readsMax) {
     SavedRoot saved = funded(new Storage(log, 0, SLACK_BYTES), 100_000, 9).save();
     Store store = Store.open(new Storage(log, cacheBytes, SLACK_BYTES, true), saved, 0);
+    assertThat(store.wasReadWhole()).isEqualTo(readsMax == 0);
     log.reads = 0;
     IntStream.range(0, 100).forEach(i -> assertThat(store.balance(address(i))).isEqualTo(9));
     assertThat(log.reads).isLessThanOrEqualTo(readsMax);

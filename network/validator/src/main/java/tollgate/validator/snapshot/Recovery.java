@@ -380,7 +380,9 @@ public final class Recovery {
             () -> {
               try {
                 Ledger ledger = open.get();
+                boolean wasReadWhole = ledger.wasReadWhole();
                 return () -> {
+                  isChecked |= wasReadWhole;
                   beforeInstalling.run();
                   state = State.RUNNING;
                   isRepairingDrift = false;
