@@ -57,3 +57,11 @@ Past 40,000 a second, 20 minutes are more than the ceiling, and [the ration](../
 
 Writing history took 7.1 µs a deployment at 8,000 a second in one of the runs above and 5.4 in the other, against a budget of 4. Encoding takes 1.0, indexing 1.3, writing 0.6, catalogs 0.6 and clients' look-ups 0.6. Most of it is cache misses on receipts that were made on another thread.
 Keeping each receipt's bytes from when it is hashed would save the first. That was not built.
+
+## Questions for 96 real validators
+
+One machine holds at most 16 validators of two cores, and the one-machine rates do not all hold yet, so 300 are not due. 96 on 24 machines are the fewest that have four regions, relays, bundlers and a third to kill, with cores of their own.
+
+1. What does a member of a large committee spend at the peak, and at which rate does it fail with two cores?
+2. Does a term's end still make a bad second, and in which stage?
+3. What do a third's death and return cost, when cold processes share no core with voters?
