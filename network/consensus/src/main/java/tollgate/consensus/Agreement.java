@@ -155,7 +155,9 @@ final class Agreement {
     }
     lanes.takeUnshared(sender, proposal.blocks());
     if (shouldForward) {
-      proposer.forward(sender, proposal, lanes.rosters().onCut(cut));
+      // The mandate that came with it was not verified if we held one already.
+      Proposal verified = proposal.under(context.terms().mandateAt(cut.view()));
+      proposer.forward(sender, verified, lanes.rosters().onCut(cut));
     }
     if (known == null) {
       hold(cut);

@@ -41,17 +41,17 @@ final class Election {
   private final Terms terms;
   private final Patience patience;
   private final RollCall rollCall;
-  private final LongConsumer onAppointed;
+  private final LongConsumer onElected;
   private final NavigableMap<Long, Long> nominatedMicrosByTerm = new TreeMap<>();
   private final NavigableMap<Long, Tally> ownTalliesByTerm = new TreeMap<>();
   private long term;
 
-  Election(Context context, Patience patience, RollCall rollCall, LongConsumer onAppointed) {
+  Election(Context context, Patience patience, RollCall rollCall, LongConsumer onElected) {
     this.context = context;
     this.terms = context.terms();
     this.patience = patience;
     this.rollCall = rollCall;
-    this.onAppointed = onAppointed;
+    this.onElected = onElected;
   }
 
   /**
@@ -160,7 +160,10 @@ final class Election {
 
   private void appoint(Nomination mandate) {
     terms.appoint(mandate);
-    onAppointed.accept(terms.termOf(mandate.view()));
+    // A leader's own word must buy it no time, and undo no verdict on it.
+    if (terms.opensTerm(mandate.view())) {
+      onElected.accept(terms.termOf(mandate.view()));
+    }
   }
 
   private Nomination sign(long view, int member) {

@@ -78,6 +78,10 @@ public sealed interface Message {
       return new Proposal(cut, signature, others, attached, isToForward, mandate);
     }
 
+    public Proposal under(@Nullable Nomination other) {
+      return new Proposal(cut, signature, certificates, blocks, shouldForward, other);
+    }
+
     private Encoder encode(Encoder out) {
       return cut.encode(mandate == null ? out.u8(2) : mandate.encode(out).bool(true))
           .bytes(signature.array())

@@ -83,7 +83,7 @@ final class Pacemaker {
     this.order = order;
     patience = new Patience(context);
     rollCall = new RollCall(context, patience, isUnwilling);
-    election = new Election(context, patience, rollCall, this::onAppointed);
+    election = new Election(context, patience, rollCall, this::onElected);
     neglect = new Neglect(context, patience);
     objections = new Objections(context);
     busyCut = context.tuning().cutMicros() * Pace.SLOWDOWN_MAX / RoundTrips.USUAL_MICROS;
@@ -338,7 +338,7 @@ final class Pacemaker {
     }
   }
 
-  private void onAppointed(long filled) {
+  private void onElected(long filled) {
     abandonedTerms.remove(filled);
     if (filled == term && !hasCut()) {
       restart();

@@ -50,6 +50,15 @@ class PlantedBugsTest {
   }
 
   @Test
+  void aSnapshotThatIsSavedBeforeItsReceipts() throws Exception {
+    plant(
+        "network/validator/src/main/java/tollgate/validator/Keeper.java",
+        "history.sync(() -> {});",
+        "");
+    assertThat(hunt(Fault.POWER_CUT_EVERYWHERE, "lacks the saved receipt")).isPresent();
+  }
+
+  @Test
   void aQuorumOneShort() throws Exception {
     plant(
         "foundation/crypto/src/main/java/tollgate/crypto/Committee.java",
@@ -176,6 +185,18 @@ class PlantedBugsTest {
   void aMandateThatRelaysDrop() throws Exception {
     plant(CONSENSUS + "Message.java", "isToForward, mandate)", "isToForward, null)");
     assertFails("StandInTest", "oneThatRestartsFollowsAStandInAndBlamesNoOne");
+  }
+
+  @Test
+  void aMandateThatIsPassedOnUnverified() throws Exception {
+    plant(CONSENSUS + "Agreement.java", "forward(sender, verified,", "forward(sender, proposal,");
+    assertFails("StandInTest", "aLeaderCannotHaveHonestRelaysBlamedForAMandate");
+  }
+
+  @Test
+  void aMandateWhoseVotesAreNotVerified() throws Exception {
+    plant(CONSENSUS + "Election.java", "context.committee().verifies(votes)", "true");
+    assertFails("StandInTest", "aLiarCannotAppointItself");
   }
 
   @Test

@@ -33,7 +33,8 @@
  *       time. No key votes in an epoch before it begins, so any vote would have been cast from this
  *       very disk, which forgets that time as it first starts as a member. A disk that is wiped
  *       after a vote sees the present too late, and arrives lost. A restored one is an old disk, as
- *       a member's would be. A follower's readiness shows no quorum, so it always passes the fence.
+ *       a member's would be. So is a wiped one whose clock is slower than the epoch is old, if its
+ *       sources lag as far. A follower's readiness shows no quorum, so it always passes the fence.
  *   <li><b>No fence is needed</b> by a process that was ready, and ran the last cut just now. To
  *       become ready it saw a quorum still at work in the old epoch, which an old disk that replays
  *       the handover later cannot. So no earlier run of its key has voted in the new one.

@@ -14,8 +14,8 @@ class SpareRoomTest {
 
   @Test
   void itGrowsOnlyWhileCutsLeaveHalfTheTimeAndNeverFallsBelowTheUsualRate() {
-    assertThat(settledRate(40_000)).isGreaterThan(SpareRoom.COST_PER_SECOND_USUAL * 5 / 4);
-    assertThat(settledRate(60_000)).isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
+    assertThat(settledRate(46_000)).isGreaterThan(SpareRoom.COST_PER_SECOND_USUAL * 5 / 4);
+    assertThat(settledRate(50_000)).isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
     assertThat(settledRate(Backlog.WAIT_MICROS))
         .isCloseTo(SpareRoom.COST_PER_SECOND_USUAL, withPercentage(10));
   }

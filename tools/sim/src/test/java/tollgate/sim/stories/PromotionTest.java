@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
+import tollgate.consensus.Standing;
+import tollgate.consensus.Status;
 import tollgate.host.Disk;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.metrics.Count;
@@ -56,6 +59,42 @@ class PromotionTest {
     Disk votes = EpochDisk.of(joiner.disk().copy(), rig.committee());
     assertThat(Consensus.remembersVotes(votes, 0)).isFalse();
     rig.audit();
+  }
+
+  /** Its sources still show the old epoch, and by its clock the new one has yet to begin. */
+  @Test
+  void oneWhoseSlowClockHidesItsWipeIsFoundOutAsAnOldDisk() {
+    EpochRig seven = new EpochRig(38, 7);
+    Machine joiner = seven.at(7);
+    joiner.setClockSkewMicros(-9 * SECOND);
+    joiner.start();
+    seven.await("it follows", () -> joiner.validator().isReady());
+    seven.world.runFor(SECOND);
+    seven.cutOff.set(0, 2);
+    seven.propose(3, seven.change(IntStream.range(0, 8).boxed().toList()));
+    seven.await("it votes", () -> isRunning(joiner) && statusOf(joiner).votedView() > 0);
+    seven.world.runFor(SECOND / 2);
+
+    joiner.wipe(0);
+    seven.untold.set(7);
+    joiner.start();
+    seven.world.runFor(2 * SECOND);
+    seven.untold.clear();
+    seven.await("it joins again", () -> isRunning(joiner));
+    assertThat(statusOf(joiner).standing()).isEqualTo(Standing.INTACT);
+
+    seven.await("a peer shows it its vote", () -> statusOf(joiner).standing() == Standing.LOST);
+    assertThat(statusOf(joiner).votedView()).isZero();
+    seven.cutOff.clear();
+    seven.audit();
+  }
+
+  private static boolean isRunning(Machine member) {
+    return member.epoch() == 1 && member.validator().status().consensus() != null;
+  }
+
+  private static Status statusOf(Machine member) {
+    return Objects.requireNonNull(member.validator().status().consensus());
   }
 
   private void follow(int... keys) {

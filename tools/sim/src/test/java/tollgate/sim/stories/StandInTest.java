@@ -6,8 +6,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import tollgate.consensus.Message;
 import tollgate.consensus.Message.Nomination;
+import tollgate.consensus.Message.Proposal;
 import tollgate.consensus.Status;
 import tollgate.consensus.Terms;
 import tollgate.consensus.Tuning;
@@ -36,9 +39,7 @@ class StandInTest {
             alone,
             nominationOf(liar, view + 1),
             new Nomination(alone.view(), liar, everyone, alone.signature()))) {
-      rig.members()
-          .filter(peer -> peer != liar)
-          .forEach(peer -> rig.cluster.links().networkOf(liar).send(peer, claim.toFrame()));
+      tellAll(liar, claim);
       rig.payFor(1);
       assertThat(rig.members().map(it -> statusAt(it).leader())).containsOnly(leader);
     }
@@ -60,6 +61,63 @@ class StandInTest {
     assertThat(rig.members().mapToObj(this::statusAt))
         .allMatch(it -> it.leader() == during.leader())
         .noneMatch(it -> it.counters().containsKey("peers_ignored"));
+  }
+
+  /** Those who hold a term's mandate verify no other, so they must pass no other on. */
+  @Test
+  void aLeaderCannotHaveHonestRelaysBlamedForAMandate() {
+    rig.payFor(8);
+    int liar = rig.leader();
+    Nomination sound = nominationOf(liar, statusAt(0).view());
+    Nomination forged =
+        new Nomination(sound.view(), liar, sound.voters(), nominationOf(liar, 1).signature());
+    rig.member(liar)
+        .corrupt(
+            (peer, frame) ->
+                peer / 4 % 2 == 0 && proposalIn(frame) instanceof Proposal it
+                    ? List.of(sound.toFrame(), it.under(forged).toFrame())
+                    : List.of(frame));
+
+    int[] honest = rig.members().filter(it -> it != liar).toArray();
+    new Payers(rig, IntStream.of(honest)).payFor(2);
+    assertThat(IntStream.of(honest).mapToObj(this::statusAt))
+        .noneMatch(it -> it.counters().containsKey("peers_ignored"));
+  }
+
+  @Test
+  void aLeaderThatMakesNoCutsGainsNoTimeByHandingItsTermToItself() {
+    long usualMs = new StandInTest().lengthMsOfAnIdleLeadersTerm(false);
+    assertThat(lengthMsOfAnIdleLeadersTerm(true)).isLessThan(usualMs + 100);
+  }
+
+  private long lengthMsOfAnIdleLeadersTerm(boolean handsOver) {
+    rig.payFor(8);
+    long next = terms.termOf(statusAt(0).view()) + 1;
+    int liar = terms.leaderOf(next * TERM_VIEWS);
+    int leader = rig.leader();
+    int judge = rig.members().filter(it -> it != liar && it != leader).findFirst().orElseThrow();
+    rig.member(liar).corrupt((_, frame) -> proposalIn(frame) == null ? List.of(frame) : List.of());
+    rig.kill(leader);
+    rig.cluster.await("its term began", () -> terms.termOf(statusAt(judge).view()) == next);
+    long beganMs = rig.cluster.nowMs();
+    rig.world.runFor(300_000);
+    if (handsOver) {
+      tellAll(liar, nominationOf(liar, next * TERM_VIEWS + 1));
+    }
+    rig.cluster.await("its term ended", () -> terms.termOf(statusAt(judge).view()) > next);
+    return rig.cluster.nowMs() - beganMs;
+  }
+
+  private void tellAll(int liar, Message message) {
+    rig.members()
+        .filter(peer -> peer != liar)
+        .forEach(peer -> rig.cluster.links().networkOf(liar).send(peer, message.toFrame()));
+  }
+
+  private static @Nullable Proposal proposalIn(byte[] frame) {
+    return frame[0] < Message.TAG_END && Message.fromFrame(frame) instanceof Proposal it
+        ? it
+        : null;
   }
 
   private Nomination nominationOf(int member, long view) {
