@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.consensus.Cluster.Member;
@@ -32,6 +33,35 @@ final class RecoveryTest {
     cluster.members.forEach(Member::start);
     cluster.awaitReady();
     assertThat(cluster.members).allMatch(member -> member.executedHeight > height);
+  }
+
+  /** It takes megabytes of blocks before a vote log drops a file, which no simulated seed has. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "1, 3", "4, 4", "4, 5", "4, 6"})
+  void norDoesOneJustAsAVoteLogDropsItsOldestFile(int size, long seed) {
+    Cluster cluster = new Cluster(seed, size, Tuning.STANDARD);
+    cluster.awaitReady();
+    for (int round = 0; round < 3; round++) {
+      Member first = cluster.get(0);
+      String oldest = oldestVoteFile(first);
+      for (int i = 0; i < 1_000 && oldestVoteFile(first).equals(oldest); i++) {
+        cluster.get(i % size).submit(100_000);
+        cluster.world.runUntil(() -> !oldestVoteFile(first).equals(oldest), SECOND / 50);
+      }
+      assertThat(oldestVoteFile(first)).isNotEqualTo(oldest);
+      long height = cluster.height();
+      cluster.members.forEach(Member::losePower);
+      cluster.members.forEach(Member::start);
+      assertResumes(cluster);
+      assertThat(cluster.members).allMatch(member -> member.executedHeight > height);
+    }
+  }
+
+  private static String oldestVoteFile(Member member) {
+    return member.disk.names().stream()
+        .filter(name -> name.startsWith("votes-v1-"))
+        .min(String::compareTo)
+        .orElseThrow();
   }
 
   /** The last final cuts are in vote logs alone, and wait behind all that is replayed. */
