@@ -26,6 +26,20 @@ A node needed a seat, so every read and stream landed on a machine that votes, a
 - **A follower may join as a lost disk.** It is safe, and one in five worked. A model tester added two to four, and the network stopped: see [the bug](bugs/joining-followers-stall.md).
 - **Validators need not serve an ended epoch.** A follower's last page came 2 ms after the first refused connection. One a little later would have left a gap in an archive, so the last cuts now pass to the next epoch.
 
+## Joining
+
+A joiner may have a formatted vote log only if its key has never voted. Only the first and the last of these were built.
+
+| Evidence | Verdict |
+|---|---|
+| Its disk saw the present before the epoch began, by its clock (up to `c437f179`) | A slow clock and stale sources forge it, and a late joiner lacks it: [both were shown](bugs/slow-clock-joins-twice.md) in the simulator |
+| A quorum answers a fresh nonce in the old epoch, as the first design had it | It needs no clock, but a follower must reach 201 of 300 APIs, and a late joiner still stalls the committee |
+| A lost disk may join a skip that others have cast | Safe only with as many skips as a quorum, when the committee has no slack |
+| **The key's own past** | `validator-key` leaves a mark that names the key file's inode and birth. Any start durably deletes it first, and a follower that found it is formatted. From there the members' rule holds unchanged |
+
+A backup of the new folder, which `validator-key` itself advises, has a mark that does not count. What remains is what `format` has too: an image of the machine, or the first folder of a key that has since run elsewhere, is an old disk.
+A joiner never skips the fence, so any peer that holds a vote of its key still shows it up.
+
 ## Readers
 
 `tools/readers`: four validators with the regions' delays, 833 deployments a second for 20 s a phase, audited. One run each. In the first two rows each validator had one quiet core and each of two followers four,

@@ -9,5 +9,4 @@
 
 **Cause.** A follower has no vote log, so it joined as a lost disk.
 
-**Fix.** Its disk notes when it first saw the present. If that was before the new epoch began, its key cannot have voted there, and the log is formatted. The argument is in the package `tollgate.validator.epoch`.
-Formatting at the first `follow` was the other way. But whoever restores a key's folder and repeats that command would then have formatted a key that has voted.
+**Fix.** A follower whose key has never run is formatted, and carries its empty log into the committee. The first fix went by the clock: see [what that cost](slow-clock-joins-twice.md).

@@ -1,10 +1,14 @@
 package tollgate.node;
 
+import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Predicate;
+import tollgate.consensus.Consensus;
+import tollgate.consensus.EpochDisk;
 import tollgate.crypto.PublicKey;
+import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.node.config.NodeConfig;
@@ -16,6 +20,8 @@ import tollgate.validator.feed.Following;
 
 /** A follower's links to its sources. */
 final class FollowerWiring implements Wiring {
+  private static final System.Logger LOG = System.getLogger(FollowerWiring.class.getName());
+
   private final Parts parts;
   private final SourceLinks links;
   private final Validator validator;
@@ -50,6 +56,12 @@ final class FollowerWiring implements Wiring {
 
   @Override
   public void start(EpochWatch epochWatch) {
+    Disk votes = EpochDisk.of(parts.data().disk(), validator.committee());
+    if (!Consensus.remembersVotes(votes, 0)) {
+      LOG.log(
+          Level.INFO,
+          "its folder was not formatted, so it would join the committee as a lost disk");
+    }
     validator.start();
     links.start(validator);
     // So that a copy of this folder shows as one, should it ever vote.

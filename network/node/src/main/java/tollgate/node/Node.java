@@ -163,6 +163,7 @@ final class Node {
       NodeFiles files = NodeFiles.read(config);
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
+      files.formatIfNewFollower();
       var nothing =
           new Legacy(
               files.network().newCommittee(),

@@ -10,7 +10,6 @@ import tollgate.crypto.Certificate;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
-import tollgate.protocol.Window;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
@@ -59,11 +58,6 @@ record Incumbent(
   @Override
   public boolean isFollower() {
     return !(ordering.get() instanceof Consensus);
-  }
-
-  @Override
-  public boolean seesThePresent() {
-    return freshness.phase() == Phase.READY && Math.abs(freshness.ageMs()) < Window.CLOCK_SLACK_MS;
   }
 
   @Override

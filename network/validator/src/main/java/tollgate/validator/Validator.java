@@ -41,7 +41,6 @@ import tollgate.validator.door.Admission;
 import tollgate.validator.door.Arrival;
 import tollgate.validator.door.Door;
 import tollgate.validator.door.Lane;
-import tollgate.validator.epoch.FollowedSince;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.BlockChecks;
 import tollgate.validator.execution.Certified;
@@ -290,9 +289,6 @@ public final class Validator implements Network.Receiver {
       halt();
       keeper.history.open();
       return;
-    }
-    if (!isFollower()) {
-      FollowedSince.forget(host.disk());
     }
     forkWatch.start();
     recovery.start();

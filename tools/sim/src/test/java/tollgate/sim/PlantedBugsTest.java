@@ -224,8 +224,8 @@ class PlantedBugsTest {
   void aHandoverThatCountsAsARestart() throws Exception {
     plant(
         "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
-        "return hasServed ||",
-        "return false &&");
+        "return hasServed;",
+        "return false;");
     assertFails("RestoredDisksTest", "aSlowHandoverWithAMemberDownNeedsNoOperator");
   }
 
@@ -248,9 +248,10 @@ class PlantedBugsTest {
   void anyFollowerThatJoinsWithAFormattedLog() throws Exception {
     plant(
         "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
-        "return FollowedSince.isBefore(host.disk(), later);",
+        "return Consensus.remembersVotes(EpochDisk.of(host.disk(), committee), 0);",
         "return true;");
     assertFails("PromotionTest", "oneThatIsWipedAfterItHasVotedArrivesLostTheSecondTime");
+    assertFails("PromotionTest", "aSlowClockAndStaleSourcesDoNotMakeAWipedOneNew");
   }
 
   /** Runs one scripted story on the patched code. */

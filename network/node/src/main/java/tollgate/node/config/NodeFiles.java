@@ -106,6 +106,16 @@ public record NodeFiles(
     }
   }
 
+  /**
+   * Comes before every start, and so before any vote. A follower whose key has never run is
+   * formatted, so that it can join the committee as a whole disk.
+   */
+  public void formatIfNewFollower() throws IOException {
+    if (NewKeyMark.spend(config.key()) && isFollower() && seemsNew()) {
+      format();
+    }
+  }
+
   /** Whether neither its data folder nor its key shows that it has run. */
   public boolean seemsNew() throws IOException {
     return DataFolder.isUnused(config.data()) && anyVoteMark().isEmpty();

@@ -17,7 +17,6 @@ import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
-import tollgate.host.Loop;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.CommitteeChange;
@@ -55,9 +54,6 @@ public final class Succession {
     boolean mayVote();
 
     boolean isFollower();
-
-    /** Whether its last certified cut is the newest that it knows of, and recent by its clock. */
-    boolean seesThePresent();
 
     long savedHeight();
 
@@ -99,9 +95,6 @@ public final class Succession {
   private @Nullable Handover handover;
   private long signedMicros;
   private long busyMicros;
-
-  /** When this process, as a follower, first saw the present. */
-  private long followedMs = Long.MAX_VALUE;
 
   public Succession(Host host, Committee committee, Incumbent incumbent) {
     this.host = host;
@@ -228,25 +221,15 @@ public final class Succession {
   }
 
   /**
-   * Whether this process could vote, or was following, before the epoch ended. No earlier run can
-   * then have reached a later one, so however long the move takes, it may {@link
-   * Consensus#presumeDiskCurrent} there.
+   * Whether this process could vote before the epoch ended. No earlier run can then have reached a
+   * later one, so however long the move takes, it may {@link Consensus#presumeDiskCurrent} there.
    */
   public boolean hasServed() {
-    return hasServed || (handover != null && followedMs < handover.last().timeMs());
+    return hasServed;
   }
 
   private void noteService() {
-    boolean goesOn = last == null && handover == null;
-    hasServed |= goesOn && incumbent.mayVote();
-    if (goesOn
-        && followedMs == Long.MAX_VALUE
-        && incumbent.isFollower()
-        && incumbent.seesThePresent()) {
-      long nowMs = host.loop().wallMicros() / 1000;
-      followedMs = nowMs;
-      host.loop().work(Loop.Worker.BULK, () -> FollowedSince.keep(host.disk(), nowMs), () -> {});
-    }
+    hasServed |= last == null && handover == null && incumbent.mayVote();
   }
 
   public void tick() {
@@ -292,7 +275,7 @@ public final class Succession {
     var disk = EpochDisk.of(host.disk(), later);
     disk.names().forEach(disk::delete);
     disk.syncNames();
-    if (!isSureOfNoVoteIn(later)) {
+    if (!isSureOfNoLaterVote()) {
       return false;
     }
     Consensus.format(disk);
@@ -303,9 +286,9 @@ public final class Succession {
   }
 
   /** The survivors' word counts only where the handover shows that it was taken. */
-  private boolean isSureOfNoVoteIn(Committee later) {
+  private boolean isSureOfNoLaterVote() {
     if (incumbent.isFollower()) {
-      return FollowedSince.isBefore(host.disk(), later);
+      return Consensus.remembersVotes(EpochDisk.of(host.disk(), committee), 0);
     }
     return switch (incumbent.voteMemory()) {
       case OWN -> true;

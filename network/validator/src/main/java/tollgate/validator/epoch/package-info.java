@@ -28,13 +28,11 @@
  *   <li><b>No vote is forgotten.</b> An epoch's vote log is formatted only on the way from a disk
  *       that is not lost, and is used only once the move is durable. A wiped disk is lost in the
  *       epoch that it starts in, and so arrives lost in every later one.
- *   <li><b>A follower that joins</b> has no vote log to go by. Its new one is formatted only if its
- *       disk saw the present before the epoch began, by a clock within seconds of a certified cut's
- *       time. No key votes in an epoch before it begins, so any vote would have been cast from this
- *       very disk, which forgets that time as it first starts as a member. A disk that is wiped
- *       after a vote sees the present too late, and arrives lost. A restored one is an old disk, as
- *       a member's would be. So is a wiped one whose clock is slower than the epoch is old, if its
- *       sources lag as far. A follower's readiness shows no quorum, so it always passes the fence.
+ *   <li><b>A follower</b> is under the same rule, and no clock or source bears on it. Its disk
+ *       carries an empty vote log from epoch to epoch, if it was formatted while its key had never
+ *       run, or left the committee whole. Whatever the key has signed since was signed from this
+ *       disk, unless the disk is an old one, as a member's may be. Any other follower arrives lost.
+ *       A follower's readiness shows no quorum, so a joiner always passes the fence.
  *   <li><b>No fence is needed</b> by a process that was ready, and ran the last cut just now. To
  *       become ready it saw a quorum still at work in the old epoch, which an old disk that replays
  *       the handover later cannot. So no earlier run of its key has voted in the new one.

@@ -17,6 +17,7 @@ import tollgate.node.Interposer;
 import tollgate.node.NodeMain;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
 import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.host.DataFolder;
 import tollgate.schema.BaseUrl;
@@ -57,6 +58,11 @@ final class FollowCommand implements Action {
   @Option(names = "--archive", description = "Keep every receipt and deployment, from now on.")
   boolean archive;
 
+  @Option(
+      names = "--format",
+      description = "Once, for a copied key that has never run and is to join the committee.")
+  boolean format;
+
   @Override
   public int run(Console console) throws IOException, InterruptedException {
     if (onlySources && sources.isEmpty()) {
@@ -86,7 +92,11 @@ final class FollowCommand implements Action {
               ValidatorKeyFile.read(key).identity())
           .close();
     }
-    NodeMain.serve(Followers.prepare(dir, config), Interposer.NONE);
+    Followers.prepare(dir, config);
+    if (format) {
+      NodeFiles.read(NodeConfig.read(file)).format();
+    }
+    NodeMain.serve(file, Interposer.NONE);
     return OK;
   }
 

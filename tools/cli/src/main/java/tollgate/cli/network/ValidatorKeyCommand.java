@@ -12,6 +12,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.crypto.Member;
 import tollgate.node.config.Addresses;
+import tollgate.node.config.NewKeyMark;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.genesis.Card;
@@ -59,6 +60,7 @@ final class ValidatorKeyCommand implements Action {
     URI apiUrl = Addresses.parseUrl(api);
     Files.createDirectories(dir);
     Member member = ValidatorKeyFile.create(keyFile).toMember(region);
+    NewKeyMark.issue(keyFile);
     TextFile.create(cardFile, Card.toText(new Seat(member, peerAddress, apiUrl)));
     TextFile.create(configFile, config.toText());
     console.result(

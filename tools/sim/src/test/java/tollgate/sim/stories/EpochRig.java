@@ -299,6 +299,12 @@ final class EpochRig {
       validator().presumeDiskCurrent();
     }
 
+    /** Formats a new key's disk in the first epoch, and starts it as a follower there. */
+    void follow() {
+      Validator.format(disk);
+      start();
+    }
+
     void losePower() {
       loop.kill();
       disk.losePower(world.random());

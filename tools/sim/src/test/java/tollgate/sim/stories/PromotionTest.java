@@ -50,24 +50,62 @@ class PromotionTest {
     rig.propose(0, rig.change(List.of(0, 1, 2, 3, 4)));
     rig.awaitEpoch(1);
     Machine joiner = rig.at(4);
-    assertThat(joiner.disk().names()).noneMatch(name -> name.startsWith("followed-since"));
 
     joiner.wipe(0);
     joiner.start();
-    rig.await("it joins again", () -> joiner.epoch() == 1);
 
+    assertArrivesLost(rig, joiner);
+  }
+
+  @Test
+  void twoThatFirstCatchUpAfterTheHandoverCompleteTheQuorum() {
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3, 4, 5)));
+    rig.world.runFor(30 * SECOND);
+    rig.at(4).follow();
+    rig.at(5).follow();
+
+    rig.awaitEpoch(1);
+    rig.audit();
+  }
+
+  @Test
+  void aSlowClockAndStaleSourcesDoNotMakeAWipedOneNew() {
+    EpochRig seven = new EpochRig(38, 7);
+    Machine joiner = seven.at(7);
+    joiner.follow();
+    seven.await("it is ready", () -> joiner.validator().isReady());
+    seven.cutOff.set(0, 2);
+    long cutOffMicros = seven.world.nowMicros();
+    seven.world.runFor(SECOND);
+    seven.propose(2, seven.change(IntStream.range(0, 8).boxed().toList()));
+    seven.await("it votes", () -> joiner.epoch() == 1 && joiner.validator().isReady());
+
+    joiner.wipe(0);
+    joiner.setClockSkewMicros(cutOffMicros - seven.world.nowMicros() - 8 * SECOND);
+    seven.untold.set(7);
+    joiner.start();
+    seven.world.runFor(7 * SECOND);
+    seven.untold.clear();
+
+    seven.await("it has seen the end", joiner::hasSeenTheEnd);
+    seven.cutOff.clear();
+    assertArrivesLost(seven, joiner);
+  }
+
+  private static void assertArrivesLost(EpochRig rig, Machine joiner) {
+    rig.await("it joins again", () -> joiner.epoch() == 1);
     Disk votes = EpochDisk.of(joiner.disk().copy(), rig.committee());
     assertThat(Consensus.remembersVotes(votes, 0)).isFalse();
     rig.audit();
   }
 
-  /** Its sources still show the old epoch, and by its clock the new one has yet to begin. */
+  /** As from an image of its machine, which brings back the mark of a new key. */
   @Test
-  void oneWhoseSlowClockHidesItsWipeIsFoundOutAsAnOldDisk() {
+  void oneThatIsFormattedAgainIsFoundOutAsAnOldDisk() {
     EpochRig seven = new EpochRig(38, 7);
     Machine joiner = seven.at(7);
     joiner.setClockSkewMicros(-9 * SECOND);
-    joiner.start();
+    joiner.follow();
     seven.await("it follows", () -> joiner.validator().isReady());
     seven.world.runFor(SECOND);
     seven.cutOff.set(0, 2);
@@ -77,7 +115,7 @@ class PromotionTest {
 
     joiner.wipe(0);
     seven.untold.set(7);
-    joiner.start();
+    joiner.follow();
     seven.world.runFor(2 * SECOND);
     seven.untold.clear();
     seven.await("it joins again", () -> isRunning(joiner));
@@ -98,7 +136,7 @@ class PromotionTest {
   }
 
   private void follow(int... keys) {
-    IntStream.of(keys).forEach(key -> rig.at(key).start());
+    IntStream.of(keys).forEach(key -> rig.at(key).follow());
     for (int key : keys) {
       rig.await("follower " + key + " is ready", () -> rig.at(key).validator().isReady());
     }
