@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.protocol.Amount;
@@ -174,6 +175,31 @@ class JournalTest {
         loader.add(index, honest);
       }
       assertThat(loader.finish(0).commit()).isEqualTo(root);
+    }
+  }
+
+  /** A state's keys are hashes, but a liar's may crowd together, and hold any balance. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 9223372036854775807", "1, 1", "3, 1", "3, 0", "3, 9223372036854775807"})
+  void soAreKeysThatNoStateCouldHave(int sharedWords, long balance) {
+    Store store = funded(new Storage(log, 1 << 30, SLACK_BYTES), 2_000, 9);
+    SavedRoot base = store.save();
+    store.beginHeight(1);
+    ChangedKeys keys = new ChangedKeys(log, changed(store, 1));
+    try (StoreView view = store.view()) {
+      Storage own = new Storage(log, 0, SLACK_BYTES);
+      var loader = new StoreLoader(own, base, null, 1, store.commit(), view.manifest());
+      Encoder lie = new Encoder().u8(Chunk.KEYS);
+      for (int i = 0; i < 10_000; i++) {
+        long[] words = new long[4];
+        words[sharedWords] = i;
+        lie.hash(new Hash(words[0], words[1], words[2], words[3])).nat(balance);
+      }
+      assertThatThrownBy(() -> loader.add(0, lie.toArray()))
+          .isInstanceOf(MalformedException.class)
+          .hasMessageContaining("not the one");
+      loader.add(0, keys.chunkSince(0, 0).orElseThrow());
+      assertThat(loader.finish(0).commit()).isEqualTo(store.commit());
     }
   }
 
