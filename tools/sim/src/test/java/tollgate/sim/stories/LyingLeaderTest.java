@@ -150,7 +150,7 @@ class LyingLeaderTest {
         : frame;
   }
 
-  private static Object read(byte[] frame) {
+  static Object read(byte[] frame) {
     return frame[0] < Message.TAG_END ? Message.fromFrame(frame) : frame;
   }
 

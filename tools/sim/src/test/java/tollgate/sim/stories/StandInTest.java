@@ -1,12 +1,12 @@
 package tollgate.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.stories.LyingLeaderTest.read;
 
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tollgate.consensus.Message;
 import tollgate.consensus.Message.Nomination;
@@ -74,7 +74,7 @@ class StandInTest {
     rig.member(liar)
         .corrupt(
             (peer, frame) ->
-                peer / 4 % 2 == 0 && proposalIn(frame) instanceof Proposal it
+                peer / 4 % 2 == 0 && read(frame) instanceof Proposal it
                     ? List.of(sound.toFrame(), it.under(forged).toFrame())
                     : List.of(frame));
 
@@ -96,7 +96,8 @@ class StandInTest {
     int liar = terms.leaderOf(next * TERM_VIEWS);
     int leader = rig.leader();
     int judge = rig.members().filter(it -> it != liar && it != leader).findFirst().orElseThrow();
-    rig.member(liar).corrupt((_, frame) -> proposalIn(frame) == null ? List.of(frame) : List.of());
+    rig.member(liar)
+        .corrupt((_, frame) -> read(frame) instanceof Proposal ? List.of() : List.of(frame));
     rig.kill(leader);
     rig.cluster.await("its term began", () -> terms.termOf(statusAt(judge).view()) == next);
     long beganMs = rig.cluster.nowMs();
@@ -112,12 +113,6 @@ class StandInTest {
     rig.members()
         .filter(peer -> peer != liar)
         .forEach(peer -> rig.cluster.links().networkOf(liar).send(peer, message.toFrame()));
-  }
-
-  private static @Nullable Proposal proposalIn(byte[] frame) {
-    return frame[0] < Message.TAG_END && Message.fromFrame(frame) instanceof Proposal it
-        ? it
-        : null;
   }
 
   private Nomination nominationOf(int member, long view) {
