@@ -19,7 +19,7 @@ export const IMPORT = "service";
 const WALLET = 1;
 const MONEY = 0;
 const TERM_TICKS = 2;
-const INVOKE_TICKS = 1_000;
+const INVOKE_TICKS = 200;
 const BYTES_PER_TICK = 8;
 
 const TAGS = {
