@@ -36,4 +36,13 @@ export default typescript.config(
       ],
     },
   },
+  {
+    // The client runs in browsers too.
+    files: ["clients/typescript/src/*.ts"],
+    ignores: ["clients/typescript/src/platform.ts"],
+    rules: {
+      "no-restricted-globals": ["error", "Buffer", "process", "setImmediate", "global"],
+      "no-restricted-imports": ["error", { patterns: ["node:*"] }],
+    },
+  },
 );

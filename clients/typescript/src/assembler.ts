@@ -1,5 +1,6 @@
 import { type Decoder, demand, Encoder } from "./codec.js";
 import { type Checkpoint, type Committee, decodeCheckpoint, decodeVotes } from "./committee.js";
+import { platform } from "./platform.js";
 import { type ReceiptForm, SHORT_VERSION, VERSION } from "./proofs.js";
 
 const CHAIN_MAX = 16;
@@ -81,8 +82,8 @@ export class ProofAssembler {
   async #endTurn(): Promise<void> {
     const restMs =
       this.#perSecond < BUSY_PER_SECOND ? 0 : this.#endedMs + BUSY_TURN_MS - performance.now();
-    await new Promise((resolve) =>
-      restMs > 0 ? setTimeout(resolve, restMs) : setImmediate(resolve),
+    await new Promise<void>((resolve) =>
+      restMs > 0 ? setTimeout(resolve, restMs) : platform.soon(resolve),
     );
     const sinceMs = performance.now() - this.#endedMs;
     this.#endedMs += sinceMs;

@@ -1,12 +1,12 @@
-import { Buffer } from "node:buffer";
 import {
   type Certificate,
   type Claim,
   decodeCertificate,
   type ProofAssembler,
 } from "./assembler.js";
-import { Decoder, demand, Encoder } from "./codec.js";
+import { Decoder, demand, Encoder, joined } from "./codec.js";
 import type { Peer } from "./peer.js";
+import type { Timer } from "./platform-type.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
 import { type ReceiptForm, skimReceiptAndPath } from "./proofs.js";
 
@@ -42,7 +42,7 @@ interface Parcel {
 export class Batcher {
   #waiting: Parcel[] = [];
   #waitingBytes = 0;
-  #timer: NodeJS.Timeout | undefined;
+  #timer: Timer | undefined;
   #nextSendMs = 0;
 
   constructor(
@@ -120,7 +120,7 @@ async function* framesOf(body: AsyncIterable<Uint8Array>): AsyncGenerator<Uint8A
     pieces.push(chunk);
     bytes += chunk.length;
     if (bytes < end) continue;
-    let rest = Buffer.concat(pieces);
+    let rest = joined(pieces);
     for (; rest.length >= (end = endOfFrame(rest)); rest = rest.subarray(end)) {
       yield rest.subarray(LENGTH_BYTES, end);
     }
@@ -128,8 +128,9 @@ async function* framesOf(body: AsyncIterable<Uint8Array>): AsyncGenerator<Uint8A
   }
 }
 
-function endOfFrame(bytes: Buffer): number {
-  const end = LENGTH_BYTES + (bytes.length < LENGTH_BYTES ? 0 : bytes.readUInt32BE());
+function endOfFrame(bytes: Uint8Array): number {
+  if (bytes.length < LENGTH_BYTES) return LENGTH_BYTES;
+  const end = LENGTH_BYTES + new DataView(bytes.buffer, bytes.byteOffset).getUint32(0);
   demand(end <= FRAME_BYTES_MAX, "the answer is too long");
   return end;
 }

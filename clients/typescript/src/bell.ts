@@ -1,12 +1,13 @@
-import { Buffer } from "node:buffer";
-import { setTimeout as sleep } from "node:timers/promises";
 import type { History } from "./history.js";
 import type { Peer } from "./peer.js";
 import { type Leg, parseCursor, type Place } from "./place.js";
+import { sleep } from "./sleep.js";
 
 /** Only the start of a line is read, so an event of any size takes no memory. */
 const LINE_CHARS_MAX = 64;
 const PAUSE_MS = 1_000;
+/** What is read is ASCII, so a character that two chunks share does not matter. */
+const TEXT = new TextDecoder();
 
 /** One validator's server-sent events about one subject. */
 export interface Stream {
@@ -81,21 +82,23 @@ export class Bell {
         this.#isPageDue = true;
         this.#ringIfDue();
       }
-      await sleep(PAUSE_MS, undefined, { signal: this.stop }).catch(() => undefined);
+      await sleep(PAUSE_MS, this.stop);
     }
   }
 
   async #read(stream: Stream): Promise<void> {
     const { peer, body, connection } = (this.#stream = stream);
-    const silence = setTimeout(() => connection.abort(), this.silenceMs);
+    const hangUpLater = () => setTimeout(() => connection.abort(), this.silenceMs);
+    let silence = hangUpLater();
     let [rest, hasData] = ["", false];
     try {
       this.stop.throwIfAborted();
       for await (const chunk of body) {
         await peer.streams.take(chunk, connection.signal, () => {
-          const lines = (rest + Buffer.from(chunk).toString("latin1")).split("\n");
+          const lines = (rest + TEXT.decode(chunk)).split("\n");
           rest = lines.pop()?.slice(0, LINE_CHARS_MAX) ?? "";
-          silence.refresh();
+          clearTimeout(silence);
+          silence = hangUpLater();
           for (const line of lines) {
             if (line.startsWith("id: "))
               this.#hear(parseCursor(line.slice("id: ".length)), hasData);

@@ -1,5 +1,6 @@
 import { ProofAssembler } from "./assembler.js";
 import { Batcher, type Kind } from "./batch.js";
+import type { Bindings } from "./bindings.js";
 import { Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
 import type { Data } from "./data.js";
@@ -15,6 +16,7 @@ import { Method, readOffer, signatureIn } from "./method.js";
 import type { Network } from "./network.js";
 import { parseJson, type Peer } from "./peer.js";
 import { Leg } from "./place.js";
+import { platform } from "./platform.js";
 import { demandCurrentOrPast, demandRecent, Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import {
@@ -42,6 +44,7 @@ import { Agreement, type Tally } from "./tally.js";
 import { gistOfTerms, readTerms, type Terms } from "./terms.js";
 import { Testimony } from "./testimony.js";
 import { toAddress } from "./text.js";
+import { bind, type Service } from "./typed-service.js";
 import { Waits } from "./waits.js";
 
 /**
@@ -81,7 +84,7 @@ function withDefaults({
   onlyFollowers = false,
   form = "full",
   onBehind = ({ message }, cursor) =>
-    process.emitWarning(`a stream is not current past cursor ${cursor}: ${message}`, "Tollgate"),
+    platform.warn(`a stream is not current past cursor ${cursor}: ${message}`),
 }: Partial<Options>): Options {
   demand(!onlyFollowers || followers.length > 0, "onlyFollowers needs some followers");
   return {
@@ -288,18 +291,22 @@ export class Client {
   /** A name, pinned to the deployment that over a third of the committee say publishes it now. */
   async published(name: Name, minHeight = 0): Promise<Import> {
     const pin = await this.#agreedOf(name, minHeight, (json) => json.get("deployment").hash());
-    return { publisher: toAddress(name.publisher), label: name.label, pin };
+    return pinned(name, pin);
   }
 
   /** A service's method, as over a third of the committee give it. Keep it while that service lives. */
   async method(service: Name, method: string, minHeight = 0): Promise<Method> {
     const offer = await this.#agreedOf(service, minHeight, readOffer);
-    const pinned = {
-      publisher: toAddress(service.publisher),
-      label: service.label,
-      pin: offer.pin,
-    };
-    return new Method(pinned, signatureIn(offer, method));
+    return new Method(pinned(service, offer.pin), signatureIn(offer, method));
+  }
+
+  /**
+   * A service with the types that `tollgate bindings` wrote. It throws unless over a third of the
+   * committee give each of their methods, views, cells and tables as they have it.
+   */
+  async service<B extends Bindings>(bindings: B, name: Name, minHeight = 0): Promise<Service<B>> {
+    const offer = await this.#agreedOf(name, minHeight, readOffer);
+    return bind(this, bindings, pinned(name, offer.pin), offer);
   }
 
   /**
@@ -432,6 +439,10 @@ export class Client {
   #read<T>(ask: Read<T>, tally: Tally<T>): Promise<T> {
     return inquire({ ask, tally }, this.#roster, this.#options);
   }
+}
+
+function pinned({ publisher, label }: Name, pin: Hash): Import {
+  return { publisher: toAddress(publisher), label, pin };
 }
 
 /** JSON has no `bigint`, and one must not pass for a text. */

@@ -1,5 +1,4 @@
-import { Buffer } from "node:buffer";
-import { hash } from "node:crypto";
+import { platform } from "./platform.js";
 
 /** 32 bytes as 64 lower-case hexadecimal digits: an id, an address, a digest or a public key. */
 export type Hash = string;
@@ -23,11 +22,22 @@ export function checkHash(value: string): Hash {
 }
 
 export function hashOf(bytes: Uint8Array): Hash {
-  return hash("sha256", bytes, "hex");
+  return platform.sha256(bytes);
 }
 
 export function toHex(bytes: Uint8Array): string {
-  return Buffer.from(bytes.buffer, bytes.byteOffset, bytes.length).toString("hex");
+  return platform.hexIn(bytes)(0, bytes.length);
+}
+
+/** For any number of pieces, which spread into arguments could overflow the stack. */
+export function joined(pieces: readonly Uint8Array[]): Uint8Array {
+  const whole = new Uint8Array(pieces.reduce((sum, { length }) => sum + length, 0));
+  let at = 0;
+  for (const piece of pieces) {
+    whole.set(piece, at);
+    at += piece.length;
+  }
+  return whole;
 }
 
 function int64(value: bigint): bigint {
@@ -35,10 +45,12 @@ function int64(value: bigint): bigint {
   throw new MalformedError(`${value} does not fit in 64 bits`);
 }
 
+const FIXED_64_BYTES = new Uint8Array(8);
+const FIXED_64 = new DataView(FIXED_64_BYTES.buffer);
+
 /** Writes the network's binary encoding, in which each value has exactly one form. */
 export class Encoder {
-  /** A small one is a slice of Node's pool, which costs far less than an array of its own. */
-  #buffer = Buffer.allocUnsafe(128);
+  #buffer = platform.allocate(128);
   #length = 0;
 
   /** Starts with the letter that keeps one kind of hash apart from the others. */
@@ -75,15 +87,12 @@ export class Encoder {
   }
 
   fixed64(value: bigint): this {
-    const at = this.#take(8);
-    this.#buffer.writeBigInt64BE(int64(value), at);
-    return this;
+    FIXED_64.setBigInt64(0, int64(value));
+    return this.raw(FIXED_64_BYTES);
   }
 
   hash(value: Hash): this {
-    const at = this.#take(HASH_BYTES);
-    this.#buffer.write(checkHash(value), at, "hex");
-    return this;
+    return this.raw(platform.fromHex(checkHash(value)));
   }
 
   bytes(value: Uint8Array): this {
@@ -92,7 +101,7 @@ export class Encoder {
 
   text(value: string): this {
     demand(!/\p{Surrogate}/u.test(value), "text holds half of a surrogate pair");
-    return this.bytes(Buffer.from(value));
+    return this.bytes(platform.fromText(value));
   }
 
   list<T>(items: readonly T[], write: (item: T) => unknown): this {
@@ -124,8 +133,8 @@ export class Encoder {
     const at = this.#length;
     this.#length += length;
     if (this.#length > this.#buffer.length) {
-      const larger = Buffer.allocUnsafe(2 * this.#length);
-      this.#buffer.copy(larger, 0, 0, at);
+      const larger = platform.allocate(2 * this.#length);
+      larger.set(this.#buffer.subarray(0, at));
       this.#buffer = larger;
     }
     return at;
@@ -137,7 +146,7 @@ const UTF_8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 /** Reads what {@link Encoder} wrote, and throws {@link MalformedError} on anything else. */
 export class Decoder {
   readonly #buffer: Uint8Array;
-  #text: Buffer | undefined;
+  #hexOf: ((start: number, end: number) => string) | undefined;
   #position = 0;
   #isSkimming = false;
 
@@ -226,12 +235,7 @@ export class Decoder {
   hash(): Hash {
     const at = this.#skip(HASH_BYTES);
     if (this.#isSkimming) return "";
-    const { buffer, byteOffset, length } = this.#buffer;
-    return (this.#text ??= Buffer.from(buffer, byteOffset, length)).toString(
-      "hex",
-      at,
-      this.#position,
-    );
+    return (this.#hexOf ??= platform.hexIn(this.#buffer))(at, this.#position);
   }
 
   bytes(): Uint8Array {

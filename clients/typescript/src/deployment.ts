@@ -3,7 +3,7 @@ import { base64, utf8 } from "@scure/base";
 import { Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { type Data, decodeArguments } from "./data.js";
 import { Json } from "./json.js";
-import { type PublicKey, SIGNATURE_BYTES, type SigningKey, verifies } from "./key.js";
+import { type PublicKey, SIGNATURE_BYTES, type Signer, type SigningKey, verifies } from "./key.js";
 import { type Domain, statement } from "./network.js";
 import { Purse } from "./purse.js";
 import { excess, isSponsor } from "./sponsorship.js";
@@ -151,13 +151,16 @@ export class Deployment {
     return isSponsor(this.intent, key.publicKey) ? this.sponsoredBy(key) : this.fundedBy(key);
   }
 
+  /** As {@link signedBy}, for a key that is kept elsewhere, such as a `WebKey`. */
+  async signedWith(signer: Signer): Promise<Deployment> {
+    const key = this.intent.signers[this.#placeOf(signer.publicKey)] ?? "";
+    if (isSponsor(this.intent, key)) this.#demandOnlyFuel(key);
+    return this.withSignature(key, await signer.sign(this.statement));
+  }
+
   /** Signs for the fuel and the deposit alone. It throws if {@link sponsorsExcess} finds more. */
   sponsoredBy(key: SigningKey): Deployment {
-    const more = this.sponsorsExcess(key.publicKey);
-    demand(
-      more === undefined,
-      `a sponsor gives only fuel and deposit, but ${more ?? ""}. To agree to that, sign with fundedBy`,
-    );
+    this.#demandOnlyFuel(key.publicKey);
     return this.fundedBy(key);
   }
 
@@ -188,6 +191,14 @@ export class Deployment {
       signers.every((key, i) =>
         verifies(key, this.statement, this.signatures[i] ?? new Uint8Array()),
       )
+    );
+  }
+
+  #demandOnlyFuel(key: PublicKey): void {
+    const more = this.sponsorsExcess(key);
+    demand(
+      more === undefined,
+      `a sponsor gives only fuel and deposit, but ${more ?? ""}. To agree to that, sign with fundedBy`,
     );
   }
 

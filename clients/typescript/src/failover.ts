@@ -1,5 +1,7 @@
 import { demand } from "./codec.js";
 import type { Peer } from "./peer.js";
+import type { Timer } from "./platform-type.js";
+import { platform } from "./platform.js";
 import { ApiError } from "./problem.js";
 import type { RegionWaits, Waits } from "./waits.js";
 
@@ -49,8 +51,8 @@ export function delayOf(option: string, ms: number): number {
 }
 
 /** A timer. What has arrived while this process was busy is read before its step. */
-export function afterReading(delayMs: number, step: () => unknown): NodeJS.Timeout {
-  return setTimeout(() => setImmediate(step), Math.min(Math.max(0, delayMs), DELAY_MS_MAX));
+export function afterReading(delayMs: number, step: () => unknown): Timer {
+  return setTimeout(() => platform.soon(step), Math.min(Math.max(0, delayMs), DELAY_MS_MAX));
 }
 
 /** The order in which one job tries the validators. */
@@ -130,9 +132,9 @@ class Attempt {
 class Carrier<T> {
   readonly #itinerary: Itinerary;
   readonly #open = new Set<Attempt>();
-  readonly #deadline: NodeJS.Timeout;
+  readonly #deadline: Timer;
   #current: Attempt | undefined;
-  #timer: NodeJS.Timeout | undefined;
+  #timer: Timer | undefined;
   #lastProblem: ApiError | undefined;
   #hedgeMs: number;
   #setbacks = 0;

@@ -1,19 +1,23 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { Bell, type Stream } from "./bell.js";
 import { type News, pathOf, type Subject } from "./events.js";
 import type { Timing } from "./failover.js";
 import type { Histories } from "./histories.js";
 import { inquire, type Read } from "./inquiry.js";
 import { Leg } from "./place.js";
+import { platform } from "./platform.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 import { Seats } from "./seats.js";
+import { sleep } from "./sleep.js";
 
-/** Of each kind of request that followers make. See journal/pages-from-several.md. */
-export const SEATS = 128;
+/**
+ * Of each kind of request that followers make. See journal/pages-from-several.md. In a browser they
+ * leave half of the connections to calls and reads, and no bell takes one.
+ */
+export const SEATS = platform.hasFewConnections ? 3 : 128;
 const WAIT_MS_MAX = 10_000;
 /** While followers wait for a seat, a poll is this many times shorter. */
-const HASTE = 4;
+const HASTE = platform.hasFewConnections ? 20 : 4;
 const PAUSE_MS = 1_000;
 
 export interface Following extends Timing {
@@ -88,7 +92,7 @@ export class Followers {
 
   /** Where the follower has got a seat, unless it has stopped. */
   async #seat(bell: Bell, warn: (problem: ApiError) => void, stop: AbortSignal) {
-    if (this.#polls.isFull) bell.listen();
+    if (this.#polls.isFull && !platform.hasFewConnections) bell.listen();
     this.#unseated.add(warn);
     try {
       if (await this.#polls.take(bell.ring)) return this.#polls;
@@ -120,7 +124,7 @@ export class Followers {
       for (const other of [...this.#unseated]) other(thrown);
     }
     warn(thrown);
-    await sleep(PAUSE_MS, undefined, { signal: stop }).catch(() => undefined);
+    await sleep(PAUSE_MS, stop);
     return undefined;
   }
 }

@@ -2,6 +2,7 @@
  * A client of a Tollgate network. Tokens are always `bigint`. No receipt or balance leaves this
  * package before it has been verified against the committee in the network file.
  */
+export type { Bindings } from "./bindings.js";
 export { Client, type Fate, type Options } from "./client.js";
 export { type Hash, MalformedError } from "./codec.js";
 export { Committee } from "./committee.js";
@@ -9,7 +10,7 @@ export { address, type Data } from "./data.js";
 export { Deployment, type Import, type Intent, type Name, type Window } from "./deployment.js";
 export type { News, Subject } from "./events.js";
 export type { History } from "./history.js";
-export { type PublicKey, SigningKey } from "./key.js";
+export { type PublicKey, type Signer, SigningKey } from "./key.js";
 export type { Method } from "./method.js";
 export { type Domain, type Network, parseNetwork, type Validator } from "./network.js";
 export { ApiError, type ErrorCode } from "./problem.js";
@@ -37,4 +38,15 @@ export {
   type Receipt,
   type Refusal,
 } from "./receipt.js";
-export { formatAddress, formatPublicKey, parseAddress, parsePublicKey } from "./text.js";
+export type { Input, Output } from "./shapes.js";
+export {
+  type Address,
+  checkAddress,
+  formatAddress,
+  formatPublicKey,
+  parseAddress,
+  parsePublicKey,
+} from "./text.js";
+export type { Ending, Outcome, TypedCall } from "./typed-call.js";
+export type { CallOptions, Service, Table, TableQuery } from "./typed-service.js";
+export { type KeyPair, WebKey } from "./web-key.js";

@@ -1,5 +1,3 @@
-import { Buffer } from "node:buffer";
-import { createPrivateKey, type KeyObject, sign } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, equalBytes } from "@noble/curves/utils.js";
 import { sha256, sha512 } from "@noble/hashes/sha2.js";
@@ -7,6 +5,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { hex, utf8 } from "@scure/base";
 import { demand, type Hash } from "./codec.js";
 import { Json } from "./json.js";
+import { platform } from "./platform.js";
 import { toPublicKey } from "./text.js";
 
 /** An Ed25519 public key, in hexadecimal. */
@@ -14,18 +13,21 @@ export type PublicKey = Hash;
 
 export const SIGNATURE_BYTES = 64;
 const SEED_BYTES = 32;
-const PKCS8_PREFIX = hex.decode("302e020100300506032b657004220420");
+
+/** A key that may be kept elsewhere, such as in WebCrypto or in hardware. */
+export interface Signer {
+  readonly publicKey: PublicKey;
+  sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
+}
 
 /** An Ed25519 private key. Logging it or turning it into JSON shows only the public half. */
-export class SigningKey {
+export class SigningKey implements Signer {
   readonly publicKey: PublicKey;
-  /** Node's own signing is many times faster than the library's, and gives the same bytes. */
-  readonly #key: KeyObject;
+  readonly #sign: (message: Uint8Array) => Uint8Array;
 
   constructor(seed: Uint8Array) {
     demand(seed.length === SEED_BYTES, `a private key has 32 bytes, not ${seed.length}`);
-    const key = Buffer.concat([PKCS8_PREFIX, seed]);
-    this.#key = createPrivateKey({ key, format: "der", type: "pkcs8" });
+    this.#sign = platform.signer(seed);
     this.publicKey = hex.encode(ed25519.getPublicKey(seed));
   }
 
@@ -43,7 +45,7 @@ export class SigningKey {
   }
 
   sign(message: Uint8Array): Uint8Array {
-    return new Uint8Array(sign(null, message, this.#key));
+    return this.#sign(message);
   }
 }
 

@@ -30,15 +30,30 @@ export class Method {
 /** What validators must agree on. A plain contract has no methods. */
 export interface Offer {
   readonly pin: Hash;
+  /** The code that runs now. */
+  readonly program: Hash;
   readonly methods: readonly Signature[] | undefined;
+  readonly cells: readonly Readonly<Record<"name" | "type", string>>[];
+  readonly tables: readonly Readonly<Record<"name" | "key" | "row", string>>[];
 }
 
 export function readOffer(json: Json): Offer {
   const program = json.find("upgradeProgram") ?? json.get("program");
-  const listed = program.find("service")?.get("methods").list();
+  const service = program.find("service");
+  const listed = service?.get("methods").list();
   return {
     pin: json.get("deployment").hash(),
     methods: listed?.map((each) => Decoder.whole(each.get("signature").base64(), readSignature)),
+    program: program.get("hash").hash(),
+    cells: (service?.get("cells").list() ?? []).map((each) => ({
+      name: each.get("name").text(),
+      type: each.get("type").text(),
+    })),
+    tables: (service?.get("tables").list() ?? []).map((each) => ({
+      name: each.get("name").text(),
+      key: each.get("key").text(),
+      row: each.get("value").text(),
+    })),
   };
 }
 

@@ -1,5 +1,5 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { Seats } from "./seats.js";
+import { sleep } from "./sleep.js";
 
 /** What it takes Node.js to receive a piece of an answer, which no clock here sees. */
 const PIECE_MS = 0.05;
@@ -21,7 +21,10 @@ export class Pace {
     } finally {
       const workMs = performance.now() - startMs + PIECE_MS + piece.length / BYTES_PER_MS;
       this.#restMs += REST_PER_WORK * workMs;
-      if (this.#restMs >= REST_MS_MIN) this.#restMs = await sleep(this.#restMs, 0);
+      if (this.#restMs >= REST_MS_MIN) {
+        await sleep(this.#restMs);
+        this.#restMs = 0;
+      }
       this.#seat.leave();
     }
   }

@@ -1,9 +1,9 @@
-import { Buffer } from "node:buffer";
 import { authorization, baseUrl } from "./base-url.js";
-import { demand } from "./codec.js";
+import { demand, joined } from "./codec.js";
 import { Json } from "./json.js";
 import type { Validator } from "./network.js";
 import { Pace } from "./pace.js";
+import { platform } from "./platform.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
 import { Seats } from "./seats.js";
 import { Shared } from "./shared.js";
@@ -130,7 +130,14 @@ export class Peer {
     signal: AbortSignal,
   ): Promise<AsyncIterable<Uint8Array>> {
     const response = await fetch(this.base + path, {
-      headers: { accept, "content-type": BINARY, ...authorization(this.validator.api) },
+      // A browser asks leave for each URL before it sends a content type.
+      headers: {
+        accept,
+        ...(body && { "content-type": BINARY }),
+        ...authorization(this.validator.api),
+      },
+      // A browser's cache would hold a request back while another for that URL is open.
+      ...{ cache: "no-store" as const },
       // The network file says where validators are, and a validator does not.
       // With "error", Node.js 20 and 22 lose the signal once the body has begun.
       redirect: "manual",
@@ -139,10 +146,11 @@ export class Peer {
     });
     this.isUnreachable = false;
     demand(response.body !== null, "the answer has no body");
+    const chunks = platform.chunksOf(response.body);
     if (response.status !== 200)
-      throw problemIn(response.status, await this.#collect(response.body, signal));
+      throw problemIn(response.status, await this.#collect(chunks, signal));
     this.#answeredMs = performance.now();
-    return response.body;
+    return chunks;
   }
 
   async #collect(
@@ -167,7 +175,7 @@ async function collect(body: AsyncIterable<Uint8Array>, room: Room): Promise<Uin
     if (bytes > SMALL_BYTES_MAX) await room();
     chunks.push(chunk);
   }
-  return new Uint8Array(Buffer.concat(chunks));
+  return joined(chunks);
 }
 
 function problemIn(status: number, body: Uint8Array): ApiError {

@@ -1,12 +1,12 @@
-import { randomInt } from "node:crypto";
 import { demand, type Hash, HASH_BYTES, hashOf } from "./codec.js";
 import { checkConditions } from "./conditions.js";
 import { address, type Data, encodeArguments, kindOf } from "./data.js";
 import { Deployment, type Import, type Window, windowStarting } from "./deployment.js";
 import { readHeader, SERVICE_VERSION } from "./header.js";
 import { Json } from "./json.js";
-import { type PublicKey, SigningKey } from "./key.js";
+import { type PublicKey, type Signer, SigningKey } from "./key.js";
 import type { Domain } from "./network.js";
+import { platform } from "./platform.js";
 import { ownersWith, Purse } from "./purse.js";
 import { toPublicKey } from "./text.js";
 import { TimeArguments } from "./time-arguments.js";
@@ -38,8 +38,8 @@ export const SORT_TAGS = Object.keys(SORTS) as readonly Sort[];
 
 /** One call of a program, by the names that its source declares. */
 export interface Call {
-  /** The first is the caller. A private key signs now, and a public key is awaited. */
-  readonly signers: readonly [SigningKey | PublicKey, ...(SigningKey | PublicKey)[]];
+  /** The first is the caller. A `SigningKey` signs now, and any other is awaited. */
+  readonly signers: readonly [Signer | PublicKey, ...(Signer | PublicKey)[]];
   readonly arguments?: Readonly<Record<string, Data>>;
   /** A purse that is left out, `payer` included, is the caller's main purse. */
   readonly purses?: Readonly<Record<string, Purse>>;
@@ -161,8 +161,8 @@ export class Program {
   }
 }
 
-function publicKeyOf(signer: SigningKey | PublicKey): PublicKey {
-  return signer instanceof SigningKey ? signer.publicKey : toPublicKey(signer);
+function publicKeyOf(signer: Signer | PublicKey): PublicKey {
+  return typeof signer === "string" ? toPublicKey(signer) : signer.publicKey;
 }
 
 function declared<T>(
@@ -185,7 +185,6 @@ function required<T>(kind: string, name: string, given: Map<string, T>): T {
   return value;
 }
 
-/** `randomInt` draws on a pool, and takes a tenth of the time of `randomBytes`. */
 function randomNonce(): bigint {
-  return BigInt.asIntN(64, (BigInt(randomInt(2 ** 32)) << 32n) | BigInt(randomInt(2 ** 32)));
+  return BigInt.asIntN(64, (BigInt(platform.random32()) << 32n) | BigInt(platform.random32()));
 }

@@ -2,6 +2,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import type { Committee } from "./committee.js";
 import { quorumOf, type Validator } from "./network.js";
 import { Peer } from "./peer.js";
+import { platform } from "./platform.js";
 import type { ApiError } from "./problem.js";
 
 const FEW_WITNESSES = 3;
@@ -90,7 +91,8 @@ export class Roster {
       const sound = roster.peers.filter((peer) => peer.standing !== "left" && !peer.isAvoided);
       const peer = sound[Math.floor(Math.random() * sound.length)];
       if (peer !== undefined) void roster.#ask(peer, ASK_TIMEOUT_MS);
-    }, WATCH_MS).unref();
+    }, WATCH_MS);
+    platform.inBackground(timer);
   }
 
   async #ask(peer: Peer, timeoutMs: number): Promise<void> {

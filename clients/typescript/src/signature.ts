@@ -92,3 +92,12 @@ export function bytesMax({ kind, bound, parts }: Type): number {
   if (kind === "Wide") return NODE_BYTES + WIDE_BYTES;
   return NODE_BYTES + (kind === "List" ? bound * inside : bound + inside);
 }
+
+/** As the API spells it. */
+export function spellType({ kind, bound, parts }: Type): string {
+  const inside = parts.map(spellType).join(", ");
+  if (kind === "Tuple") return `(${inside})`;
+  if (kind === "List") return `List<${inside}, ${bound}>`;
+  if (kind === "Stack") return bound === 0 ? kind : "Stack<_>";
+  return kind === "String" || kind === "Bytes" ? `${kind}<${bound}>` : kind;
+}

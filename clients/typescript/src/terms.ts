@@ -1,3 +1,4 @@
+import { equalBytes } from "@noble/curves/utils.js";
 import { Decoder, demand, Encoder, type Hash, hashOf } from "./codec.js";
 import { type Data, decodeArguments } from "./data.js";
 import { decodeIntent, type Intent } from "./deployment.js";
@@ -30,7 +31,7 @@ export function readTerms(json: Json, deployment: Hash): Terms {
   const program = hashOf(code);
   const uncheckedSource = json.get("program").get("source").text();
   const tail = new Encoder().text(uncheckedSource).toBytes();
-  demand(Buffer.from(tail).equals(code.subarray(-tail.length)), "the program has another source");
+  demand(equalBytes(tail, code.subarray(-tail.length)), "the program has another source");
   const upgrade = json.find("upgrade")?.hash();
   const admin = json.find("upgradable")?.get("admin").hash();
   const outline = {

@@ -8,8 +8,14 @@ type Prefix = keyof typeof NOUNS;
 
 const isHex = (text: string) => /^[0-9a-f]{64}$/i.test(text);
 
+/** An address with its checksum. For what a person typed, use {@link checkAddress}. */
+export type Address = `tg1${string}`;
+
 /** An address as people should see it: `tg1…`. */
-export const formatAddress = (address: Hash): string => format("tg", address);
+export const formatAddress = (address: Hash): Address => format("tg", address);
+
+/** What a person typed, if {@link parseAddress} takes it. */
+export const checkAddress = (text: string): Address => formatAddress(parseAddress(text));
 
 /** A public key as people should see it: `tgpub1…`. */
 export const formatPublicKey = (key: PublicKey): string => format("tgpub", key);
@@ -28,7 +34,7 @@ export const toAddress = (text: string): Hash =>
 export const toPublicKey = (text: string): PublicKey =>
   isHex(text) ? checkHash(text) : parsePublicKey(text);
 
-function format(prefix: Prefix, value: Hash): string {
+function format<P extends Prefix>(prefix: P, value: Hash): `${Lowercase<P>}1${string}` {
   return bech32m.encode(prefix, bech32m.toWords(hex.decode(checkHash(value))));
 }
 

@@ -1,4 +1,5 @@
 import { afterReading } from "./failover.js";
+import type { Timer } from "./platform-type.js";
 
 /** Runs the client's own work, whose time is no validator's fault. */
 export type OffTheClock = <T>(work: () => Promise<T>) => Promise<T>;
@@ -6,7 +7,7 @@ export type OffTheClock = <T>(work: () => Promise<T>) => Promise<T>;
 interface Entry {
   readonly dueMs: number;
   readonly step: () => void;
-  timer?: NodeJS.Timeout;
+  timer?: Timer;
 }
 
 /** One read's timers. They stand still while the client checks an answer to it. */

@@ -1,4 +1,4 @@
-import { setImmediate } from "node:timers/promises";
+import { platform } from "./platform.js";
 
 /** Less than a pairing takes. */
 const SLICE_MS = 5;
@@ -10,7 +10,7 @@ let spentMs = 0;
 export function inTurn<T>(step: () => T): Promise<T> {
   const result = last.then(async () => {
     if (spentMs >= SLICE_MS) {
-      await setImmediate();
+      await new Promise<void>((resolve) => platform.soon(resolve));
       spentMs = 0;
     }
     const startMs = performance.now();

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tollgate.codec.Hash;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.Instance;
@@ -25,6 +26,12 @@ import tollgate.prover.flow.Lockups;
 /** What a signer should know of a program, read from its bytes and not from its source. */
 public final class Inspection {
   private Inspection() {}
+
+  /** Empty unless it is a service. Only the columns' names are from its source. */
+  public static Optional<Outline> outline(VerifiedProgram program) {
+    return Optional.ofNullable(program.program().service())
+        .map(service -> DeepStack.call(() -> Outline.of(service, program.program().source())));
+  }
 
   /** The tokens that a deployment can hold with no deadline. */
   public static List<Lockups.Lockup> lockups(Instance deployment) {

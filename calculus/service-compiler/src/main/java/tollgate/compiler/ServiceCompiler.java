@@ -58,10 +58,19 @@ public final class ServiceCompiler {
 
   /** The types of a source's methods, without their costs. They do not depend on its imports. */
   static ServiceInterface declaredIn(String text) {
+    return withoutImports(text).declared();
+  }
+
+  /** The same for its cells and tables. */
+  static Globals globalsIn(String text) {
+    return withoutImports(text).globals;
+  }
+
+  private static ServiceCompiler withoutImports(String text) {
     ServiceCompiler compiler =
         new ServiceCompiler(ServiceParser.parse(text), _ -> new ServiceInterface(List.of()), null);
     compiler.errors.passes(compiler::code);
-    return compiler.declared();
+    return compiler;
   }
 
   private ServiceInterface declared() {

@@ -17,7 +17,7 @@ import tollgate.schema.MediaType;
 public final class Router {
   private static final Map<String, String> PREFLIGHT_HEADERS =
       Map.of(
-          "access-control-allow-headers", "content-type, last-event-id",
+          "access-control-allow-headers", "authorization, content-type, last-event-id",
           "access-control-max-age", "86400");
 
   private static final class Route {

@@ -12,6 +12,7 @@ public final class Commands {
           new Entry("call", CallCommand.class),
           new Entry("upgrade", UpgradeCommand.class),
           new Entry("build", BuildCommand.class),
+          new Entry("bindings", BindingsCommand.class),
           new Entry("transfer", TransferCommand.class),
           new Entry("sign", SignCommand.class),
           new Entry("submit", SubmitCommand.class),

@@ -1,0 +1,70 @@
+package tollgate.compiler;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Type;
+
+/** What a client sees of a service, with the names that only its source gives to columns. */
+public record Outline(List<Method> methods, List<Named> cells, List<Table> tables) {
+  /**
+   * A parameter, a cell, a column or a bare type.
+   *
+   * @param name empty if it has none
+   * @param parts a tuple's columns, or a list's item
+   */
+  public record Named(String name, Type type, List<Named> parts) {}
+
+  public record Method(String name, boolean isView, List<Named> parameters, Named result) {}
+
+  public record Table(String name, Named key, Named row) {}
+
+  /** The types are the program's. The source gives names only where it has the same types. */
+  public static Outline of(Service service, String source) {
+    Globals written = ServiceCompiler.globalsIn(source);
+    return new Outline(
+        ServiceInterface.of(service, source).methods.values().stream()
+            .map(Outline::method)
+            .toList(),
+        service.cells().stream().map(it -> cell(it, written.cells.get(it.name()))).toList(),
+        service.tables().stream().map(it -> table(it, written.tables.get(it.name()))).toList());
+  }
+
+  private static Method method(MethodType method) {
+    List<String> names = method.signature().parameters().stream().map(Field::name).toList();
+    return new Method(
+        method.name(),
+        method.signature().isView(),
+        named(names, method.parameters()),
+        named("", method.result()));
+  }
+
+  private static Named cell(Field cell, Variable.@Nullable Single written) {
+    return namedLike(cell.name(), cell.type(), written == null ? null : written.type());
+  }
+
+  private static Table table(Service.Table table, Globals.@Nullable Table written) {
+    return new Table(
+        table.name(),
+        namedLike("", table.key(), written == null ? null : written.key()),
+        namedLike("", table.value(), written == null ? null : written.row()));
+  }
+
+  private static Named namedLike(String name, Type type, @Nullable SourceType written) {
+    return named(
+        name, written != null && written.erased().equals(type) ? written : SourceType.of(type));
+  }
+
+  private static Named named(String name, SourceType type) {
+    List<String> names = type.is(Type.Kind.LIST) ? List.of("") : type.names();
+    return new Named(name, type.erased(), named(names, type.parts()));
+  }
+
+  private static List<Named> named(List<String> names, List<SourceType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(i -> named(names.get(i), types.get(i)))
+        .toList();
+  }
+}

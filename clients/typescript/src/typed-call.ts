@@ -1,0 +1,65 @@
+import type { Client, Fate } from "./client.js";
+import { demand } from "./codec.js";
+import type { Deployment } from "./deployment.js";
+import type { Signer } from "./key.js";
+import type { Certified } from "./proofs.js";
+import type { FinalReceipt } from "./receipt.js";
+import { fromData, type Shape, spell } from "./shapes.js";
+
+/** What a call's verified receipt says. Only one that was executed has changed the service. */
+export type Ending<T> = { readonly receipt: Certified<FinalReceipt> } & Readonly<
+  | { kind: "executed"; value: T }
+  /** The message has the service's own text. */
+  | { kind: "aborted"; message: string }
+  /** The message is the code of the receipt's refusal. Nothing was charged. */
+  | { kind: "refused"; message: string }
+>;
+
+export type Outcome<T> = Ending<T> | Exclude<Fate, { kind: "final" }>;
+
+/** One call of a method. However often it is submitted, it runs at most once. */
+export class TypedCall<T> {
+  /** @param deployment signed by the `SigningKey`s that were given, but not yet by other signers */
+  constructor(
+    private readonly client: Client,
+    readonly deployment: Deployment,
+    private readonly signers: readonly Signer[],
+    private readonly result: Shape,
+  ) {}
+
+  /**
+   * With the signatures of all the keys that were given.
+   *
+   * @param deployment this call, once others have signed it
+   */
+  async signed(deployment = this.deployment): Promise<Deployment> {
+    demand(deployment.id === this.deployment.id, "that deployment is another call");
+    let signed = deployment;
+    for (const signer of this.signers) {
+      if (signed.awaitedSigners.includes(signer.publicKey))
+        signed = await signed.signedWith(signer);
+    }
+    return signed;
+  }
+
+  /** Signs it as {@link signed} does, and sends it. If it ends as `unknown`, submit it again. */
+  async submit(deployment = this.deployment): Promise<Outcome<T>> {
+    const signed = await this.signed(deployment);
+    const awaited = signed.awaitedSigners;
+    demand(awaited.length === 0, `the call is not yet signed by ${awaited.join(", ")}`);
+    const fate = await this.client.submit(signed);
+    return fate.kind === "final" ? this.endingIn(fate.receipt) : fate;
+  }
+
+  /** Reads its receipt, for when someone else has submitted it. */
+  endingIn(receipt: Certified<FinalReceipt>): Ending<T> {
+    demand(receipt.id === this.deployment.id, "the receipt is another deployment's");
+    if (receipt.status === "refused")
+      return { kind: "refused", message: receipt.refusal.code, receipt };
+    if (receipt.status === "faulted")
+      return { kind: "aborted", message: receipt.faults[0]?.message ?? "", receipt };
+    // An empty result is not printed.
+    const value = spell(this.result) === "()" ? null : fromData(this.result, receipt.outputData[0]);
+    return { kind: "executed", value: value as T, receipt };
+  }
+}

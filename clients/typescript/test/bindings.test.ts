@@ -1,0 +1,184 @@
+// Each wrong use here must fail twice: `tsc` fails the build if it accepts one, and it throws.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { resolve } from "node:path";
+import { after, test } from "node:test";
+import {
+  type Address,
+  type Bindings,
+  checkAddress,
+  formatAddress,
+  Purse,
+  SigningKey,
+  type TypedCall,
+  WebKey,
+} from "../src/index.js";
+import { Devnet } from "./devnet.js";
+import kinds from "./kinds.bindings.js";
+
+const SOURCE = resolve("clients/typescript/test/kinds.rho");
+
+const net = await Devnet.start();
+after(() => net.stop());
+const [owner, bob] = [SigningKey.development(0), SigningKey.development(1)];
+const bobs = formatAddress(Purse.of(bob).address);
+const asBob = { signers: [bob] } as const;
+const name = { publisher: Purse.of(owner).address, label: "kinds" };
+const program = await net.build("kinds", SOURCE);
+await net.deploy(program, { signers: [owner] });
+const service = await net.client.service(kinds, name);
+const { methods, views, tables } = service;
+
+async function valueOf<T>(call: TypedCall<T>): Promise<T> {
+  const outcome = await call.submit();
+  assert.ok(outcome.kind === "executed", "message" in outcome ? outcome.message : outcome.kind);
+  await net.reach(outcome.receipt.height);
+  return outcome.value;
+}
+
+test("the command writes the bindings that these tests are compiled against", async () => {
+  const kept = readFileSync(SOURCE.replace(".rho", ".bindings.ts"), "utf8");
+  const expected = kept.replace(kinds.program, program.hash);
+  assert.equal(await net.run("bindings", SOURCE, "--typescript"), expected);
+  assert.equal(await net.run("bindings", "kinds.json", "--typescript"), expected);
+  const block = resolve("examples/services/bid.rho");
+  await assert.rejects(net.run("bindings", block, "--typescript"), /has no service/);
+});
+
+test("a result has the source's names, and an abort the service's text", async () => {
+  const result: { who: Address; count: bigint } = await valueOf(
+    methods.bid({ load: 1n, note: "é", bond: 5n }, asBob),
+  );
+  assert.deepEqual(result, { who: bobs, count: 5n });
+  assert.deepEqual(await valueOf(methods.change({ pay: 9n }, asBob)), { left: 7n, kept: 2n });
+  assert.equal((await views["constructor'"]()).value, 2n);
+  const outcome = await methods.bid({ load: 0n, note: "", bond: 1n }, asBob).submit();
+  assert.ok(outcome.kind === "aborted");
+  assert.match(outcome.message, /no such load/);
+});
+
+test("a call that is submitted twice runs once, and wide numbers are exact", async () => {
+  const call = methods.add({ amount: 2n ** 63n }, asBob);
+  assert.deepEqual([await valueOf(call), await valueOf(call)], [2n ** 63n, 2n ** 63n]);
+  assert.equal(await valueOf(methods.add({ amount: -1n }, asBob)), 2n ** 63n - 1n);
+  const least = 2n ** 63n - 1n - 2n ** 255n;
+  assert.equal(await valueOf(methods.add({ amount: -(2n ** 255n) }, asBob)), least);
+  assert.equal((await service.cells()).value.total, least);
+});
+
+test("lists, bytes and texts come back as they went", async () => {
+  const all = [
+    { "to'": bobs, data: Uint8Array.of(0x12, 0x34), text: '"), (\\ \n😀' },
+    { "to'": bobs, data: new Uint8Array(), text: "" },
+  ];
+  assert.deepEqual(await valueOf(methods.mirror({ all }, asBob)), all);
+  assert.deepEqual(await valueOf(methods.mirror({ all: [] }, asBob)), []);
+});
+
+test("names that mean something in TypeScript are only names", async () => {
+  const größe = Uint8Array.of(7);
+  for (const word of ["ab", "abc"]) {
+    const call = methods.delete({ "new'": word, constructor: [-4n, true], größe }, asBob);
+    assert.equal(await valueOf(call), null);
+  }
+  assert.deepEqual((await tables.pairs.rows({ under: [-4n] })).value, [
+    { key: [-4n, true], row: größe },
+  ]);
+  assert.equal((await tables.words.get("ab")).value, null);
+  assert.equal((await tables.words.get("a")).value, undefined);
+  await valueOf(methods.then({ function: 3n, "toString'": "x" }, asBob));
+  assert.deepEqual((await service.cells()).value.__proto__, { class: 3n, length: "x" });
+  const x = { ["__proto__"]: -1n, tuple: true };
+  assert.deepEqual((await views.typeof({ x })).value, x);
+});
+
+test("a key that cannot be exported calls, with a sponsor's fuel, and lists its own rows", async () => {
+  const key = await WebKey.generate();
+  await assert.rejects(crypto.subtle.exportKey("pkcs8", key.pair.privateKey));
+  const bidder = Purse.of(key);
+  const sponsored = { signers: [key], purses: { payer: Purse.of(owner) } } as const;
+  for (const load of [7n, 8n]) {
+    const call = methods.bid({ load, note: "mine", bond: 0n }, sponsored);
+    await assert.rejects(call.submit(), /not yet signed by/);
+    const outcome = await call.submit(call.deployment.sponsoredBy(owner));
+    assert.ok(outcome.kind === "executed");
+    await net.reach(outcome.receipt.height);
+  }
+  const first = await tables.bids.rows({ under: { bidder }, limit: 1 });
+  const key7 = { bidder: formatAddress(bidder.address), load: 7n };
+  assert.deepEqual(first.value, [{ key: key7, row: { note: "mine", bond: 0n } }]);
+  assert.ok(first.more);
+  const rest = await tables.bids.rows({ under: { bidder }, after: key7 });
+  assert.deepEqual([rest.value.map((each) => each.key.load), rest.more], [[8n], false]);
+
+  const purses = { payer: bidder, wallet: bidder };
+  const greedy = methods.bid({ load: 9n, note: "", bond: 1n }, { ...asBob, purses });
+  await assert.rejects(
+    greedy.signed().then((it) => it.signedWith(key)),
+    /only fuel and deposit/,
+  );
+});
+
+test("a wrong member, name or type fails tsc, and throws", async () => {
+  const bid = { load: 1n, note: "", bond: 1n };
+  const row = { "to'": bobs, data: new Uint8Array(), text: "" };
+  const hexadecimal = Purse.of(bob).address;
+  const wrong: [() => unknown, RegExp][] = [
+    // @ts-expect-error -- no such method
+    [() => (methods.bidd as () => void)(), /not a function/],
+    // @ts-expect-error -- a view is no method
+    [() => (methods.typeof as () => void)(), /not a function/],
+    // @ts-expect-error -- a number may be rounded
+    [() => methods.bid({ ...bid, load: 1 }, asBob), /bid.load has the type Nat/],
+    // @ts-expect-error -- no such parameter
+    [() => methods.bid({ ...bid, lode: 1n }, asBob), /bid has no lode/],
+    // @ts-expect-error -- it has no parameters
+    [() => methods.close({ now: true }, asBob), /close has no now/],
+    // @ts-expect-error -- one is left out
+    [() => methods.bid({ load: 1n, note: "" }, asBob), /bid.bond is missing/],
+    // @ts-expect-error -- an address needs its checksum
+    [() => methods.mirror({ all: [{ ...row, "to'": hexadecimal }] }, asBob), /no checksum/],
+    // @ts-expect-error -- not the key's first column
+    [() => tables.bids.rows({ under: { load: 1n } }), /under has no load/],
+    // @ts-expect-error -- only a part of the key
+    [() => tables.bids.get({ bidder: bobs }), /key.load is missing/],
+    // @ts-expect-error -- the columns are swapped
+    [() => tables.pairs.get([true, 1n]), /key.0 has the type Int/],
+    // @ts-expect-error -- a view's arguments are needed
+    [() => views.typeof(), /typeof.x is missing/],
+    // These have the right type in TypeScript.
+    [() => methods.bid({ ...bid, load: -1n }, asBob), /from 0 to/],
+    [() => methods.bid({ ...bid, note: "é".repeat(9) }, asBob), /String<16>/],
+    [() => methods.add({ amount: 2n ** 255n }, asBob), /256 bits/],
+    [() => methods.mirror({ all: [row, row, row] }, asBob), /at most 2/],
+    [() => methods.mirror({ all: [{ ...row, "to'": `${bobs}q` }] }, asBob), /mistyped/],
+    [() => checkAddress(`${bobs}q`), /mistyped/],
+  ];
+  for (const [use, message] of wrong) await assert.rejects(Promise.resolve().then(use), message);
+  // @ts-expect-error -- a result has its type
+  const pot: string = (await service.cells()).value.pot;
+  assert.equal(typeof pot, "bigint");
+});
+
+test("a live service must have all that the bindings have, and may have more", async () => {
+  const { add } = kinds.methods;
+  const others: [Partial<Bindings>, RegExp][] = [
+    [{ methods: { add: { ...add, result: "Int" } } }, /is \(amount: Wide\): Wide, not .*: Int/],
+    [{ methods: { add: { ...add, parameters: [["n", "Wide"]] } } }, /not \(n: Wide\)/],
+    [{ views: { add } }, /it has no view add/],
+    [{ cells: { total: "Nat" } }, /its cell total is Wide, not Nat/],
+    [{ tables: { words: { key: "String<9>", row: [] } } }, /its table words is String<8> -> \(\)/],
+  ];
+  for (const [other, message] of others)
+    await assert.rejects(net.client.service({ ...kinds, ...other }, name), message);
+  const hasSameCode = async (hash: string) =>
+    (await net.client.service({ ...kinds, program: hash, cells: {} }, name)).hasSameCode;
+  assert.deepEqual([await hasSameCode(program.hash), await hasSameCode("")], [true, false]);
+});
+
+test("neither calls nor reads go to a later holder of the name", async () => {
+  await valueOf(methods.close({}, asBob));
+  await net.deploy(program, { signers: [owner] });
+  await assert.rejects(service.cells(), /now names another service/);
+  assert.equal((await methods.add({ amount: 1n }, asBob).submit()).kind, "refused");
+});

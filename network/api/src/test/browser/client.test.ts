@@ -1,0 +1,164 @@
+// The client in a real browser, on another origin than the validators', bundled with no shims.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { resolve } from "node:path";
+import { after, test, type TestContext } from "node:test";
+import { build } from "esbuild";
+import type { Page } from "playwright-core";
+import type * as Library from "../../../../../clients/typescript/src/index.js";
+import {
+  address,
+  formatAddress,
+  Purse,
+  SigningKey,
+} from "../../../../../clients/typescript/src/index.js";
+import { Devnet } from "../../../../../clients/typescript/test/devnet.js";
+import { launchChromium } from "./chromium.js";
+
+const EXAMPLE = resolve("clients/typescript/examples/freight-board");
+const SERVER = "clients/typescript/dist/examples/freight-board/server.js";
+const MARKUP = "<img src=x onerror=alert(1)> to Łódź";
+
+/** The global that the bundle of the whole package defines. */
+declare const tollgate: typeof Library;
+
+const browser = await launchChromium();
+after(() => browser.close());
+const net = await Devnet.start();
+after(() => net.stop());
+const transfer = await net.build("transfer");
+await net.run("key", "new", "operator.key");
+const operator = SigningKey.parse(net.read("operator.key"));
+await pay(formatAddress(Purse.of(operator).address), 1_000_000n);
+await net.deploy(await net.build("board", `${EXAMPLE}/board.rho`), { signers: [operator] });
+const files = ["net/network.json", "operator.key"].map((file) => resolve(net.folder, file));
+const server = spawn(process.execPath, [SERVER, ...files], {
+  stdio: ["ignore", "pipe", "inherit"],
+});
+after(() => server.kill());
+const origin = String(
+  await Promise.race([once(server.stdout, "data"), once(server, "exit")]),
+).trim();
+
+function pay(to: string, amount: bigint) {
+  const signers = [SigningKey.development(0)] as const;
+  return net.deploy(transfer, { signers, arguments: { to: address(to), amount } });
+}
+
+/** A browser of its own, with its own storage. A script error or a dialog fails the test. */
+async function visitor(t: TestContext, path = "/"): Promise<Page> {
+  const page = await browser.newPage();
+  const mishaps: string[] = [];
+  page.setDefaultTimeout(60_000);
+  page.on("pageerror", (error) => mishaps.push(error.message));
+  page.on("dialog", (dialog) => mishaps.push(dialog.message()));
+  t.after(async () => {
+    await page.close();
+    assert.deepEqual(mishaps, []);
+  });
+  await page.goto(origin + path);
+  return page;
+}
+
+async function addressOf(page: Page): Promise<string> {
+  await page.locator("#tokens", { hasText: /\d/ }).waitFor();
+  return page.locator("#me").innerText();
+}
+
+async function submit(page: Page, form: string, fields: Record<string, string>, ending: RegExp) {
+  for (const [name, value] of Object.entries(fields))
+    await page.locator(`#${form} [name=${name}]`).fill(value);
+  await page.locator(`#${form} button`).click();
+  assert.match(await page.locator("#status", { hasNotText: "Sending" }).innerText(), ending);
+}
+
+test("the example's bindings are those of its source, and its scenario passes", async () => {
+  const written = await net.run("bindings", `${EXAMPLE}/board.rho`, "--typescript");
+  const [kept, hash] = [readFileSync(`${EXAMPLE}/board.bindings.ts`, "utf8"), /[0-9a-f]{64}/];
+  assert.equal(kept.replace(hash, ""), written.replace(hash, ""));
+  assert.match(await net.run("scenario", `${EXAMPLE}/board.scenario`, "--json"), /"passed": ?2/);
+});
+
+test("carriers with no tokens bid, see each other's bids come, and one is paid", async (t) => {
+  const [shipper, carrier, rival] = await Promise.all([visitor(t), visitor(t), visitor(t)]);
+  const [shippers, carriers] = await Promise.all([
+    addressOf(shipper),
+    addressOf(carrier),
+    addressOf(rival),
+  ]);
+  await pay(shippers, 1_000n);
+  await submit(shipper, "post", { route: MARKUP, budget: "900" }, /^executed/);
+  await carrier.getByText(`Load 1: ${MARKUP}, up to 900`).waitFor();
+  await submit(carrier, "bid", { load: "1", price: "700" }, /^executed/);
+  await rival.getByText(`700 from ${carriers.slice(0, 12)}`).waitFor();
+  await submit(rival, "bid", { load: "1", price: "901" }, /^aborted.*over the budget/);
+  await submit(rival, "bid", { load: "1", price: "750" }, /^executed/);
+  await carrier.getByText("750 from tg1").waitFor();
+
+  await carrier.reload();
+  assert.equal(await addressOf(carrier), carriers);
+  assert.deepEqual(await carrier.locator("#mine li").allInnerTexts(), ["700 on load 1Withdraw"]);
+  const folder = process.env.SCREENSHOTS;
+  if (folder) await carrier.screenshot({ path: `${folder}/freight-board.png` });
+
+  await rival.getByText("750 on load 1").waitFor();
+  await shipper.getByText("700 from tg1").getByRole("button", { name: "Award" }).click();
+  await carrier.locator("#tokens", { hasText: /^700$/ }).waitFor();
+  await shipper.locator("#tokens", { hasText: /^300$/ }).waitFor();
+  await rival.locator("#mine li").waitFor({ state: "detached" });
+});
+
+test("the sponsor pays for nothing but the board", async () => {
+  const other = transfer.call(net.network, {
+    signers: [SigningKey.development(1)],
+    arguments: { to: address(Purse.of(operator)), amount: 1n },
+    purses: { payer: Purse.of(operator) },
+  });
+  const answer = await fetch(`${origin}/sponsor`, { method: "POST", body: other.toText() });
+  assert.match(await answer.text(), /only calls of the board/);
+});
+
+test("a page signs as Node.js does, and pays while it follows more than it has connections", async (t) => {
+  const page = await visitor(t, "/setup.json");
+  const { outputFiles } = await build({
+    stdin: { contents: 'export * from "@tollgate/client"', resolveDir: "." },
+    bundle: true,
+    globalName: "tollgate",
+    write: false,
+  });
+  await page.addScriptTag({ content: outputFiles[0]?.text });
+  const window = { fromMs: Date.now() - 10_000, untilMs: Date.now() + 600_000 };
+  const given = { network: net.read("net/network.json"), built: net.read("transfer.json"), window };
+  const seen = await page.evaluate(async ({ network, built, window }) => {
+    const { Client, parseNetwork, Program, Purse, SigningKey, WebKey } = tollgate;
+    // A proxy's password makes the browser ask leave for one more header.
+    const client = new Client(parseNetwork(network.replaceAll("http://", "http://a:b@")));
+    const payees = Array.from({ length: 30 }, (_, i) =>
+      Purse.of(SigningKey.development(i + 9_000)),
+    );
+    const payee = payees.at(-1) as Library.Purse;
+    const { height } = await client.balance(payee.address);
+    const news = payees.map((each) => client.events(each.address, height).next());
+    const payment = Program.parse(built).call(client.network, {
+      signers: [SigningKey.development(2)],
+      arguments: { to: tollgate.address(payee), amount: 5n },
+      window,
+      nonce: -7n,
+    });
+    const fate = await client.submit(payment);
+    const heard = (await news.at(-1))?.value as Library.News;
+    const { privateKey } = (await WebKey.generate()).pair;
+    const exported = await crypto.subtle.exportKey("pkcs8", privateKey).catch(String);
+    return { text: payment.toText(), kind: fate.kind, heard: heard.receipt.id, exported };
+  }, given);
+  const same = transfer.call(net.network, {
+    signers: [SigningKey.development(2)],
+    arguments: { to: address(Purse.of(SigningKey.development(9_029))), amount: 5n },
+    window,
+    nonce: -7n,
+  });
+  assert.deepEqual([seen.text, seen.kind, seen.heard], [same.toText(), "final", same.id]);
+  assert.match(seen.exported as string, /not extractable/);
+});

@@ -1,0 +1,47 @@
+package tollgate.cli.user;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tollgate.cli.Action;
+import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.compiler.Outline;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.prover.Inspection;
+import tollgate.schema.Json;
+
+@Command(
+    name = "bindings",
+    description = "Prints a typed module for a service's methods, views, cells and tables.",
+    footer = "A network is needed only to look up imports whose source is not at hand.")
+final class BindingsCommand implements Action {
+  @Parameters(paramLabel = "FILE", description = "A service's source, or its built program.")
+  Path file;
+
+  @Option(names = "--typescript", required = true, description = "For @tollgate/client.")
+  boolean isTypeScript;
+
+  @Mixin Linking linking;
+
+  @Mixin Target target;
+
+  @Override
+  public int run(Console console) throws IOException {
+    try (var _ = target) {
+      VerifiedProgram program = linking.load(file, target, null).program();
+      Outline outline =
+          Inspection.outline(program)
+              .orElseThrow(
+                  () ->
+                      Failure.of(
+                          "no-service", file + " has no service. Give the file that declares one"));
+      String module = TypeScriptBindings.of(program.hash(), outline);
+      console.result(Json.object("program", program.hash(), "typescript", module), module);
+    }
+    return OK;
+  }
+}
