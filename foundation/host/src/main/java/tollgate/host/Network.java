@@ -31,6 +31,14 @@ public interface Network {
     return true;
   }
 
+  /**
+   * Says that the content of a peer's answer has failed its check. Returns whether a helper gave
+   * that answer in the peer's place. The helper is then asked no more, and the peer has no blame.
+   */
+  default boolean disowns(int peer, byte[] content) {
+    return false;
+  }
+
   /** Whether a linked peer has left a question unanswered for seconds, as a paused one does. */
   default boolean isSilent(int peer) {
     return false;

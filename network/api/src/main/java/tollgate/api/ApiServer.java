@@ -53,11 +53,12 @@ public final class ApiServer implements AutoCloseable {
       Transport transport,
       Optional<Tls> tls,
       Limits limits,
-      List<URI> sources) {
-    /** For a validator, which has no sources. */
+      List<URI> sources,
+      List<String> listedFollowers) {
+    /** For a validator, which has no sources, and lists no followers. */
     public Options(
         InetSocketAddress listen, Transport transport, Optional<Tls> tls, Limits limits) {
-      this(listen, transport, tls, limits, List.of());
+      this(listen, transport, tls, limits, List.of(), List.of());
     }
   }
 
@@ -149,7 +150,7 @@ public final class ApiServer implements AutoCloseable {
     new StatusRoutes(validator, network, options.sources(), watchers).addTo(router);
     new MetricsRoute(validator, router, http.crowd()).add();
     new CommitteeRoutes(validator, network).addTo(router);
-    FeedRoute.addTo(router, validator);
+    FeedRoute.addTo(router, validator, options.listedFollowers());
     new FileRoutes().addTo(router);
     return http;
   }

@@ -23,6 +23,7 @@ import tollgate.schema.Status;
 import tollgate.state.StorageUse;
 import tollgate.validator.Phase;
 import tollgate.validator.ValidatorStatus;
+import tollgate.validator.history.Gap;
 
 /** What a validator says of itself and its network, once or live. None of it is proved. */
 final class StatusRoutes {
@@ -96,9 +97,8 @@ final class StatusRoutes {
         status.ageMs(),
         status.executedHeight(),
         status.history().low(),
-        status.history().gaps().stream()
-            .map(gap -> new Status.Gap(gap.fromHeight(), gap.toHeight()))
-            .toList(),
+        shown(status.history().gaps()),
+        Optional.of(shown(status.cutGaps())).filter(it -> !it.isEmpty()),
         status.unlinked(),
         Optional.of(regions).filter(_ -> listsRegions),
         status.mempool(),
@@ -108,6 +108,10 @@ final class StatusRoutes {
         status.storage().map(StatusRoutes::summarize),
         warningsOf(status),
         phase == Phase.READY ? Optional.empty() : Optional.of(Replies.notReady(phase)));
+  }
+
+  private static List<Status.Gap> shown(List<Gap> gaps) {
+    return gaps.stream().map(gap -> new Status.Gap(gap.fromHeight(), gap.toHeight())).toList();
   }
 
   private List<Status.Source> sourcesOf(ValidatorStatus status) {
@@ -138,6 +142,10 @@ final class StatusRoutes {
     List<Integer> awaited = status.warnings().awaited();
     if (!awaited.isEmpty()) {
       all.add(new Status.Warning("waiting", Warnings.AWAITED_ADVICE, awaited));
+    }
+    if (!status.cutGaps().isEmpty()) {
+      String message = "this archive lacks the deployments of cutGaps, until a source has them";
+      all.add(new Status.Warning("missing-cuts", message, List.of()));
     }
     long leadMs = status.warnings().clockLeadMs();
     if (leadMs != 0) {

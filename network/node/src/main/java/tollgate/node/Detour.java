@@ -1,10 +1,13 @@
 package tollgate.node;
 
 import java.lang.System.Logger.Level;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.host.Loop;
@@ -14,32 +17,38 @@ import tollgate.validator.peers.Message;
 /**
  * A member's links, with its requests for snapshots and history put to a follower first. That
  * spares those who carry the network. A follower's answer is taken as the peer's would be, and is
- * checked as that would be. Where it has none, the peer is asked after all.
+ * checked as that would be. Where it has none, or a false one, the peer is asked after all.
  */
 final class Detour implements Network {
   private static final System.Logger LOG = System.getLogger(Detour.class.getName());
   private static final int REQUEST_BYTES_MAX = 64;
   private static final long WISH_MICROS = 500_000;
 
-  /** Nothing tells whose a false answer was, so after one all go to peers for this long. */
-  static final long DISTRUST_MICROS = 600_000_000;
+  /** Far more than are ever being checked at once. */
+  private static final int REMEMBERED_MAX = 1024;
 
   /** The followers. */
   interface Helpers {
     /** Answers once, on the loop, and well before a peer would be taken for silent. */
-    void ask(byte[] frame, Consumer<Optional<byte[]>> reply);
+    void ask(byte[] frame, Consumer<Optional<Help>> reply);
+
+    /** Asks one no more for a good while. */
+    void shun(int helper);
 
     /** Sends a frame to each, and takes no answer. */
     void tellAll(byte[] frame);
   }
 
+  /** One follower's answer. */
+  record Help(int helper, Bytes frame) {}
+
+  private record Answer(int peer, int contentHash) {}
+
   private final Network links;
   private final Loop loop;
   private final Helpers helpers;
+  private final SequencedMap<Answer, Integer> helperOf = new LinkedHashMap<>();
   private Receiver receiver = (_, _) -> {};
-  private LongSupplier falseAnswers = () -> 0;
-  private long falseAnswersSeen;
-  private long trustedFromMicros = Long.MIN_VALUE;
   private long nextWishMicros = Long.MIN_VALUE;
   private boolean hasHelped;
 
@@ -49,10 +58,8 @@ final class Detour implements Network {
     this.helpers = helpers;
   }
 
-  /** {@code falseOnes} counts the answers that the receiver has found false. */
-  void start(Receiver frames, LongSupplier falseOnes) {
+  void start(Receiver frames) {
     receiver = frames;
-    falseAnswers = falseOnes;
   }
 
   @Override
@@ -64,8 +71,8 @@ final class Detour implements Network {
       nextWishMicros = loop.nowMicros() + WISH_MICROS;
       helpers.tellAll(frame);
     }
-    if (request != null && isBulky(request) && isTrusted()) {
-      helpers.ask(frame, reply -> onReply(peer, frame, reply.filter(it -> serves(request, it))));
+    if (request != null && isBulky(request)) {
+      helpers.ask(frame, reply -> onReply(peer, request, reply));
     } else {
       links.send(peer, frame);
     }
@@ -86,24 +93,31 @@ final class Detour implements Network {
     return links.isSilent(peer);
   }
 
-  private void onReply(int peer, byte[] request, Optional<byte[]> reply) {
-    if (reply.isEmpty() || !isTrusted()) {
-      links.send(peer, request);
+  @Override
+  public boolean disowns(int peer, byte[] content) {
+    Integer helper = helperOf.remove(new Answer(peer, Arrays.hashCode(content)));
+    if (helper != null) {
+      helpers.shun(helper);
+    }
+    return helper != null;
+  }
+
+  private void onReply(int peer, Message request, Optional<Help> reply) {
+    Bytes content = reply.map(it -> contentOf(request, it.frame().array())).orElse(Bytes.EMPTY);
+    if (content.length() == 0) {
+      links.send(peer, request.toFrame());
       return;
+    }
+    Help help = reply.orElseThrow();
+    helperOf.putLast(new Answer(peer, Arrays.hashCode(content.array())), help.helper());
+    if (helperOf.size() > REMEMBERED_MAX) {
+      helperOf.pollFirstEntry();
     }
     if (!hasHelped) {
       hasHelped = true;
       LOG.log(Level.INFO, "a follower serves what this validator lacks");
     }
-    receiver.onFrame(peer, reply.get());
-  }
-
-  private boolean isTrusted() {
-    if (falseAnswers.getAsLong() > falseAnswersSeen) {
-      falseAnswersSeen = falseAnswers.getAsLong();
-      trustedFromMicros = loop.nowMicros() + DISTRUST_MICROS;
-    }
-    return loop.nowMicros() >= trustedFromMicros;
+    receiver.onFrame(peer, help.frame().array());
   }
 
   /** The rest of a batch must come from whoever sent its start. */
@@ -115,16 +129,20 @@ final class Detour implements Network {
   /**
    * Only the very thing that was asked for passes: a follower may deny nothing in a peer's name.
    */
-  private static boolean serves(Message request, byte[] reply) {
+  private static Bytes contentOf(Message request, byte[] reply) {
     return switch (decode(reply)) {
-      case Message.Piece it when request instanceof Message.PieceRequest asked ->
-          it.height() == asked.height() && it.piece() == asked.piece() && it.bytes().length() > 0;
-      case Message.HistorySlice it when request instanceof Message.HistoryRequest asked ->
-          it.top() == asked.top()
+      case Message.Piece it
+          when request instanceof Message.PieceRequest asked
+              && it.height() == asked.height()
+              && it.piece() == asked.piece() ->
+          it.bytes();
+      case Message.HistorySlice it
+          when request instanceof Message.HistoryRequest asked
+              && it.top() == asked.top()
               && it.offset() == 0
-              && it.length() > 0
-              && it.length() == it.bytes().length();
-      case null, default -> false;
+              && it.length() == it.bytes().length() ->
+          it.bytes();
+      case null, default -> Bytes.EMPTY;
     };
   }
 

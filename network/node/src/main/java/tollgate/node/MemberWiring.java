@@ -34,7 +34,6 @@ import tollgate.node.link.Tidings;
 import tollgate.protocol.CommitteeChange;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Validator;
-import tollgate.validator.metrics.Count;
 
 /** A member's links to the others, and the marks that keep it from forgetting a vote. */
 final class MemberWiring implements Wiring {
@@ -119,7 +118,7 @@ final class MemberWiring implements Wiring {
     if (isPresumedCurrent) {
       validator.presumeDiskCurrent();
     }
-    detour.ifPresent(it -> it.start(validator, () -> validator.metrics().of(Count.BAD_SERVERS)));
+    detour.ifPresent(it -> it.start(validator));
     validator.start();
     keepMarking(mark, reach);
     mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));

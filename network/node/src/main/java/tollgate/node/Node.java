@@ -256,7 +256,8 @@ final class Node {
                 files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,
                 OpenFiles.limit(),
                 files.network().validators().size()),
-            wiring.sources());
+            wiring.sources(),
+            files.config().listedFollowers());
     try {
       return ApiServer.start(options, files.network(), validator, loop.eventLoop());
     } catch (IOException e) {

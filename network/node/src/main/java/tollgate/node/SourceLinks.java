@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tollgate.codec.Bytes;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.node.config.NodeConfig;
@@ -41,6 +42,7 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   private static final int ANSWERS_BYTES_MAX = 1 << 20;
   private static final long RETRY_MICROS_MIN = 250_000;
   private static final long RETRY_MICROS_MAX = 4_000_000;
+  private static final long SHUN_MICROS = 600_000_000;
 
   private static final class Source {
     final URI api;
@@ -117,15 +119,30 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   }
 
   @Override
-  public void ask(byte[] frame, Consumer<Optional<byte[]>> reply) {
+  public void ask(byte[] frame, Consumer<Optional<Detour.Help>> reply) {
     IntStream.range(0, sources.size())
         .filter(this::isLinked)
-        .mapToObj(sources::get)
-        .min(Comparator.comparingInt(source -> source.requests))
+        .boxed()
+        .min(Comparator.comparingInt(helper -> sources.get(helper).requests))
         .ifPresentOrElse(
-            source ->
-                post(source, PROMPT_TIME_MAX, api -> api.post(FEED, frame, FRAME_BYTES_MAX), reply),
+            helper ->
+                post(
+                    sources.get(helper),
+                    PROMPT_TIME_MAX,
+                    api ->
+                        new Detour.Help(helper, Bytes.wrap(api.post(FEED, frame, FRAME_BYTES_MAX))),
+                    reply),
             () -> reply.accept(Optional.empty()));
+  }
+
+  @Override
+  public void shun(int helper) {
+    Source source = sources.get(helper);
+    LOG.log(
+        isLinked(helper) ? Level.WARNING : Level.DEBUG,
+        "source %s served state or history that failed its check, and is left alone for ten minutes"
+            .formatted(BaseUrl.of(source.api)));
+    source.downUntilMicros = loop.nowMicros() + SHUN_MICROS;
   }
 
   @Override

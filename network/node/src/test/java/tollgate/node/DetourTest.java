@@ -22,11 +22,10 @@ class DetourTest implements Network, Detour.Helpers {
   private final Detour detour = new Detour(this, new FakeLoop(world), this);
   private final List<String> events = new ArrayList<>();
   private byte[] followersAnswer = PIECE.toFrame();
-  private long falseAnswers;
 
   @BeforeEach
   void start() {
-    detour.start((peer, _) -> events.add("answer of " + peer), () -> falseAnswers);
+    detour.start((peer, _) -> events.add("answer of " + peer));
   }
 
   @Test
@@ -54,13 +53,18 @@ class DetourTest implements Network, Detour.Helpers {
   }
 
   @Test
-  void afterAFalseAnswerOnlyPeersAreAskedForAWhile() {
-    falseAnswers++;
+  void aFalseAnswerIsLaidToWhoeverGaveIt() {
     detour.send(2, REQUEST.toFrame());
-    world.runFor(Detour.DISTRUST_MICROS);
-    detour.send(3, REQUEST.toFrame());
 
-    assertThat(events).containsExactly("request to 2", "answer of 3");
+    assertThat(detour.disowns(3, new byte[] {1})).isFalse();
+    assertThat(detour.disowns(2, new byte[] {2})).isFalse();
+    assertThat(detour.disowns(2, new byte[] {1})).isTrue();
+    assertThat(events).containsExactly("answer of 2", "shunned 7");
+  }
+
+  @Override
+  public void shun(int helper) {
+    events.add("shunned " + helper);
   }
 
   @Override
@@ -74,8 +78,8 @@ class DetourTest implements Network, Detour.Helpers {
   }
 
   @Override
-  public void ask(byte[] frame, Consumer<Optional<byte[]>> reply) {
-    reply.accept(Optional.of(followersAnswer));
+  public void ask(byte[] frame, Consumer<Optional<Detour.Help>> reply) {
+    reply.accept(Optional.of(new Detour.Help(7, Bytes.wrap(followersAnswer))));
   }
 
   @Override

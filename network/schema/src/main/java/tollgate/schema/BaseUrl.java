@@ -39,8 +39,12 @@ public final class BaseUrl {
   /** The value of the {@code Authorization} header, if the URL names a user. */
   public static Optional<String> authorization(URI api) {
     return Optional.ofNullable(api.getUserInfo())
-        .map(user -> (user.contains(":") ? user : user + ":").getBytes(StandardCharsets.UTF_8))
-        .map(bytes -> "Basic " + Base64.getEncoder().encodeToString(bytes));
+        .map(user -> authorization(user.contains(":") ? user : user + ":"));
+  }
+
+  /** The same for a {@code NAME:PASSWORD}. */
+  public static String authorization(String login) {
+    return "Basic " + Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8));
   }
 
   /** What to add to a complaint about an address. */

@@ -16,6 +16,7 @@ import tollgate.crypto.PublicKey;
  * @param ageMs how long ago that checkpoint's cut was, by the validator's clock
  * @param retainedFromHeight the lowest height whose receipts it still has
  * @param gaps the heights above that which it lacks
+ * @param cutGaps the heights whose cuts a following archive lacks. Absent if there are none
  * @param unlinked the validators that it has no link to
  * @param regions of each member of its committee, by their numbers. Absent unless asked for
  * @param pending deployments that it has admitted and that have no receipt yet
@@ -39,6 +40,7 @@ public record Status(
     long executedHeight,
     long retainedFromHeight,
     List<Gap> gaps,
+    Optional<List<Gap>> cutGaps,
     List<Integer> unlinked,
     Optional<List<String>> regions,
     long pending,
@@ -66,8 +68,8 @@ public record Status(
   }
 
   /**
-   * {@code code} is {@code twin}, {@code waiting}, {@code clock} or {@code false-short-receipt},
-   * and {@code validators} are those at fault.
+   * {@code code} is {@code twin}, {@code waiting}, {@code clock}, {@code missing-cuts} or {@code
+   * false-short-receipt}, and {@code validators} are those at fault.
    */
   public record Warning(String code, String message, List<Integer> validators) {
     private static Warning fromJson(JsonValue json) {
@@ -116,6 +118,7 @@ public record Status(
         json.get("executedHeight").integer(),
         json.get("retainedFromHeight").integer(),
         json.find("gaps").map(all -> all.list(Gap::fromJson)).orElse(List.of()),
+        json.find("cutGaps").map(all -> all.list(Gap::fromJson)),
         json.find("unlinked").map(all -> all.list(each -> (int) each.nat())).orElse(List.of()),
         json.find("regions").map(all -> all.list(JsonValue::text)),
         json.get("pending").nat(),

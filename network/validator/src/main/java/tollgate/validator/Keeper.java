@@ -23,6 +23,7 @@ import tollgate.validator.history.HistoryServer;
 import tollgate.validator.history.OldCertificates;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
+import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 import tollgate.validator.snapshot.Pin;
@@ -112,8 +113,9 @@ final class Keeper {
   }
 
   /** Answers anyone's request for offers, a snapshot or history. Throws at any other frame. */
-  void onGuestsFrame(byte[] frame, Consumer<Optional<byte[]>> reply) {
+  void onGuestsFrame(Guest guest, byte[] frame, Consumer<Optional<byte[]>> reply) {
     peers.serveGuest(
+        guest,
         switch (Decoder.whole(frame, Message::decode)) {
           case Message.Offers _ -> {
             Message ours = snapshots.offersToGuests();

@@ -60,6 +60,7 @@ import tollgate.validator.history.Backfill;
 import tollgate.validator.history.Leaver;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
+import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 import tollgate.validator.rules.Announcement;
@@ -191,7 +192,15 @@ public final class Validator implements Network.Receiver {
     publisher = new Publisher(loop, metrics);
     publisher.subscribe(receipts::onCertified);
     publisher.subscribe(cut -> reads.onCertified(cut.certified()));
-    feeder = new Feeder(loop, peers, keeper.history, this::ordering, succession::handover, metrics);
+    feeder =
+        new Feeder(
+            loop,
+            peers,
+            keeper.history,
+            this::ordering,
+            this::keptAbove,
+            succession::handover,
+            metrics);
     role = roleOf.apply(this);
   }
 
@@ -332,13 +341,15 @@ public final class Validator implements Network.Receiver {
    *
    * @throws MalformedException if it is no such request
    */
-  public void serveFollower(byte[] frame, Consumer<Optional<byte[]>> reply) {
+  public void serveFollower(Guest guest, byte[] frame, Consumer<Optional<byte[]>> reply) {
+    metrics.count(Count.LISTED_REQUESTS, guest == Guest.LISTED ? 1 : 0);
     if (readiness.isHalted()) {
       reply.accept(Optional.empty());
     } else if (FeedRequest.isFrame(frame)) {
-      feeder.onRequest(FeedRequest.fromFrame(frame), page -> reply.accept(Optional.of(page)));
+      feeder.onRequest(
+          guest, FeedRequest.fromFrame(frame), page -> reply.accept(Optional.of(page)));
     } else {
-      keeper.onGuestsFrame(frame, reply);
+      keeper.onGuestsFrame(guest, frame, reply);
     }
   }
 
@@ -447,7 +458,8 @@ public final class Validator implements Network.Receiver {
         role.rules(executor.executedRules()),
         executor.ledger().flatMap(Ledger::storageUse),
         forkWatch.contradicted(),
-        ordering() instanceof Feed feed ? feed.sourceStates() : List.of());
+        ordering() instanceof Feed feed ? feed.sourceStates() : List.of(),
+        ordering() instanceof Feed feed ? feed.gaps() : List.of());
   }
 
   public Metrics metrics() {
@@ -456,6 +468,11 @@ public final class Validator implements Network.Receiver {
 
   private Ordering ordering() {
     return role.ordering();
+  }
+
+  private LongSupplier keptAbove(long height) {
+    long unpruned = prunedHeight + 1;
+    return ordering() instanceof Feed feed ? feed.keptAbove(height) : () -> unpruned;
   }
 
   private Consensus consensus() {

@@ -10,6 +10,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.state.StorageUse;
 import tollgate.validator.feed.SourceState;
 import tollgate.validator.history.Coverage;
+import tollgate.validator.history.Gap;
 import tollgate.validator.rules.RulesStatus;
 
 /**
@@ -26,6 +27,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param storage as of the last cut executed. Absent while it has no ledger, and under rules 3
  * @param falseShortCertificate one that a peer has shown, and a full certificate contradicts
  * @param sources a follower's, in their order
+ * @param cutGaps the heights whose cuts a following archive lacks
  */
 public record ValidatorStatus(
     int index,
@@ -43,7 +45,8 @@ public record ValidatorStatus(
     RulesStatus rules,
     Optional<StorageUse> storage,
     Optional<Votes> falseShortCertificate,
-    List<SourceState> sources) {
+    List<SourceState> sources,
+    List<Gap> cutGaps) {
   /** The index of one who is no member. */
   public static final int FOLLOWER = -1;
 

@@ -252,7 +252,8 @@ public final class HostFolder {
         Optional.empty(),
         false,
         NodeConfig.Development.OFF,
-        Optional.empty());
+        Optional.empty(),
+        List.of());
   }
 
   /**
@@ -318,7 +319,8 @@ public final class HostFolder {
         new NodeConfig.Development(
             options.regionDelays() || kept.development().regionDelays(),
             kept.development().partitionFile()),
-        kept.follow());
+        kept.follow(),
+        kept.listedFollowers());
   }
 
   /** A file with no host is of a release before 0.5.0, which wrote the listed ports into it. */

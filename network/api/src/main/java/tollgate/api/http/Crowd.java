@@ -47,6 +47,7 @@ public final class Crowd {
   private final Budget probes;
   private final Budget statuses;
   private final Budget feeds;
+  private final Budget listedFeeds;
   private final Budget gifts;
   private final Budget arrivals;
   private final Budget screening;
@@ -73,6 +74,7 @@ public final class Crowd {
     this.probes = new Budget(PROBE_PERCENT, loop, this::nowMicros);
     this.statuses = new Budget(PROBE_PERCENT, loop, this::nowMicros);
     this.feeds = new Budget(limits.readPercent(), loop, this::nowMicros);
+    this.listedFeeds = new Budget(limits.readPercent(), loop, this::nowMicros);
     this.gifts = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.arrivals = new Budget(limits.arrivalPercent(), loop, this::nowMicros);
     this.screening = new Budget(SCREENING_PERCENT, loop, this::nowMicros);
@@ -139,8 +141,8 @@ public final class Crowd {
     return statuses;
   }
 
-  Budget feeds() {
-    return feeds;
+  Budget feeds(boolean isListed) {
+    return isListed ? listedFeeds : feeds;
   }
 
   Budget gifts() {

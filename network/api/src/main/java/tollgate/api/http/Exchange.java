@@ -158,8 +158,8 @@ public final class Exchange {
   }
 
   /** Marks a follower's request. No crowd of readers holds up those who could take it off. */
-  public Exchange asFeed() {
-    connection.payFrom(connection.crowd().feeds());
+  public Exchange asFeed(boolean isListed) {
+    connection.payFrom(connection.crowd().feeds(isListed));
     return this;
   }
 

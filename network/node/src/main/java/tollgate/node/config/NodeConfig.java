@@ -24,6 +24,7 @@ import tollgate.validator.history.Retention;
  *     long as usual
  * @param outwaitsSilence see {@link tollgate.consensus.Tuning#outwaitsSilence}
  * @param follow if present, it runs as a follower while its key is not in the committee
+ * @param listedFollowers the {@code NAME:PASSWORD} of each follower that has a reserved budget
  */
 public record NodeConfig(
     Path network,
@@ -35,7 +36,8 @@ public record NodeConfig(
     Optional<Duration> switchWait,
     boolean outwaitsSilence,
     Development development,
-    Optional<Follow> follow) {
+    Optional<Follow> follow,
+    List<String> listedFollowers) {
   /** The file's usual name. */
   public static final String NAME = "config.json";
 
@@ -99,7 +101,8 @@ public record NodeConfig(
         Optional.empty(),
         false,
         development,
-        Optional.empty());
+        Optional.empty(),
+        List.of());
   }
 
   public static NodeConfig read(Path file) throws IOException {
@@ -137,7 +140,8 @@ public record NodeConfig(
         switchWait,
         outwaitsSilence,
         development,
-        whom);
+        whom,
+        listedFollowers);
   }
 
   public NodeConfig asArchive() {
@@ -151,7 +155,8 @@ public record NodeConfig(
         switchWait,
         outwaitsSilence,
         development,
-        follow);
+        follow,
+        listedFollowers);
   }
 
   /** The text of the file. */
@@ -191,7 +196,9 @@ public record NodeConfig(
             "development",
             development,
             "follow",
-            follow));
+            follow,
+            "listedFollowers",
+            listedFollowers.isEmpty() ? null : listedFollowers));
   }
 
   private static NodeConfig fromJson(JsonValue json, Function<JsonValue, Path> path) {
@@ -199,7 +206,7 @@ public record NodeConfig(
     refuseOthers(
         json,
         "format version network key data listen peerListen apiListen apiTls archive historyMiB "
-            + "pruneArchive switchWaitSeconds outwaitSilence development follow");
+            + "pruneArchive switchWaitSeconds outwaitSilence development follow listedFollowers");
     Listen listen =
         new Listen(
             json.find("listen").map(text -> text.textAs(Addresses::checkHost)),
@@ -216,7 +223,16 @@ public record NodeConfig(
         json.find("switchWaitSeconds").map(NodeConfig::readSeconds),
         isSet(json, "outwaitSilence"),
         json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF),
-        json.find("follow").map(part -> readFollow(part, listen)));
+        json.find("follow").map(part -> readFollow(part, listen)),
+        json.find("listedFollowers").map(all -> all.list(NodeConfig::readLogin)).orElse(List.of()));
+  }
+
+  private static String readLogin(JsonValue json) {
+    if (!json.text().matches("[\\w.-]+:[\\w.-]{16,}")) {
+      throw json.complaint(
+          "must be NAME:PASSWORD in letters, digits and . - _, with a password of 16 or more");
+    }
+    return json.text();
   }
 
   private static Follow readFollow(JsonValue json, Listen listen) {

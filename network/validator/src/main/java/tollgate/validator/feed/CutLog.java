@@ -1,221 +1,179 @@
 package tollgate.validator.feed;
 
+import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Decoder;
-import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
 import tollgate.consensus.WholeCut;
 import tollgate.host.Disk;
-import tollgate.host.Network;
-import tollgate.validator.files.Deflation;
-import tollgate.validator.files.FileNames;
-import tollgate.validator.files.FramedFile;
+import tollgate.validator.feed.CutFile.Chunk;
+import tollgate.validator.history.Gap;
 
 /**
  * A follower's certified cuts with their deployments, for those who follow it. Only the bulk worker
- * uses it. It opens at its first use.
- *
- * <p>A file holds consecutive heights from the one in its name, in deflated chunks, and is sealed
- * with the list of those. So memory holds one number for each file.
+ * uses it. It opens at its first use, and memory holds one number for each file.
  */
 final class CutLog {
   private static final System.Logger LOG = System.getLogger(CutLog.class.getName());
-  private static final FileNames NAMES = new FileNames("feed", 1);
   private static final int CHUNK_BYTES = 256 << 10;
-  private static final int CHUNK_CUTS_MAX = 1024;
-  private static final int FILE_CHUNKS_MAX = 512;
-  private static final long FILE_BYTES = 32 << 20;
 
-  /** Where a chunk lies in its file, and the height after its last. */
-  private record Place(long offset, long endHeight) {}
-
-  private record Chunk(long fromHeight, List<byte[]> cuts) {
-    long endHeight() {
-      return fromHeight + cuts.size();
-    }
-
-    Optional<byte[]> at(long height) {
-      return height >= fromHeight && height < endHeight()
-          ? Optional.of(cuts.get((int) (height - fromHeight)))
-          : Optional.empty();
-    }
-  }
+  /** Years of files are looked at a few at a time, so that a start does not wait for them. */
+  private static final int SURVEY_FILES = 64;
 
   private final Disk disk;
-  private final int level;
+  private final boolean isArchive;
   private final NavigableSet<Long> firstHeights = new TreeSet<>();
-  private final List<Place> places = new ArrayList<>();
-  private @Nullable FramedFile current;
-  private Chunk unwritten = new Chunk(0, new ArrayList<>());
-  private long unwrittenBytes;
+  private final Writer top = new Writer();
+  private final Writer filling = new Writer();
+
+  /** An archive's, by their lowest heights. */
+  private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
+
+  /** Gaps between these two are yet to be found. */
+  private long surveyedHeight = 1;
+
+  private long newestFirstHeight;
   private Chunk lastRead = new Chunk(0, List.of());
   private boolean isOpen;
 
-  /** Compression is worth its time only for what is kept long. */
-  CutLog(Disk disk, boolean isCompressed) {
+  CutLog(Disk disk, boolean isArchive) {
     this.disk = disk;
-    this.level = isCompressed ? Deflater.BEST_SPEED : Deflater.NO_COMPRESSION;
+    this.isArchive = isArchive;
   }
 
   /** Adds those of the cuts that lie above all that it has. */
   void append(long fromHeight, List<byte[]> cuts) {
     open();
-    if (fromHeight > unwritten.endHeight()) {
-      if (level != Deflater.NO_COMPRESSION && fromHeight > 1) {
-        LOG.log(
-            WARNING,
-            "no source had the cuts at heights %d to %d, so this archive lacks their deployments, and a replay needs another for them"
-                .formatted(Math.max(1, unwritten.endHeight()), fromHeight - 1));
-      }
-      flush();
-      seal();
-      unwritten = new Chunk(fromHeight, new ArrayList<>());
+    if (fromHeight > top.endHeight()) {
+      noteGap(top.endHeight(), fromHeight - 1);
+      top.moveTo(fromHeight);
     }
-    for (long i = unwritten.endHeight() - fromHeight; i < cuts.size(); i++) {
-      byte[] cut = cuts.get((int) i);
-      unwritten.cuts().add(cut);
-      unwrittenBytes += cut.length;
-      if (unwrittenBytes >= CHUNK_BYTES || unwritten.cuts().size() == CHUNK_CUTS_MAX) {
-        flush();
+    cuts.stream().skip(top.endHeight() - fromHeight).forEach(top::add);
+  }
+
+  /** Adds those of the cuts that lie in the first one's gap, and returns the gaps that are left. */
+  List<Gap> fill(long fromHeight, List<byte[]> cuts) {
+    Map.Entry<Long, Gap> below = gaps.floorEntry(fromHeight);
+    if (below != null && fromHeight <= below.getValue().toHeight()) {
+      Gap gap = below.getValue();
+      filling.moveTo(fromHeight);
+      cuts.stream().limit(gap.toHeight() + 1 - fromHeight).forEach(filling::add);
+      gaps.remove(gap.fromHeight());
+      keepGap(gap.fromHeight(), fromHeight - 1);
+      if (!keepGap(filling.endHeight(), gap.toHeight())) {
+        filling.seal();
+        LOG.log(INFO, "filled the cuts that were missing up to height " + gap.toHeight());
       }
     }
+    return gaps();
+  }
+
+  /** Those that are known so far, rising. Each call looks at some more files. */
+  List<Gap> gaps() {
+    open();
+    for (int i = 0; i < SURVEY_FILES && surveyedHeight < newestFirstHeight; i++) {
+      long from = surveyedHeight;
+      long end = firstHeights.contains(from) ? endOf(from) : from;
+      surveyedHeight = Objects.requireNonNull(firstHeights.higher(from));
+      noteGap(end, surveyedHeight - 1);
+    }
+    return List.copyOf(gaps.values());
   }
 
   void sync() {
-    flush();
-    if (current != null) {
-      current.sync();
-      disk.syncNames();
-    }
+    top.sync();
   }
 
-  /** See {@link Ordering#readCuts}. */
+  /** See {@link tollgate.consensus.Ordering#readCuts}. */
   List<byte[]> read(long fromHeight, long toHeight) {
     open();
     return WholeCut.batch(
         fromHeight,
         toHeight,
-        height -> unwritten.at(height).or(() -> lastRead.at(height)).or(() -> load(height)));
+        height ->
+            top.unwritten
+                .at(height)
+                .or(() -> filling.unwritten.at(height))
+                .or(() -> lastRead.at(height))
+                .or(() -> load(height)));
+  }
+
+  /** Where its cuts begin again above a height that it lacks. */
+  long keptAbove(long height) {
+    open();
+    return Objects.requireNonNullElse(firstHeights.higher(height), top.unwritten.fromHeight());
   }
 
   void pruneBelow(long height) {
     open();
     while (firstHeights.size() > 1
         && Objects.requireNonNull(firstHeights.higher(firstHeights.first())) <= height) {
-      disk.delete(NAMES.of(firstHeights.removeFirst()));
+      disk.delete(CutFile.NAMES.of(firstHeights.removeFirst()));
     }
   }
 
-  /** What a crash left unsealed is sealed as far as it is whole. */
   private void open() {
-    if (isOpen) {
-      return;
-    }
-    isOpen = true;
-    for (long first : NAMES.unsealed(disk)) {
-      FramedFile torn = FramedFile.replaceable(disk, NAMES.of(first) + FramedFile.UNSEALED);
-      torn.settle();
-      torn.truncate(scan(torn, first));
-      if (places.isEmpty()) {
-        torn.delete();
-      } else {
-        current = torn;
-        seal();
-      }
-    }
-    firstHeights.addAll(NAMES.sealed(disk));
-    if (!firstHeights.isEmpty()) {
-      long first = firstHeights.last();
-      long end = inFile(first, (_, all) -> all.getLast().endHeight()).orElse(first + 1);
-      unwritten = new Chunk(end, new ArrayList<>());
+    if (!isOpen) {
+      isOpen = true;
+      CutFile.NAMES.unsealed(disk).forEach(first -> CutFile.salvage(disk, first));
+      firstHeights.addAll(CutFile.NAMES.sealed(disk));
+      newestFirstHeight = firstHeights.isEmpty() ? 0 : firstHeights.last();
+      top.moveTo(firstHeights.isEmpty() ? 1 : endOf(newestFirstHeight));
     }
   }
 
-  /** Notes the places of a file's whole chunks, and returns where they end. */
-  private long scan(FramedFile file, long firstHeight) {
-    long offset = 0;
-    try {
-      for (long height = firstHeight; offset < file.size(); offset = file.endOf(offset)) {
-        height = chunkAt(file, offset, height).endHeight();
-        places.add(new Place(offset, height));
-      }
-    } catch (MalformedException _) {
-      // The rest is torn, or is a directory.
-    }
-    return offset;
-  }
-
-  private void flush() {
-    if (unwritten.cuts().isEmpty()) {
-      return;
-    }
-    FramedFile file = current;
-    if (file == null) {
-      firstHeights.add(unwritten.fromHeight());
-      file = FramedFile.replaceable(disk, NAMES.of(unwritten.fromHeight()) + FramedFile.UNSEALED);
-      current = file;
-    }
-    byte[] plain = Encoder.bytesOf(out -> out.list(unwritten.cuts(), (it, to) -> to.bytes(it)));
-    places.add(new Place(file.append(Deflation.pack(plain, level)), unwritten.endHeight()));
-    unwritten = new Chunk(unwritten.endHeight(), new ArrayList<>());
-    unwrittenBytes = 0;
-    if (file.size() >= FILE_BYTES || places.size() == FILE_CHUNKS_MAX) {
-      seal();
+  private void noteGap(long fromHeight, long toHeight) {
+    if (isArchive && keepGap(fromHeight, toHeight)) {
+      LOG.log(
+          WARNING,
+          "this archive lacks the cuts at heights %d to %d, and asks its sources for them"
+              .formatted(fromHeight, toHeight));
     }
   }
 
-  private void seal() {
-    if (current != null) {
-      current.seal(
-          new Encoder().list(places, (it, to) -> to.nat(it.offset).nat(it.endHeight)).toArray());
-      current = null;
-      places.clear();
+  /** Returns whether there is any such height. */
+  private boolean keepGap(long fromHeight, long toHeight) {
+    if (fromHeight <= toHeight) {
+      gaps.put(fromHeight, new Gap(fromHeight, toHeight));
     }
+    return fromHeight <= toHeight;
+  }
+
+  /** A file that cannot be opened holds nothing. */
+  private long endOf(long first) {
+    return inFile(first, file -> Optional.of(file.endHeight())).orElse(first);
   }
 
   private Optional<byte[]> load(long height) {
-    Long first = firstHeights.floor(height);
-    if (first == null) {
-      return Optional.empty();
-    }
-    return inFile(
-            first,
-            (file, all) -> {
-              long from = first;
-              for (Place place : all) {
-                if (height < place.endHeight()) {
-                  lastRead = chunkAt(file, place.offset(), from);
-                  break;
-                }
-                from = place.endHeight();
-              }
-              return lastRead;
-            })
-        .flatMap(chunk -> chunk.at(height));
+    Optional<Chunk> found =
+        Optional.ofNullable(firstHeights.floor(height))
+            .flatMap(first -> inFile(first, file -> file.chunkWith(height)));
+    lastRead = found.orElse(lastRead);
+    return lastRead.at(height);
   }
 
   /** Damage costs only its own cuts, which a follower then asks another source for. */
-  private <T> Optional<T> inFile(long first, BiFunction<FramedFile, List<Place>, T> read) {
+  private <T> Optional<T> inFile(long first, Function<CutFile, Optional<T>> read) {
     try {
-      if (current != null && first == firstHeights.last()) {
-        return Optional.of(read.apply(current, places));
+      for (Writer writer : List.of(top, filling)) {
+        if (writer.file != null && writer.file.firstHeight() == first) {
+          return read.apply(writer.file);
+        }
       }
-      try (FramedFile file = FramedFile.replaceable(disk, NAMES.of(first))) {
-        List<Place> all =
-            Decoder.whole(
-                file.directory(),
-                in -> in.list(FILE_CHUNKS_MAX, it -> new Place(it.nat(), it.nat())));
-        return Optional.of(read.apply(file, all));
+      try (CutFile file = CutFile.openSealed(disk, first)) {
+        return read.apply(file);
       }
     } catch (MalformedException damage) {
       LOG.log(WARNING, "some cuts cannot be served: " + damage.getMessage());
@@ -223,11 +181,61 @@ final class CutLog {
     }
   }
 
-  private static Chunk chunkAt(FramedFile file, long offset, long fromHeight) {
-    return new Chunk(
-        fromHeight,
-        Decoder.whole(
-            Deflation.unpack(file.read(offset), 0),
-            all -> all.list(CHUNK_CUTS_MAX, it -> it.bytes(Network.FRAME_BYTES_MAX))));
+  /** Puts consecutive cuts into files. */
+  private final class Writer {
+    private @Nullable CutFile file;
+    private Chunk unwritten = new Chunk(0, new ArrayList<>());
+    private long unwrittenBytes;
+
+    long endHeight() {
+      return unwritten.endHeight();
+    }
+
+    void moveTo(long height) {
+      if (height != endHeight()) {
+        seal();
+        unwritten = new Chunk(height, new ArrayList<>());
+      }
+    }
+
+    void add(byte[] cut) {
+      unwritten.cuts().add(cut);
+      unwrittenBytes += cut.length;
+      if (unwrittenBytes >= CHUNK_BYTES || unwritten.cuts().size() == CutFile.CHUNK_CUTS_MAX) {
+        flush();
+      }
+    }
+
+    void sync() {
+      flush();
+      if (file != null) {
+        file.sync();
+        disk.syncNames();
+      }
+    }
+
+    void seal() {
+      flush();
+      if (file != null) {
+        file.seal();
+        file = null;
+      }
+    }
+
+    private void flush() {
+      if (unwritten.cuts().isEmpty()) {
+        return;
+      }
+      CutFile into = file == null ? CutFile.create(disk, unwritten.fromHeight()) : file;
+      file = into;
+      firstHeights.add(into.firstHeight());
+      // Compression is worth its time only for what is kept long.
+      into.append(unwritten.cuts(), isArchive ? Deflater.BEST_SPEED : Deflater.NO_COMPRESSION);
+      unwritten = new Chunk(endHeight(), new ArrayList<>());
+      unwrittenBytes = 0;
+      if (into.isFull()) {
+        seal();
+      }
+    }
   }
 }

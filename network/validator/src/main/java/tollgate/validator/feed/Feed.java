@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -25,6 +26,7 @@ import tollgate.crypto.Votes;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.protocol.Window;
+import tollgate.validator.history.Gap;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 
@@ -35,7 +37,7 @@ public final class Feed implements Ordering {
   private static final int AHEAD_CUTS_MAX = 16;
 
   /** A source answers within {@link Feeder#HOLD_MICROS}, and a full page may take a while. */
-  private static final long SILENCE_MICROS = 10_000_000;
+  static final long SILENCE_MICROS = 10_000_000;
 
   /** An idle network certifies about twice a second. */
   private static final long STALL_MICROS = 2_000_000;
@@ -62,6 +64,7 @@ public final class Feed implements Ordering {
 
   private final Sources sources;
   private final CutLog log;
+  private final GapFiller filler;
 
   /** A request stays here until its answer has been dealt with, so each source has only one. */
   private final Map<Integer, Asked> asked = new TreeMap<>();
@@ -95,6 +98,7 @@ public final class Feed implements Ordering {
 
     this.sources = new Sources(host, following.sources());
     this.log = new CutLog(host.disk(), isArchive);
+    this.filler = new GapFiller(host, committee, sources, log, this::onLie);
   }
 
   @Override
@@ -127,14 +131,16 @@ public final class Feed implements Ordering {
 
   @Override
   public void onFrame(int source, byte[] frame) {
-    Asked request = asked.get(source);
-    if (request == null || unchecked.containsKey(source) || !FeedPage.isFrame(frame)) {
+    if (!FeedPage.isFrame(frame)) {
       return;
     }
     try {
       FeedPage page = FeedPage.fromFrame(frame);
+      Asked request = unchecked.containsKey(source) ? null : asked.get(source);
       // Any other answers a request that was given up.
-      if (page.fromHeight() == request.fromHeight()) {
+      if (!filler.take(source, page)
+          && request != null
+          && page.fromHeight() == request.fromHeight()) {
         unchecked.put(source, new Arrival(source, page));
         checkNext();
       }
@@ -164,6 +170,16 @@ public final class Feed implements Ordering {
   @Override
   public Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
     return () -> log.read(fromHeight, toHeight);
+  }
+
+  /** For the bulk worker: where its cuts begin again above a height that it lacks. */
+  public LongSupplier keptAbove(long height) {
+    return () -> log.keptAbove(height);
+  }
+
+  /** The heights whose cuts an archive lacks. */
+  public List<Gap> gaps() {
+    return filler.gaps();
   }
 
   /** Those that are worth a request, the preferred first. */
@@ -203,6 +219,9 @@ public final class Feed implements Ordering {
     } else if (now - servedMicros > STALL_MICROS) {
       servedMicros = now;
       sources.chosen().forEach(sources::onFailure);
+    }
+    if (isArchive) {
+      filler.tick();
     }
     askIfRoom();
   }

@@ -19,7 +19,8 @@ import tollgate.validator.history.Backfill;
  * @param proof of the last cut's checkpoint. Absent only if there are no cuts
  * @param handover present if the last cut ends its epoch, since its checkpoint then names a seal
  * @param newest the source's newest certificate in the asker's epoch, if that is above the proof's
- * @param isGone whether the source has gone past the first height, and does not keep its cut
+ * @param keptFromHeight if the source has gone past the first height and does not keep its cut,
+ *     where to ask next, or the first height if it cannot tell. Otherwise 0
  */
 public record FeedPage(
     long fromHeight,
@@ -27,7 +28,7 @@ public record FeedPage(
     Optional<CertifiedCheckpoint> proof,
     Optional<Handover> handover,
     Optional<Votes> newest,
-    boolean isGone) {
+    long keptFromHeight) {
   /** So that a follower has a certificate as often as history wants one. */
   static final int CUTS_MAX = Backfill.HEIGHTS_PER_CERTIFICATE;
 
@@ -37,11 +38,17 @@ public record FeedPage(
   /** Says that there is nothing to send just now. */
   static FeedPage empty(long fromHeight) {
     return new FeedPage(
-        fromHeight, List.of(), Optional.empty(), Optional.empty(), Optional.empty(), false);
+        fromHeight, List.of(), Optional.empty(), Optional.empty(), Optional.empty(), 0);
   }
 
-  static FeedPage gone(long fromHeight, Optional<Votes> newest) {
-    return new FeedPage(fromHeight, List.of(), Optional.empty(), Optional.empty(), newest, true);
+  static FeedPage gone(long fromHeight, long keptFromHeight, Optional<Votes> newest) {
+    return new FeedPage(
+        fromHeight,
+        List.of(),
+        Optional.empty(),
+        Optional.empty(),
+        newest,
+        Math.max(fromHeight, keptFromHeight));
   }
 
   public static boolean isFrame(byte[] frame) {
@@ -60,7 +67,7 @@ public record FeedPage(
               optional(in, CertifiedCheckpoint::decode),
               optional(in, Handover::decode),
               optional(in, Votes::decode),
-              in.bool());
+              in.nat());
         });
   }
 
@@ -69,7 +76,12 @@ public record FeedPage(
     out.list(cuts, (cut, next) -> next.bytes(cut));
     out.list(proof.stream().toList(), CertifiedCheckpoint::encode);
     out.list(handover.stream().toList(), Handover::encode);
-    return out.list(newest.stream().toList(), Votes::encode).bool(isGone).toArray();
+    return out.list(newest.stream().toList(), Votes::encode).nat(keptFromHeight).toArray();
+  }
+
+  /** Whether the source has gone past the first height, and does not keep its cut. */
+  public boolean isGone() {
+    return keptFromHeight > 0;
   }
 
   long toHeight() {

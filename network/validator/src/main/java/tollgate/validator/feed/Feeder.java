@@ -1,14 +1,19 @@
 package tollgate.validator.feed;
 
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.Ordering;
 import tollgate.consensus.WholeCut;
@@ -22,11 +27,12 @@ import tollgate.validator.history.History;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.pace.TokenBucket;
+import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Peers;
 
 /**
- * Serves certified cuts to whoever asks. The newest come from memory, within one budget for all
- * askers. Older ones come from the disk, where all askers together have the turn of one peer.
+ * Serves certified cuts to whoever asks. The newest come from memory, within one budget for each
+ * kind of {@link Guest}. Older ones come from the disk, where each kind has the turn of one peer.
  */
 public final class Feeder {
   /** How long a request for a height that is not certified yet waits. */
@@ -47,35 +53,46 @@ public final class Feeder {
 
   private record Held(FeedRequest request, Consumer<byte[]> reply, long untilMicros) {}
 
+  /** What one kind of guest may take. */
+  private record Share(TokenBucket budget, Queue<Held> held) {}
+
+  private record Read(List<byte[]> cuts, long keptFromHeight) {}
+
   private final Loop loop;
   private final Peers peers;
   private final History history;
   private final Supplier<Ordering> ordering;
+  private final LongFunction<LongSupplier> keptAbove;
   private final Supplier<Optional<Handover>> ownHandover;
   private final Metrics metrics;
-  private final TokenBucket budget;
-  private final Queue<Held> held = new ArrayDeque<>();
+  private final Map<Guest, Share> shares = new EnumMap<>(Guest.class);
   private final NavigableMap<Long, byte[]> recent = new TreeMap<>();
   private final NavigableMap<Long, CertifiedCheckpoint> proofs = new TreeMap<>();
   private List<Handover> earlierHandovers = List.of();
   private long recentBytes;
   private long wantedUntilMicros = Long.MIN_VALUE;
 
+  /** {@code keptAbove} reads, on the bulk worker, where cuts begin again above a lacking one. */
   public Feeder(
       Loop loop,
       Peers peers,
       History history,
       Supplier<Ordering> ordering,
+      LongFunction<LongSupplier> keptAbove,
       Supplier<Optional<Handover>> ownHandover,
       Metrics metrics) {
     this.loop = loop;
     this.peers = peers;
     this.history = history;
     this.ordering = ordering;
+    this.keptAbove = keptAbove;
     this.ownHandover = ownHandover;
     this.metrics = metrics;
     int rate = peers.isMember() ? VALIDATOR_BYTES_PER_SECOND : FOLLOWER_BYTES_PER_SECOND;
-    this.budget = new TokenBucket(rate, rate / 4.0, loop.nowMicros());
+    for (Guest guest : Guest.values()) {
+      var budget = new TokenBucket(rate, rate / 4.0, loop.nowMicros());
+      shares.put(guest, new Share(budget, new ArrayDeque<>()));
+    }
   }
 
   /**
@@ -94,7 +111,7 @@ public final class Feeder {
 
   /** Whether someone waits for the next certificate. */
   public boolean isAwaited() {
-    return !held.isEmpty();
+    return Stream.of(Guest.values()).anyMatch(guest -> !heldFor(guest).isEmpty());
   }
 
   public void onFinal(FinalCut cut) {
@@ -114,28 +131,42 @@ public final class Feeder {
   public void onCertified(CertifiedCheckpoint newest) {
     proofs.put(newest.checkpoint().height(), newest);
     proofs.headMap(proofs.lastKey() - RECENT_CUTS_MAX).clear();
+    release(Guest.LISTED);
+    release(Guest.STRANGER);
+  }
+
+  private void release(Guest guest) {
+    Queue<Held> held = heldFor(guest);
     for (int left = held.size(); left > 0; left--) {
       Held next = held.remove();
       if (next.request().fromHeight() <= proofs.lastKey()) {
-        answer(next.request(), next.reply());
+        answer(guest, next.request(), next.reply());
       } else {
         held.add(next);
       }
     }
   }
 
+  private Queue<Held> heldFor(Guest guest) {
+    return Objects.requireNonNull(shares.get(guest)).held();
+  }
+
   public void tick() {
-    while (!held.isEmpty() && held.element().untilMicros() <= loop.nowMicros()) {
-      Held late = held.remove();
-      late.reply().accept(FeedPage.empty(late.request().fromHeight()).toFrame());
+    for (Share share : shares.values()) {
+      Queue<Held> held = share.held();
+      while (!held.isEmpty() && held.element().untilMicros() <= loop.nowMicros()) {
+        Held late = held.remove();
+        late.reply().accept(FeedPage.empty(late.request().fromHeight()).toFrame());
+      }
     }
   }
 
   /** Answers once. */
-  public void onRequest(FeedRequest request, Consumer<byte[]> reply) {
+  public void onRequest(Guest guest, FeedRequest request, Consumer<byte[]> reply) {
     wantedUntilMicros = loop.nowMicros() + WANTED_MICROS;
+    Queue<Held> held = heldFor(guest);
     if (request.fromHeight() <= topFor(request)) {
-      answer(request, reply);
+      answer(guest, request, reply);
     } else if (held.size() < HELD_MAX) {
       held.add(new Held(request, reply, loop.nowMicros() + HOLD_MICROS));
     } else {
@@ -159,7 +190,8 @@ public final class Feeder {
     return back == 0 ? ownHandover.get() : Optional.empty();
   }
 
-  private void answer(FeedRequest request, Consumer<byte[]> reply) {
+  private void answer(Guest guest, FeedRequest request, Consumer<byte[]> reply) {
+    TokenBucket budget = Objects.requireNonNull(shares.get(guest)).budget();
     long from = request.fromHeight();
     long to = Math.min(topFor(request), from + FeedPage.CUTS_MAX - 1);
     if (to < from || budget.left(loop.nowMicros()) <= 0 || !ordering.get().isStarted()) {
@@ -176,20 +208,25 @@ public final class Feeder {
       return;
     }
     budget.spend(REPLY_OVERHEAD_BYTES, loop.nowMicros());
+    Supplier<List<byte[]>> source = cuts.isEmpty() ? ordering.get().readCuts(from, to) : () -> cuts;
+    LongSupplier keptFrom = keptAbove.apply(from);
     boolean isQueued =
         peers.serveGuest(
-            cuts.isEmpty() ? ordering.get().readCuts(from, to) : () -> cuts,
-            read -> read.stream().mapToInt(cut -> cut.length).sum(),
+            guest,
+            () -> new Read(source.get(), keptFrom.getAsLong()),
+            read -> read.cuts().stream().mapToInt(cut -> cut.length).sum(),
             read -> prove(request, read, reply));
     if (!isQueued) {
       reply.accept(FeedPage.empty(from).toFrame());
     }
   }
 
-  private void prove(FeedRequest request, List<byte[]> cuts, Consumer<byte[]> reply) {
+  private void prove(FeedRequest request, Read read, Consumer<byte[]> reply) {
+    List<byte[]> cuts = read.cuts();
     long from = request.fromHeight();
     if (cuts.isEmpty()) {
-      reply.accept(FeedPage.gone(from, newestAbove(request, from - 1)).toFrame());
+      reply.accept(
+          FeedPage.gone(from, read.keptFromHeight(), newestAbove(request, from - 1)).toFrame());
       return;
     }
     history.ask(
@@ -212,11 +249,11 @@ public final class Feeder {
                 Optional.of(proof),
                 ended.filter(it -> it.last().height() == proof.checkpoint().height()),
                 newestAbove(request, proof.votes().ballot().number()),
-                false)
+                0)
             .toFrame();
     // Only a proof that spans hours without a certificate is so long.
     if (frame.length > Network.FRAME_BYTES_MAX) {
-      return FeedPage.gone(request.fromHeight(), newestAbove(request, 0)).toFrame();
+      return FeedPage.gone(request.fromHeight(), 0, newestAbove(request, 0)).toFrame();
     }
     metrics.count(Count.FEED_BYTES, frame.length);
     return frame;

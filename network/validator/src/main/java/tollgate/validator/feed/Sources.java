@@ -36,6 +36,16 @@ final class Sources {
     return awake.isEmpty() ? linked().filter(it -> !liars.get(it)).boxed().toList() : awake;
   }
 
+  /** Those that are linked, and are not resting for a lie. */
+  List<Integer> honest() {
+    long now = host.loop().nowMicros();
+    return linked().filter(it -> !liars.get(it) || restedMicros[it] <= now).boxed().toList();
+  }
+
+  int count() {
+    return restedMicros.length;
+  }
+
   List<Integer> chosen() {
     List<Integer> chosen = new ArrayList<>();
     int weight = 0;

@@ -167,7 +167,7 @@ public final class Backfill {
     } else if (size >= slice.length()) {
       onAnswer(batch, size);
       byte[] bytes = received.toArray();
-      store(batch, () -> bytes, () -> onLie(peer, batch));
+      store(batch, () -> bytes, () -> onFalse(peer, batch, bytes));
     } else if (slice.length() <= BATCH_BYTES_MAX
         && slice.bytes().length() == HistoryServer.SLICE_BYTES_MAX) {
       onPart(peer, batch, size);
@@ -236,7 +236,11 @@ public final class Backfill {
       prefetch
           .take(batch.top())
           .ifPresentOrElse(
-              served -> store(guess, served.bytes()::array, () -> onLie(served.server(), batch)),
+              served ->
+                  store(
+                      guess,
+                      served.bytes()::array,
+                      () -> onFalse(served.server(), batch, served.bytes().array())),
               () -> askInTurn(span, batch));
     }
   }
@@ -433,8 +437,14 @@ public final class Backfill {
     askIfIdle();
   }
 
+  private void onFalse(int server, Batch batch, byte[] content) {
+    if (!peers.disowns(server, content)) {
+      onLie(server, batch);
+    }
+  }
+
   private void onLie(int server, Batch batch) {
-    LOG.log(WARNING, "validator {0} served history that does not match its checkpoints", server);
+    LOG.log(WARNING, peers.nameOf(server) + " served history that does not match its checkpoints");
     metrics.count(Count.BAD_SERVERS);
     note(batch, denials -> denials.onFailure(server));
     fetcher.rest(server, LIAR_REST_MICROS);

@@ -30,6 +30,7 @@ public enum Count {
   SNAPSHOTS_FETCHED("snapshots fetched from peers"),
   SNAPSHOT_BYTES_FETCHED("the bytes of their chunks"),
   BAD_SERVERS("peers dropped for serving bad snapshot chunks or history"),
+  LISTED_REQUESTS("requests of listed followers"),
   FEED_BYTES("bytes of cuts sent to followers"),
   HEIGHTS_BACKFILLED("heights of history fetched from peers"),
   DRIFTS("times that this validator's result differed from the certified one");

@@ -34,9 +34,6 @@ public final class Peers {
   /** What a reply costs beyond its bytes, so that tiny requests are not free. */
   private static final int REPLY_OVERHEAD_BYTES = 16 << 10;
 
-  /** All who are not peers share one turn, so they cannot crowd out a returning validator. */
-  private static final int GUESTS = -1;
-
   private static final int GUESTS_UPLOADS_MAX = 256;
 
   private record Upload<T>(Supplier<T> read, ToIntFunction<T> bytes, Consumer<T> done) {}
@@ -91,6 +88,11 @@ public final class Peers {
     return isMember;
   }
 
+  /** What the log calls a peer. */
+  public String nameOf(int peer) {
+    return (isMember ? "validator " : "source ") + peer;
+  }
+
   public Census census() {
     return census;
   }
@@ -120,6 +122,11 @@ public final class Peers {
     host.network().send(peer, message.toFrame());
   }
 
+  /** See {@link tollgate.host.Network#disowns}. */
+  public boolean disowns(int peer, byte[] content) {
+    return host.network().disowns(peer, content);
+  }
+
   /** Sends what {@code reply} reads on the bulk worker, in turn with other peers' requests. */
   public void serve(int peer, Supplier<Optional<Message>> reply) {
     Consumer<byte[]> send = frame -> host.network().send(peer, frame);
@@ -127,15 +134,22 @@ public final class Peers {
   }
 
   /** The same for anyone who is no peer. {@code done} hears of no frame if too many wait. */
-  public void serveGuest(Supplier<Optional<Message>> reply, Consumer<Optional<byte[]>> done) {
-    if (!queue(GUESTS, GUESTS_UPLOADS_MAX, framed(reply, done))) {
+  public void serveGuest(
+      Guest guest, Supplier<Optional<Message>> reply, Consumer<Optional<byte[]>> done) {
+    if (!queue(turnOf(guest), GUESTS_UPLOADS_MAX, framed(reply, done))) {
       done.accept(Optional.empty());
     }
   }
 
   /** The same for what is not a message. Returns false, and does nothing, if too many wait. */
-  public <T> boolean serveGuest(Supplier<T> read, ToIntFunction<T> bytes, Consumer<T> done) {
-    return queue(GUESTS, GUESTS_UPLOADS_MAX, new Upload<>(read, bytes, done));
+  public <T> boolean serveGuest(
+      Guest guest, Supplier<T> read, ToIntFunction<T> bytes, Consumer<T> done) {
+    return queue(turnOf(guest), GUESTS_UPLOADS_MAX, new Upload<>(read, bytes, done));
+  }
+
+  /** All of a kind share one turn, so they cannot crowd out a returning validator. */
+  private static int turnOf(Guest guest) {
+    return -1 - guest.ordinal();
   }
 
   private static Upload<Optional<byte[]>> framed(

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.host.Fetcher;
@@ -44,7 +45,7 @@ final class Transfer {
   /** By then the servers that we have not asked have long let a live snapshot go. */
   private static final long UNASKED_MICROS_MAX = 60_000_000;
 
-  private record Request(int server, boolean isForChanges) {}
+  private record Request(int server, boolean isForChanges, Bytes answer) {}
 
   /** What exists once the head has been checked, with the height that we have of each chunk. */
   private record Target(Head head, Restorer restorer, List<Long> sinceHeights) {}
@@ -141,7 +142,7 @@ final class Transfer {
     if (target != null) {
       window.onPiece(tookMicros, piecesInHand);
     }
-    Request request = new Request(peer, sinceHeightOf(piece.piece()) > 0);
+    Request request = new Request(peer, sinceHeightOf(piece.piece()) > 0, piece.bytes());
     piecesInHand++;
     receivedBytes += bytes.length;
     patienceMicros += IDLE_MICROS_PER_PIECE;
@@ -232,13 +233,16 @@ final class Transfer {
 
   private void onWrong(Request request, int piece, MalformedException lie) {
     fetcher.want(piece);
+    if (peers.disowns(request.server(), request.answer().array())) {
+      return;
+    }
     if (request.isForChanges()) {
       wantedWhole.set(piece);
       fetcher.rest(request.server(), CHUNK_TIMEOUT_MICROS);
       return;
     }
     LOG.log(
-        WARNING, "validator " + request.server() + " served a bad snapshot: " + lie.getMessage());
+        WARNING, peers.nameOf(request.server()) + " served a bad snapshot: " + lie.getMessage());
     metrics.count(Count.BAD_SERVERS);
     drop(request.server());
   }

@@ -75,7 +75,7 @@ public enum SourceLie {
           Optional.empty(),
           Optional.empty(),
           Optional.of(proof.votes()),
-          true);
+          page.fromHeight() + 1);
     }
     List<byte[]> cuts = new ArrayList<>(page.cuts());
     int at = this == OTHER_PARENT ? 0 : cuts.size() - 1;
@@ -91,7 +91,7 @@ public enum SourceLie {
         Optional.of(this == OWN_CERTIFICATE ? signedAlone(proof, other.cut()) : proof),
         page.handover(),
         page.newest(),
-        false);
+        0);
   }
 
   private static Cut later(Cut cut) {

@@ -21,6 +21,7 @@ import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.feed.Following;
 import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
 
 /** One follower's machine, through all its restarts, with its links to its sources. */
@@ -52,6 +53,7 @@ public final class Follower implements Machine {
   private final Map<Count, Long> earlierCounts = new EnumMap<>(Count.class);
   private MemoryDisk disk = new MemoryDisk();
   private Life life;
+  private Guest guest = Guest.STRANGER;
 
   public Follower(
       Cluster cluster,
@@ -120,6 +122,11 @@ public final class Follower implements Machine {
     conducts[source] = conduct;
   }
 
+  /** From now on every source lists it. */
+  public void beListed() {
+    guest = Guest.LISTED;
+  }
+
   public void losePower() {
     loop().kill();
     disk.losePower(cluster.world().random());
@@ -172,7 +179,9 @@ public final class Follower implements Machine {
       if (frame[0] >= Message.FIRST_KIND) {
         reach(
             source,
-            it -> it.serveFollower(frame, reply -> reply.ifPresent(its -> answer(source, its))));
+            it ->
+                it.serveFollower(
+                    guest, frame, reply -> reply.ifPresent(its -> answer(source, its))));
       }
     }
 

@@ -46,6 +46,7 @@ import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
 import tollgate.validator.feed.Following;
+import tollgate.validator.peers.Guest;
 
 /**
  * A network whose committee changes, with users who pay all the time, half of whom take short
@@ -411,7 +412,7 @@ final class EpochRig {
                       () ->
                           at(source)
                               .validator()
-                              .serveFollower(request, it -> it.ifPresent(deliver)));
+                              .serveFollower(Guest.STRANGER, request, it -> it.ifPresent(deliver)));
             }
 
             @Override

@@ -27,8 +27,10 @@ import tollgate.validator.answer.Reading;
 import tollgate.validator.door.Admission;
 import tollgate.validator.feed.FeedPage;
 import tollgate.validator.feed.FeedRequest;
+import tollgate.validator.history.Gap;
 import tollgate.validator.history.Retention;
 import tollgate.validator.metrics.Count;
+import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
 
 class FollowersTest {
@@ -163,6 +165,68 @@ class FollowersTest {
   }
 
   @Test
+  void anArchiveShowsItsGapAndFillsItFromTwoThatEachHaveAPart() {
+    Follower early = ready(new Follower(rig.cluster, 6, rig.cluster.members(), ARCHIVE, false));
+    rig.payFor(20);
+    Follower later = ready(new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false));
+    rig.payFor(10);
+    rig.members()
+        .forEach(it -> early.setConduct(it, SourceLie.SILENCE.conduct(rig.world.random())));
+    rig.payFor(20);
+    Follower archive = follower(ARCHIVE, rig.member(0), later, early);
+    archive.setConduct(1, SourceLie.SILENCE.conduct(rig.world.random()));
+    archive.setConduct(2, SourceLie.SILENCE.conduct(rig.world.random()));
+    ready(archive);
+    rig.payFor(10);
+    archive.losePower();
+    archive.restart();
+    ready(archive);
+    rig.await("it shows its gap", () -> !gapsOf(archive).isEmpty());
+    assertThat(gapsOf(archive).getFirst().fromHeight()).isEqualTo(1);
+
+    archive.setConduct(1, Follower.Conduct.HONEST);
+    List<Gap> lacksToo = gapsOf(later);
+    rig.await("the upper part is filled", () -> gapsOf(archive).equals(lacksToo));
+    archive.losePower();
+    archive.restart();
+    archive.setConduct(2, Follower.Conduct.HONEST);
+    rig.payFor(1);
+    assertIsFilled(archive);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLiarNeitherSpoilsNorHoldsUpTheFillingOfAGap(SourceLie lie) {
+    Follower whole = ready(new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false));
+    rig.payFor(20);
+    Follower archive = follower(ARCHIVE, rig.member(0), whole, whole);
+    archive.setConduct(1, SourceLie.SILENCE.conduct(rig.world.random()));
+    archive.setConduct(2, SourceLie.SILENCE.conduct(rig.world.random()));
+    rig.await("it shows its gap", () -> !gapsOf(archive).isEmpty());
+
+    archive.setConduct(1, lie.conduct(rig.world.random()));
+    rig.world.runFor(40 * SECOND);
+    archive.setConduct(2, Follower.Conduct.HONEST);
+
+    assertIsFilled(archive);
+  }
+
+  @Test
+  void strangersCannotStarveAListedFollower() {
+    Follower listed = ready(follower(Rig.SETTINGS, rig.member(0)));
+    listed.beListed();
+    Validator source = rig.at(0);
+    for (int ms = 0; ms < 8_000; ms++) {
+      long height = source.status().height();
+      for (long from : List.of(1L, height, height + 1, height + 1_000_000)) {
+        source.serveFollower(Guest.STRANGER, new FeedRequest(0, from).toFrame(), _ -> {});
+      }
+      rig.world.runFor(1_000);
+      assertThat(listed.validator().status().height()).isGreaterThan(height - 3);
+    }
+  }
+
+  @Test
   void anAuditorSkipsNothingWhereTheCutsAreGone() {
     rig.payFor(20);
     Follower auditor = new Follower(rig.cluster, 9, rig.cluster.members(), Rig.SETTINGS, true);
@@ -180,7 +244,9 @@ class FollowersTest {
       byte[] request =
           new FeedRequest(0, tenth < 10 ? from : rig.at(0).status().height()).toFrame();
       for (int i = 0; i < 2_000; i++) {
-        rig.at(0).serveFollower(request, it -> pages.add(FeedPage.fromFrame(it.orElseThrow())));
+        rig.at(0)
+            .serveFollower(
+                Guest.STRANGER, request, it -> pages.add(FeedPage.fromFrame(it.orElseThrow())));
       }
       rig.world.runFor(SECOND / 10);
     }
@@ -193,8 +259,20 @@ class FollowersTest {
   void onlyRequestsAreServed() {
     byte[] reply = new Message.Piece(1, 1, Bytes.EMPTY).toFrame();
 
-    assertThatThrownBy(() -> rig.at(0).serveFollower(reply, _ -> {}))
+    assertThatThrownBy(() -> rig.at(0).serveFollower(Guest.STRANGER, reply, _ -> {}))
         .isInstanceOf(MalformedException.class);
+  }
+
+  private static List<Gap> gapsOf(Follower archive) {
+    return archive.validator().status().cutGaps();
+  }
+
+  private void assertIsFilled(Follower archive) {
+    rig.await("its gaps are filled", () -> archive.isReady() && gapsOf(archive).isEmpty());
+    Follower auditor = ready(new Follower(rig.cluster, 9, List.of(archive), Rig.SETTINGS, true));
+    assertThat(auditor.countEver(Count.SNAPSHOTS_FETCHED)).isZero();
+    assertThat(auditor.countEver(Count.BAD_SERVERS)).isZero();
+    assertHasAllSaved(auditor);
   }
 
   private Follower follower(Settings settings, Machine... sources) {

@@ -1,0 +1,152 @@
+package tollgate.validator.feed;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.validator.history.Gap;
+
+/**
+ * Fetches the cuts that an archive has skipped, a page at a time. A page proves itself to the
+ * committee of its height, so it needs no ledger. Each source is asked for every gap from the
+ * bottom up, rests, and is asked again for as long as there is one.
+ */
+final class GapFiller {
+  private static final long LOOK_MICROS = 250_000;
+  private static final long REST_MICROS = 10_000_000;
+
+  /** A source that is slower than this gives the next one a turn. */
+  private static final long PROMPT_MICROS = 2_000_000;
+
+  private record Asked(int source, Gap wanted, long atMicros) {}
+
+  private final Host host;
+  private final Loop loop;
+  private final Committee committee;
+  private final Sources sources;
+  private final CutLog log;
+  private final BiConsumer<Integer, MalformedException> onLie;
+
+  /** Each source has been asked for all that is lacking below its height. */
+  private final long[] askedBelow;
+
+  private final long[] restedMicros;
+  private List<Gap> gaps = List.of();
+  private @Nullable Asked asked;
+  private int turn;
+  private long lookMicros = Long.MIN_VALUE;
+  private boolean isBusy;
+
+  GapFiller(
+      Host host,
+      Committee committee,
+      Sources sources,
+      CutLog log,
+      BiConsumer<Integer, MalformedException> onLie) {
+    this.host = host;
+    this.loop = host.loop();
+    this.committee = committee;
+    this.sources = sources;
+    this.log = log;
+    this.onLie = onLie;
+    this.askedBelow = new long[sources.count()];
+    this.restedMicros = new long[sources.count()];
+    Arrays.fill(restedMicros, Long.MIN_VALUE);
+  }
+
+  List<Gap> gaps() {
+    return gaps;
+  }
+
+  void tick() {
+    long now = loop.nowMicros();
+    if (asked != null
+        && (now - asked.atMicros() > Feed.SILENCE_MICROS
+            || !host.network().isLinked(asked.source()))) {
+      rest(asked.source());
+      asked = null;
+    }
+    if (asked == null && !isBusy && now >= lookMicros) {
+      goOnAfter(log::gaps);
+    }
+  }
+
+  /** Returns whether the page was asked for here. */
+  boolean take(int source, FeedPage page) {
+    Asked request = asked;
+    if (request == null
+        || request.source() != source
+        || request.wanted().fromHeight() != page.fromHeight()) {
+      return false;
+    }
+    asked = null;
+    boolean isServing = page.isFull() && loop.nowMicros() - request.atMicros() < PROMPT_MICROS;
+    turn = isServing ? source : source + 1;
+    if (page.isGone()) {
+      boolean hasLead = page.keptFromHeight() > page.fromHeight();
+      askedBelow[source] = hasLead ? page.keptFromHeight() : request.wanted().toHeight() + 1;
+    } else if (!page.cuts().isEmpty()) {
+      isBusy = true;
+      loop.<Runnable>work(Loop.Worker.CHECK, () -> check(source, page), Runnable::run);
+    }
+    return true;
+  }
+
+  private Runnable check(int source, FeedPage page) {
+    try {
+      CheckedPage.of(page, committee.at(page.fromHeight()));
+      return () -> goOnAfter(() -> log.fill(page.fromHeight(), page.cuts()));
+    } catch (MalformedException lie) {
+      return () -> {
+        isBusy = false;
+        onLie.accept(source, lie);
+      };
+    }
+  }
+
+  private void goOnAfter(Supplier<List<Gap>> job) {
+    isBusy = true;
+    loop.work(
+        Loop.Worker.BULK,
+        job,
+        left -> {
+          isBusy = false;
+          gaps = left;
+          lookMicros = loop.nowMicros() + LOOK_MICROS;
+          if (!gaps.isEmpty()) {
+            nextSource().ifPresent(this::ask);
+          }
+        });
+  }
+
+  private Optional<Integer> nextSource() {
+    return sources.honest().stream()
+        .filter(source -> restedMicros[source] <= loop.nowMicros())
+        .min(Comparator.comparing(source -> Math.floorMod(source - turn, restedMicros.length)));
+  }
+
+  private void ask(int source) {
+    long below = askedBelow[source];
+    Gap gap = gaps.stream().filter(it -> it.toHeight() >= below).findFirst().orElse(null);
+    if (gap == null) {
+      askedBelow[source] = 0;
+      rest(source);
+      return;
+    }
+    long from = Math.max(below, gap.fromHeight());
+    asked = new Asked(source, new Gap(from, gap.toHeight()), loop.nowMicros());
+    long epoch = committee.at(from).domain().epoch();
+    host.network().send(source, new FeedRequest(epoch, from).toFrame());
+  }
+
+  private void rest(int source) {
+    restedMicros[source] = loop.nowMicros() + REST_MICROS;
+  }
+}
