@@ -178,6 +178,11 @@ public final class Consensus implements Ordering {
     }
   }
 
+  @Override
+  public long microsUntilBlock() {
+    return run == null ? 0 : run.microsUntilBlock();
+  }
+
   /** Says that work is left over for later cuts, so that they should come soon even if empty. */
   @Override
   public void hurry() {

@@ -59,6 +59,10 @@ final class Lanes {
     ownLane.offer();
   }
 
+  long microsUntilBlock() {
+    return ownLane.microsUntilBlock();
+  }
+
   void onSuccessor(int leader) {
     ownLane.onSuccessor(leader);
   }

@@ -50,6 +50,11 @@ public interface Ordering {
   /** Says that {@link Application#nextPayload} may have something. */
   default void offer() {}
 
+  /** How long a payload that was offered now would wait for its block. */
+  default long microsUntilBlock() {
+    return 0;
+  }
+
   /** Says that work is left over for later cuts. */
   default void hurry() {}
 

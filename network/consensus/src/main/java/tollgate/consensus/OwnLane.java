@@ -79,8 +79,12 @@ final class OwnLane {
   void offer() {
     if (!isDue) {
       isDue = true;
-      context.loop().after(Math.max(0, gapMicros() - context.microsSince(madeMicros)), this::make);
+      context.loop().after(microsUntilBlock(), this::make);
     }
+  }
+
+  long microsUntilBlock() {
+    return Math.max(0, gapMicros() - context.microsSince(madeMicros));
   }
 
   /**

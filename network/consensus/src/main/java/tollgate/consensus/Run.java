@@ -162,6 +162,10 @@ final class Run implements Recovery.Progress {
     }
   }
 
+  long microsUntilBlock() {
+    return lanes.microsUntilBlock();
+  }
+
   void hurry() {
     agreement.hurry();
   }

@@ -775,6 +775,11 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public long microsUntilBlock() {
+      return role.ordering().microsUntilBlock();
+    }
+
+    @Override
     public void onJudgedEarlier(Hash id) {
       receipts.searchHistoryFor(id);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import tollgate.crypto.Signatures;
 import tollgate.host.Loop;
 import tollgate.validator.pace.FairQueue;
@@ -32,23 +33,38 @@ final class CheckQueue {
    */
   private static final long GAP_MICROS = 4_000;
 
+  /** Nor need they be checked long before the lane's next block. A few take about this long. */
+  private static final long LEAD_MICROS = 2_000;
+
+  /** However slow the lane, their senders are waiting for an answer. */
+  private static final long WAIT_MICROS_MAX = 20_000;
+
   private static final int FEW = 2 * Signatures.GROUP;
 
   private final Loop loop;
   private final Limits limits;
   private final Checker checker;
   private final Consumer<Submission> evict;
+  private final LongSupplier microsUntilBlock;
   private final FairQueue<Long, Submission> queue;
   private final TokenBucket waste;
   private long nextMicros;
   private int batches;
   private boolean isBatchDue;
+  private boolean isGathering;
+  private long batchNumber;
 
-  CheckQueue(Loop loop, Limits limits, Checker checker, Consumer<Submission> evict) {
+  CheckQueue(
+      Loop loop,
+      Limits limits,
+      Checker checker,
+      Consumer<Submission> evict,
+      LongSupplier microsUntilBlock) {
     this.loop = loop;
     this.limits = limits;
     this.checker = checker;
     this.evict = evict;
+    this.microsUntilBlock = microsUntilBlock;
     this.queue = new FairQueue<>(limits.queuedCostMax());
     this.waste =
         new TokenBucket(
@@ -59,6 +75,10 @@ final class CheckQueue {
     queue.add(submission.source(), submission.checkCost(), submission);
     while (queue.isOverfull()) {
       evict.accept(queue.evict());
+    }
+    if (isGathering && isWorthABatch()) {
+      isGathering = false;
+      checkAfter(nextMicros - loop.nowMicros());
     }
     scheduleBatch();
   }
@@ -72,15 +92,36 @@ final class CheckQueue {
   }
 
   private void gather() {
-    long leftMicros = nextMicros - loop.nowMicros();
+    long spareMicros =
+        isWorthABatch() ? 0 : Math.min(WAIT_MICROS_MAX, microsUntilBlock.getAsLong() - LEAD_MICROS);
+    long leftMicros = Math.max(nextMicros - loop.nowMicros(), spareMicros);
     if (queue.size() < FEW && leftMicros > 0) {
-      loop.after(leftMicros, this::checkBatch);
+      isGathering = true;
+      checkAfter(leftMicros);
     } else {
       checkBatch();
     }
   }
 
+  private boolean isWorthABatch() {
+    return queue.size() >= FEW || queue.cost() >= limits.batchCost();
+  }
+
+  /** Of two timers for one batch, the later does nothing. */
+  private void checkAfter(long delayMicros) {
+    long number = batchNumber;
+    loop.after(
+        Math.max(0, delayMicros),
+        () -> {
+          if (number == batchNumber) {
+            checkBatch();
+          }
+        });
+  }
+
   private void checkBatch() {
+    batchNumber++;
+    isGathering = false;
     isBatchDue = false;
     nextMicros = loop.nowMicros() + GAP_MICROS;
     List<Submission> batch = new ArrayList<>();

@@ -73,8 +73,8 @@ public final class Door {
     this.metrics = metrics;
     this.connections = lane.gate().connections;
     Consumer<Submission> evict = submission -> deny(submission, Denial.QUEUE_FULL);
-    this.prompt = new CheckQueue(loop, PROMPT, this::check, evict);
-    this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict);
+    this.prompt = new CheckQueue(loop, PROMPT, this::check, evict, lane::microsUntilBlock);
+    this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict, lane::microsUntilBlock);
   }
 
   /** With {@code closed}, only bytes that are no deployment at all get another answer. */

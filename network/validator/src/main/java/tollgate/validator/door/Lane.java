@@ -52,6 +52,11 @@ public final class Lane {
   public interface Listener {
     void onPayloadWaiting();
 
+    /** How long a deployment that was admitted now would wait for its block. */
+    default long microsUntilBlock() {
+      return 0;
+    }
+
     /** The deployment was judged before it got here, so its receipt may be in history already. */
     void onJudgedEarlier(Hash id);
 
@@ -227,6 +232,10 @@ public final class Lane {
         () -> enter(claim, pending),
         () -> afterPause(submission, pending));
     return Optional.empty();
+  }
+
+  long microsUntilBlock() {
+    return listener.microsUntilBlock();
   }
 
   void offer() {

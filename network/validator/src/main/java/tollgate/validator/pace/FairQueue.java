@@ -70,6 +70,10 @@ public final class FairQueue<K extends Comparable<K>, T> {
     return items.isEmpty();
   }
 
+  public long cost() {
+    return queuedCost;
+  }
+
   public int size() {
     return items.size();
   }
