@@ -68,7 +68,8 @@ final class PlanOptions {
       paramLabel = "SHAPE[:RATE]",
       description =
           "Also sends some of companies, backend, new-programs, payouts, merchant and payroll, or"
-              + " mix for all. Rates are over all parts and regions.")
+              + " mix for all six; or hot-purses or hot-service. Rates are over all parts and"
+              + " regions.")
   List<String> beside = new ArrayList<>();
 
   @Option(names = "--part", paramLabel = "I/N", description = "Sends only part I of N, from 1.")
@@ -129,7 +130,7 @@ final class PlanOptions {
 
   private static Stream<Shape.Extra> extras(String text) {
     if (text.equals("mix")) {
-      return Stream.of(Shape.values()).map(Shape::atUsualRate);
+      return Stream.of(Shape.values()).filter(it -> !it.isHot()).map(Shape::atUsualRate);
     }
     for (Shape shape : Shape.values()) {
       Matcher matcher = Pattern.compile(Json.word(shape) + "(?::([0-9]{1,9}))?").matcher(text);

@@ -21,6 +21,13 @@ final class Extras implements Iterator<Planned> {
   static final int PAYOUT_ROWS = 500;
   static final int PAYROLL_SECONDS = 10;
 
+  private static final int HOT_PURSES = 10;
+
+  /** The lane that the workload's first deployment opens, and when everyone has heard of it. */
+  private static final long HOT_LANE = 0;
+
+  private static final int HOT_LANE_KNOWN_SECOND = 2;
+
   private static final int PROGRAM_BYTES_MIN = 1 << 10;
   private static final int PROGRAM_BYTES_MAX = 6 << 10;
 
@@ -82,6 +89,10 @@ final class Extras implements Iterator<Planned> {
     if (extra.shape() == Shape.PAYROLL) {
       count = second % PAYROLL_SECONDS == PAYROLL_SECONDS / 2 ? count * PAYROLL_SECONDS : 0;
     }
+    if (extra.shape().isHot()) {
+      boolean isEarly = extra.shape() == Shape.HOT_SERVICE && second < HOT_LANE_KNOWN_SECOND;
+      count = isEarly ? 0 : Math.min(count, plan.schedule().rateAt(second));
+    }
     List<Step> steps = new ArrayList<>();
     while (steps.size() < count) {
       steps.addAll(story(extra.shape(), 1000L * second + random.nextInt(1000)));
@@ -105,6 +116,18 @@ final class Extras implements Iterator<Planned> {
       case PAYROLL -> {
         int region = random.nextInt(population.regions());
         yield List.of(new Step(1000L * second, employer, region, bulkPayment(employer, amount)));
+      }
+      case HOT_PURSES -> {
+        int owner = (backend + 1 + random.nextInt(HOT_PURSES)) % population.users();
+        yield random.nextBoolean()
+            ? one(atMs, user, new Action.Transfer(from, population.moneyPurse(owner, 0), amount))
+            : one(atMs, owner, bulkPayment(owner, amount));
+      }
+      case HOT_SERVICE -> {
+        int carrier = anyUser();
+        Action claim = new Action.Claim(HOT_LANE, population.moneyPurse(carrier, 0));
+        yield List.of(
+            step(atMs, user, new Action.Post(HOT_LANE, from, amount)), step(atMs, carrier, claim));
       }
     };
   }
@@ -136,7 +159,11 @@ final class Extras implements Iterator<Planned> {
   }
 
   private List<Step> one(long atMs, int user, Action action) {
-    return List.of(new Step(atMs, user, user % population.regions(), action));
+    return List.of(step(atMs, user, action));
+  }
+
+  private Step step(long atMs, int user, Action action) {
+    return new Step(atMs, user, user % population.regions(), action);
   }
 
   private int anyUser() {

@@ -13,12 +13,21 @@ public enum Shape {
   /** Everyone pays one purse. */
   MERCHANT(100),
   /** One payer sends ten seconds' worth of payments at once, through every region. */
-  PAYROLL(100);
+  PAYROLL(100),
+  /** Payments into and out of the same ten purses, half of each. */
+  HOT_PURSES(833),
+  /** Loads that are posted and claimed on one lane. */
+  HOT_SERVICE(833);
 
   private final int usualRate;
 
   Shape(int usualRate) {
     this.usualRate = usualRate;
+  }
+
+  /** A hot shape is at most half of all that is sent, so it rises with the workload's ramp. */
+  public boolean isHot() {
+    return this == HOT_PURSES || this == HOT_SERVICE;
   }
 
   public Extra atUsualRate() {

@@ -51,6 +51,16 @@ class ShapesTest {
   }
 
   @Test
+  void aHotShapeIsHalfOfAllAndKeepsToTenPursesOrOneLane() {
+    List<Action> payments = beside(Shape.HOT_PURSES);
+    List<Action> calls = beside(Shape.HOT_SERVICE);
+
+    assertThat(payments).hasSize(300);
+    assertThat(payments.stream().map(ShapesTest::hotPurseOf).distinct()).hasSize(10);
+    assertThat(calls).hasSize(200).extracting(it -> ((Action.Call) it).opening()).containsOnly(0L);
+  }
+
+  @Test
   void everyOneIsAnsweredAndAudited() throws IOException {
     AuditResult result = audit(NETWORK);
 
@@ -74,6 +84,18 @@ class ShapesTest {
     assertThat(audit(NETWORK.replacing(spend, AuditTest.crediting(spend, List.of()))).violations())
         .extracting(AuditResult.Violation::promise)
         .contains(Promise.BALANCES_MATCH);
+  }
+
+  private static List<Action> beside(Shape shape) {
+    Plan plan = new Plan(4, FREIGHT.schedule(), POPULATION, null, List.of(shape.atUsualRate()));
+    return StreamSupport.stream(plan.spliterator(), false)
+        .filter(it -> it.sequence() >= 300)
+        .map(Planned::action)
+        .toList();
+  }
+
+  private static int hotPurseOf(Action payment) {
+    return payment instanceof Action.BulkPayment it ? it.from() : ((Action.Move) payment).to();
   }
 
   private static List<Receipt> receiptsOf(Class<? extends Action> kind) {
