@@ -15,7 +15,8 @@ import tollgate.protocol.DevelopmentPurses;
 
 /**
  * Adds a plan's {@link Shape shapes} to the freight workload, a second at a time. They take the
- * sequence numbers after the workload's, which stays exactly as it is without them.
+ * sequence numbers after the workload's, in the order of time. The workload stays exactly as it is
+ * without them.
  */
 final class Extras implements Iterator<Planned> {
   static final int PAYOUT_ROWS = 500;
@@ -74,10 +75,11 @@ final class Extras implements Iterator<Planned> {
   private void planSecond() {
     List<Planned> all = new ArrayList<>();
     Stream.generate(freight::next).limit(plan.schedule().rateAt(second)).forEachOrdered(all::add);
-    for (Shape.Extra extra : plan.extras()) {
-      for (Step step : stepsOf(extra)) {
-        all.add(new Planned(sequence++, step.dueMs(), step.user(), step.region(), step.action()));
-      }
+    List<Step> steps = new ArrayList<>();
+    plan.extras().forEach(extra -> steps.addAll(stepsOf(extra)));
+    steps.sort(Comparator.comparingLong(Step::dueMs));
+    for (Step step : steps) {
+      all.add(new Planned(sequence++, step.dueMs(), step.user(), step.region(), step.action()));
     }
     all.sort(Comparator.comparingLong(Planned::atMs));
     due.addAll(all);

@@ -2,6 +2,8 @@ package tollgate.load.plan;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,10 @@ public record Plan(
         seed, schedule, population, longevity, beside, kind == Contracts.PLAIN ? null : kind);
   }
 
+  private Stream<Planned> stream() {
+    return StreamSupport.stream(spliterator(), false);
+  }
+
   public Contracts contractsOrPlain() {
     return contracts == null ? Contracts.PLAIN : contracts;
   }
@@ -54,6 +60,19 @@ public record Plan(
 
   public Longevity longevityOrNone() {
     return longevity == null ? Longevity.NONE : longevity;
+  }
+
+  /** The same in the order of their numbers: the workload, and then what is sent beside it. */
+  public Iterable<Planned> bySequence() {
+    if (extras().isEmpty()) {
+      return this;
+    }
+    long workload = schedule.deployments();
+    return () ->
+        Stream.concat(
+                stream().filter(it -> it.sequence() < workload),
+                stream().filter(it -> it.sequence() >= workload))
+            .iterator();
   }
 
   @Override

@@ -43,7 +43,7 @@ public record Run(Line.Header header, List<Line.Opening> openings, List<Line.Sen
   /** Whether the lines are just those that the plan has for these shares. */
   public boolean followsThePlan(List<Share> shares) {
     Iterator<Line.Sent> lines = sent.iterator();
-    for (Planned planned : header.plan()) {
+    for (Planned planned : header.plan().bySequence()) {
       if (shares.stream().anyMatch(share -> share.holds(planned))
           && !(lines.hasNext() && lines.next().planned().equals(planned))) {
         return false;

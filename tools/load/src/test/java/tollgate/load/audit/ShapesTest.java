@@ -61,6 +61,11 @@ class ShapesTest {
   }
 
   @Test
+  void theirRecordFollowsThePlan() {
+    assertThat(NETWORK.record(Share.ALL).followsThePlan(List.of(Share.ALL))).isTrue();
+  }
+
+  @Test
   void everyOneIsAnsweredAndAudited() throws IOException {
     AuditResult result = audit(NETWORK);
 
