@@ -2,7 +2,6 @@ package tollgate.launch;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -11,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -209,14 +207,10 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
   }
 
   private List<String> jvmOptions(Share share) throws IOException {
-    try (InputStream in = ValidatorProcess.class.getResourceAsStream("validator.options")) {
-      String usual = new String(Objects.requireNonNull(in).readAllBytes(), StandardCharsets.UTF_8);
-      String extra = System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("%i", "" + index());
-      return Stream.of(usual.lines().toList(), share.jvmOptions(), List.of(extra.split("\\s+")))
-          .flatMap(List::stream)
-          .filter(option -> !option.isBlank() && !option.startsWith("#"))
-          .toList();
-    }
+    String extra = System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("%i", "" + index());
+    return Stream.concat(share.jvmOptions().stream(), Stream.of(extra.split("\\s+")))
+        .filter(option -> !option.isBlank())
+        .toList();
   }
 
   private static String absoluteClassPath() {

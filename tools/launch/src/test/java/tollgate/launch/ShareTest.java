@@ -25,6 +25,15 @@ class ShareTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 100", "3, 100", "4, 325"})
+  void onlyAValidatorWithCoresToSpareInlinesFully(int cores, int bytes) throws Exception {
+    assertThat(new Share(cores, GIB).jvmOptions())
+        .filteredOn(option -> option.startsWith("-XX:FreqInlineSize="))
+        .last()
+        .isEqualTo("-XX:FreqInlineSize=" + bytes);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1g, 1, 768", "4g, 2, 3072", "512g, 6, 16384"})
   void theJvmSizesItselfByItsShare(String memory, int cores, long heapMiB) throws Exception {
     Process java =
