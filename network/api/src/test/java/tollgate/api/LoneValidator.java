@@ -52,6 +52,7 @@ final class LoneValidator implements AutoCloseable {
   private final Validator validator;
   private final ApiServer server;
   private volatile long frozenForMicros;
+  private volatile boolean isDiskHung;
   private volatile LongSupplier stopwatchMicros = this::clockMicros;
 
   /** It listens, but is not ready until it is started. */
@@ -106,6 +107,11 @@ final class LoneValidator implements AutoCloseable {
   void freezeFor(long micros) throws InterruptedException {
     frozenForMicros = micros;
     awaitPhase(Phase.STALE);
+  }
+
+  /** No sync ends from now on, so what it admits stays under way. */
+  void hangDisk() {
+    isDiskHung = true;
   }
 
   /** Skips ahead and then measures no time, so its budgets do not refill. Its timers still run. */
@@ -201,7 +207,9 @@ final class LoneValidator implements AutoCloseable {
 
     @Override
     public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
-      loop.execute(() -> done.accept(job.get()));
+      if (worker != Worker.SYNC || !isDiskHung) {
+        loop.execute(() -> done.accept(job.get()));
+      }
     }
   }
 }
