@@ -2,8 +2,16 @@ package tollgate.validator.door;
 
 import tollgate.codec.Hash;
 
-/** What a deployment asks of the network, in {@link Cost}'s units, and on whose account. */
-record Claim(Hash id, Hash payer, long cost) {
+/**
+ * What a deployment asks of the network, in {@link Cost}'s units, and on whose account.
+ *
+ * @param publishes whether it makes a name that others may call. Only its own door needs to know
+ */
+record Claim(Hash id, Hash payer, long cost, boolean publishes) {
+  Claim(Hash id, Hash payer, long cost) {
+    this(id, payer, cost, false);
+  }
+
   boolean isDear() {
     return cost > Cost.ORDINARY;
   }

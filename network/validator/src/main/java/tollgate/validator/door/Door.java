@@ -92,7 +92,7 @@ public final class Door {
                 arrival.bytes(),
                 read,
                 arrival.payer(),
-                lane.ledgerHasProgram(read.programHash()),
+                lane.programInLedger(read.programHash()),
                 arrival.isRetry(),
                 loop.nowMicros(),
                 counted);
@@ -167,7 +167,7 @@ public final class Door {
   private boolean hasDiskFor(Submission submission, long bound) {
     Ration ration = history.ration();
     return ration.admitsDear()
-        || (ration.takesCuts() && !submission.claim(bound, !submission.isProgramKnown()).isDear());
+        || (ration.takesCuts() && !submission.claim(bound, submission.known().isEmpty()).isDear());
   }
 
   private void queue(Submission submission) {

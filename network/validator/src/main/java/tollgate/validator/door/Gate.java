@@ -79,7 +79,9 @@ final class Gate {
         || (needsSpareRoom(claim, rank) && !spare.hasRoomFor(rank, claim.cost(), since))) {
       return Optional.of(Denial.NO_SPARE_ROOM);
     }
-    return backlog.hasRoomFor(rank, lateMicros.getAsLong())
+    // Shedding one that publishes strands all its callers, who then cost more than it would have.
+    long graceMicros = claim.publishes() && !needsSpareRoom(claim, rank) ? Backlog.WAIT_MICROS : 0;
+    return backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros)
         ? Optional.empty()
         : Optional.of(Denial.BACKLOG);
   }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import tollgate.codec.Hash;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.state.Dropped;
@@ -200,8 +201,12 @@ public final class Lane {
     return gate;
   }
 
-  boolean ledgerHasProgram(Hash program) {
-    return executor.ledger().flatMap(ledger -> ledger.program(program)).isPresent();
+  Optional<VerifiedProgram> programInLedger(Hash program) {
+    return executor.ledger().flatMap(ledger -> ledger.program(program));
+  }
+
+  private boolean ledgerHasProgram(Hash program) {
+    return programInLedger(program).isPresent();
   }
 
   /** Why there is no room for it now. A copy of what is under way takes none. */

@@ -1,33 +1,38 @@
 package tollgate.validator.door;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.validator.answer.Unavailable;
 
 /**
  * A well-formed deployment on its way through the door. Its payer is so far only a claim.
  *
- * @param isProgramKnown whether the ledger had its program when it came
+ * @param known its program, if the ledger had that when it came
  */
 record Submission(
     long source,
     Bytes bytes,
     Deployment deployment,
     Hash payer,
-    boolean isProgramKnown,
+    Optional<VerifiedProgram> known,
     boolean isRetry,
     long submittedMicros,
     Consumer<Admission> answer) {
 
   long checkCost() {
-    return Cost.ofChecking(deployment, bytes.length(), !isProgramKnown && isProgramAttached());
+    return Cost.ofChecking(deployment, bytes.length(), known.isEmpty() && isProgramAttached());
   }
 
   Claim claim(long bound, boolean isProgramNew) {
     return new Claim(
-        deployment.id(), payer, Cost.of(deployment, bytes.length(), bound, isProgramNew));
+        deployment.id(),
+        payer,
+        Cost.of(deployment, bytes.length(), bound, isProgramNew),
+        known.isPresent() && !known.get().program().header().publications().isEmpty());
   }
 
   private boolean isProgramAttached() {

@@ -33,6 +33,13 @@ final class Traffic {
     private int perSecond;
     private Runnable sendOne;
     private int sent;
+    private int setbacksOfARetry = SETBACKS_OF_A_RETRY;
+
+    /** As the clients of release 0.5.0 do, and any that cheats. */
+    Flow neverMarkingRetries() {
+      setbacksOfARetry = Integer.MAX_VALUE;
+      return this;
+    }
 
     void stop() {
       perSecond = 0;
@@ -96,6 +103,16 @@ final class Traffic {
 
   Flow fromAnyUser(int perSecond, long cost) {
     return honest(perSecond, () -> fromAnyUser(cost));
+  }
+
+  /** Auctions, say, from any user, or all from one. */
+  Flow openings(int perSecond, int users) {
+    return honest(
+        perSecond,
+        () -> {
+          Claim claim = new Claim(key(9, ++ids), key(0, doors.random.nextInt(users)), 200, true);
+          return new Order(claim, AVERAGE_BALANCE, true);
+        });
   }
 
   /** New programs of 2 to 64 KiB, whose fuel is four steps for each byte. */
@@ -204,7 +221,7 @@ final class Traffic {
                 () -> deliver(flow, order, anyDoor(), sentMicros, setbacks + 1));
           }
         };
-    if (setbacks >= SETBACKS_OF_A_RETRY && !doors.takesRetry(door, order.claim())) {
+    if (setbacks >= flow.setbacksOfARetry && !doors.takesRetry(door, order.claim())) {
       onDenied.run();
       return;
     }
