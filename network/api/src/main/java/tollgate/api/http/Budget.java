@@ -3,6 +3,7 @@ package tollgate.api.http;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import tollgate.validator.pace.FairQueue;
 import tollgate.validator.pace.TokenBucket;
 
 /** A share of the core, handed out in turns. Cheap turns overtake dear ones, but not for ever. */
@@ -18,8 +19,9 @@ final class Budget {
   private final TokenBucket micros;
   private final ScheduledExecutorService loop;
   private final LongSupplier clockMicros;
-  private final Turns<Turn> waiting = new Turns<>();
+  private final FairQueue<Long, Turn> waiting = new FairQueue<>(Long.MAX_VALUE);
 
+  private long turns;
   private boolean ticking;
 
   Budget(int percent, ScheduledExecutorService loop, LongSupplier clockMicros) {
@@ -49,7 +51,8 @@ final class Budget {
    * @param handicapMicros counts for its place in line, and is not taken
    */
   Runnable await(long costMicros, long handicapMicros, Runnable proceed) {
-    Runnable giveUp = waiting.add(costMicros + handicapMicros, new Turn(costMicros, proceed));
+    Runnable giveUp =
+        waiting.add(turns++, costMicros + handicapMicros, new Turn(costMicros, proceed));
     scheduleTick();
     return giveUp;
   }

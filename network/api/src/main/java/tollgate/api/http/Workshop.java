@@ -3,6 +3,7 @@ package tollgate.api.http;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import tollgate.validator.pace.FairQueue;
 
 /**
  * The room in which large answers are made, a few at a time. The rest wait, and small ones overtake
@@ -21,7 +22,8 @@ final class Workshop {
 
   private final long bytesMax;
   private final Set<Place> working = new LinkedHashSet<>();
-  private final Turns<Place> waiting = new Turns<>();
+  private final FairQueue<Long, Place> waiting = new FairQueue<>(Long.MAX_VALUE);
+  private long jobs;
   private long bytes;
 
   Workshop(long bytesMax) {
@@ -31,7 +33,7 @@ final class Workshop {
   /** Queues a job, and returns what takes it out again. Then call {@link #admit}. */
   Runnable add(long neededBytes, long micros, Job job) {
     Place place = new Place(Math.min(neededBytes, bytesMax / 2), job);
-    Runnable giveUp = waiting.add(micros, place);
+    Runnable giveUp = waiting.add(jobs++, micros, place);
     return () -> {
       giveUp.run();
       bytes -= working.remove(place) ? place.bytes() : 0;

@@ -3,24 +3,31 @@ package tollgate.validator.pace;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 
 /**
- * A bounded queue that shares its server among flows by cost (self-clocked fair queueing).
- *
- * <p>An item's turn comes after the cost that its own flow has queued before it, so a cheap item of
- * a quiet flow passes all that a busy flow has queued. When the queue is full, the item whose turn
- * is furthest away makes room.
+ * A queue in the order in which its items would finish if all flows were served at once, in equal
+ * shares. So a cheap item of a quiet flow overtakes a busy flow and any crowd of dear items, and
+ * those wait for their share, not for ever.
  */
 public final class FairQueue<K extends Comparable<K>, T> {
-  private record Item<K, T>(long turn, long arrival, K flow, long cost, T value) {}
+  private record Item<K, T>(double due, long arrival, K flow, long cost, T value) {}
+
+  private static final class Flow {
+    double lastDue;
+    int items;
+  }
 
   private final long costMax;
   private final TreeSet<Item<K, T>> items =
       new TreeSet<>(
-          Comparator.<Item<K, T>>comparingLong(Item::turn).thenComparingLong(Item::arrival));
-  private final Map<K, Long> lastTurns = new HashMap<>();
-  private long currentTurn;
+          Comparator.<Item<K, T>>comparingDouble(Item::due).thenComparingLong(Item::arrival));
+  private final Map<K, Flow> flows = new HashMap<>();
+
+  /** What each flow would have been served by now. */
+  private double share;
+
   private long arrivals;
   private long queuedCost;
 
@@ -28,29 +35,17 @@ public final class FairQueue<K extends Comparable<K>, T> {
     this.costMax = costMax;
   }
 
-  /** Queues a value. While the queue {@link #isOverfull}, the caller must then {@link #evict}. */
-  public void add(K flow, long cost, T value) {
-    long turn = Math.max(currentTurn, lastTurns.getOrDefault(flow, 0L)) + cost;
-    lastTurns.put(flow, turn);
-    items.add(new Item<>(turn, arrivals++, flow, cost, value));
+  /**
+   * Returns what gives up the turn. While it {@link #isOverfull}, the caller must {@link #evict}.
+   */
+  public Runnable add(K key, long cost, T value) {
+    Flow flow = flows.computeIfAbsent(key, _ -> new Flow());
+    flow.lastDue = Math.max(share, flow.lastDue) + (double) cost;
+    flow.items++;
+    Item<K, T> item = new Item<>(flow.lastDue, arrivals++, key, cost, value);
+    items.add(item);
     queuedCost += cost;
-  }
-
-  public boolean isOverfull() {
-    return queuedCost > costMax;
-  }
-
-  /** Removes the value whose turn is furthest away. */
-  public T evict() {
-    Item<K, T> last = items.removeLast();
-    queuedCost -= last.cost();
-    long earlierTurn = last.turn() - last.cost();
-    if (earlierTurn > currentTurn) {
-      lastTurns.put(last.flow(), earlierTurn);
-    } else {
-      lastTurns.remove(last.flow());
-    }
-    return last.value();
+    return () -> remove(item);
   }
 
   public T peek() {
@@ -59,11 +54,24 @@ public final class FairQueue<K extends Comparable<K>, T> {
 
   /** Removes the value whose turn has come. */
   public T take() {
-    Item<K, T> first = items.removeFirst();
-    queuedCost -= first.cost();
-    currentTurn = first.turn();
-    lastTurns.remove(first.flow(), first.turn());
-    return first.value();
+    pass(items.first().cost());
+    return remove(items.first());
+  }
+
+  /** Removes the value whose turn is furthest away. */
+  public T evict() {
+    Item<K, T> last = items.last();
+    Objects.requireNonNull(flows.get(last.flow())).lastDue -= (double) last.cost();
+    return remove(last);
+  }
+
+  /** Counts work that had no turn, or else work that is priced too low would always come first. */
+  public void pass(long cost) {
+    share += (double) cost / Math.max(1, flows.size());
+  }
+
+  public boolean isOverfull() {
+    return queuedCost > costMax;
   }
 
   public boolean isEmpty() {
@@ -76,5 +84,16 @@ public final class FairQueue<K extends Comparable<K>, T> {
 
   public int size() {
     return items.size();
+  }
+
+  private T remove(Item<K, T> item) {
+    Flow flow = flows.get(item.flow());
+    if (flow != null && items.remove(item)) {
+      queuedCost -= item.cost();
+      if (--flow.items == 0) {
+        flows.remove(item.flow());
+      }
+    }
+    return item.value();
   }
 }

@@ -38,6 +38,18 @@ class PaceTest {
   }
 
   @Test
+  void aCheapItemOvertakesACrowdOfDearOnesThatIsAlreadyBeingServed() {
+    FairQueue<Integer, String> queue = new FairQueue<>(Long.MAX_VALUE);
+    for (int flow = 0; flow < 100; flow++) {
+      queue.add(flow, 1_000, "dear");
+    }
+    queue.take();
+    queue.add(100, 10, "cheap");
+
+    assertThat(queue.take()).isEqualTo("cheap");
+  }
+
+  @Test
   void flowsShareByCostAndNotByCount() {
     FairQueue<String, String> queue = new FairQueue<>(Long.MAX_VALUE);
     for (int i = 0; i < 100; i++) {
