@@ -129,6 +129,10 @@ final class LoneValidator implements AutoCloseable {
     return loop.submit(() -> figure.applyAsLong(validator.metrics())).sync().getNow();
   }
 
+  boolean takesRetries() throws InterruptedException {
+    return loop.submit(validator::whyNoRetries).sync().getNow().isEmpty();
+  }
+
   int port() {
     return server.address().getPort();
   }

@@ -29,8 +29,8 @@ class RetriesTest {
 
       validator.holdStopwatchAfter(0);
       validator.hangDisk();
-      for (int batch = 0; batch < 3; batch++) {
-        api.postBinary(RETRY, batchOf(validator, Batch.DEPLOYMENTS_MAX));
+      while (validator.takesRetries()) {
+        api.postBinary(RETRY, batchOf(validator, 100));
       }
       // The API's copy of the door's verdict is renewed on a timer.
       while (api.postBinary(RETRY, NO_BATCH).status() == 400) {

@@ -52,12 +52,15 @@ final class Backlog {
    * Whether those who are within their share leave the network without a queue. Retries wait for
    * that, so they cannot keep an overload alive. They have a part of their own, so they never
    * starve.
+   *
+   * @param checking the cost of the retries that this door is checking. Other doors are taken to
+   *     have as many, or all would let a crowd in before the first of it had entered
    */
-  boolean hasRoomForRetries() {
+  boolean hasRoomForRetries(long checking) {
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
-    return ourRetries.get(loop.nowMicros()) < load.room() * OWN_PART / lanes
-        || upTo(rank, inAllLanes) + unheardUpTo(rank)
+    return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
+        || upTo(rank, inAllLanes) + unheardUpTo(rank) + checking * lanes
             < load.doneIn(unheardMicros + load.unqueuedMicros());
   }
 

@@ -49,6 +49,7 @@ final class CheckQueue {
   private final FairQueue<Long, Submission> queue;
   private final TokenBucket waste;
   private long nextMicros;
+  private long retriesCost;
   private int batches;
   private boolean isBatchDue;
   private boolean isGathering;
@@ -73,14 +74,22 @@ final class CheckQueue {
 
   void add(Submission submission) {
     queue.add(submission.source(), submission.checkCost(), submission);
+    retriesCost += submission.retryCost();
     while (queue.isOverfull()) {
-      evict.accept(queue.evict());
+      Submission last = queue.evict();
+      retriesCost -= last.retryCost();
+      evict.accept(last);
     }
     if (isGathering && isWorthABatch()) {
       isGathering = false;
       checkAfter(nextMicros - loop.nowMicros());
     }
     scheduleBatch();
+  }
+
+  /** Of the retries that wait or are being checked. */
+  long retriesCost() {
+    return retriesCost;
   }
 
   /** Waits for the end of the loop's turn at least, so that a client's batch stays one batch. */
@@ -136,6 +145,7 @@ final class CheckQueue {
         batch,
         admittedCost -> {
           waste.spend(batchCost - admittedCost, loop.nowMicros());
+          retriesCost -= batch.stream().mapToLong(Submission::retryCost).sum();
           batches--;
           scheduleBatch();
         });

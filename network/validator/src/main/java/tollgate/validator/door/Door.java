@@ -107,7 +107,11 @@ public final class Door {
 
   /** What any retry would now be told, so that a batch of them need not even be decoded. */
   public Optional<Unavailable> whyNoRetries() {
-    return Optional.of(Denial.RETRY.answer).filter(_ -> !lane.gate().backlog.hasRoomForRetries());
+    return Optional.of(Denial.RETRY.answer).filter(_ -> !hasRoomForRetries());
+  }
+
+  private boolean hasRoomForRetries() {
+    return lane.gate().backlog.hasRoomForRetries(prompt.retriesCost());
   }
 
   /**
@@ -158,6 +162,11 @@ public final class Door {
     }
     if (!hasDiskFor(submission, 0)) {
       return Optional.of(Denial.DISK);
+    }
+    if (submission.isRetry()
+        && !hasRoomForRetries()
+        && !lane.gate().isUnderWay(submission.deployment().id())) {
+      return Optional.of(Denial.RETRY);
     }
     return connections.grantsCheck(submission.source(), submission.checkCost())
         ? lane.denialOf(submission, 0, 0)

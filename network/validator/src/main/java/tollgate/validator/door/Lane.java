@@ -211,11 +211,8 @@ public final class Lane {
 
   /** Why there is no room for it now. A copy of what is under way takes none. */
   Optional<Denial> denialOf(Submission submission, long bound, long pausedMicros) {
-    if (gate.isUnderWay(submission.deployment().id())) {
-      return Optional.empty();
-    }
-    return submission.isRetry() && pausedMicros == 0 && !gate.backlog.hasRoomForRetries()
-        ? Optional.of(Denial.RETRY)
+    return gate.isUnderWay(submission.deployment().id())
+        ? Optional.empty()
         : gate.denialOf(claimOf(submission, bound), submission.source(), pausedMicros);
   }
 

@@ -27,6 +27,10 @@ record Submission(
     return Cost.ofChecking(deployment, bytes.length(), known.isEmpty() && isProgramAttached());
   }
 
+  long retryCost() {
+    return isRetry ? checkCost() : 0;
+  }
+
   Claim claim(long bound, boolean isProgramNew) {
     return new Claim(
         deployment.id(),

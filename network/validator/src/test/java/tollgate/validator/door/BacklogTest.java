@@ -106,12 +106,21 @@ class BacklogTest {
     backlog.onCertified(Backlog.COST_MIN, false, QUIET_WAIT_MICROS);
     backlog.add(Shares.FIRST_RANK_PAST_SHARE, 10 * Backlog.COST_MIN, false);
     backlog.onRetry(Backlog.COST_MIN / 800);
-    assertThat(backlog.hasRoomForRetries()).isTrue();
+    assertThat(backlog.hasRoomForRetries(0)).isTrue();
 
     backlog.add(5, 2 * Backlog.COST_MIN, false);
-    assertThat(backlog.hasRoomForRetries()).isFalse();
+    assertThat(backlog.hasRoomForRetries(0)).isFalse();
     world.runFor(SECOND / 10);
-    assertThat(backlog.hasRoomForRetries()).isTrue();
+    assertThat(backlog.hasRoomForRetries(0)).isTrue();
+  }
+
+  @Test
+  void retriesThatAreBeingCheckedCountAtEveryDoor() {
+    Backlog backlog = new Backlog(new FakeLoop(new World(1)), 100);
+    backlog.onCertified(Backlog.COST_MIN, false, QUIET_WAIT_MICROS);
+
+    assertThat(backlog.hasRoomForRetries(Backlog.COST_MIN / 500)).isTrue();
+    assertThat(backlog.hasRoomForRetries(Backlog.COST_MIN / 50)).isFalse();
   }
 
   @Test

@@ -111,7 +111,7 @@ final class Doors {
   /** Whether a door takes one that says it is a retry. */
   boolean takesRetry(int door, Claim claim) {
     Backlog backlog = gates.get(door).backlog;
-    boolean hasRoom = backlog.hasRoomForRetries();
+    boolean hasRoom = backlog.hasRoomForRetries(0);
     backlog.onRetry(hasRoom ? claim.cost() : 0);
     return hasRoom;
   }
