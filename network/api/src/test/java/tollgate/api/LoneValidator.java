@@ -52,7 +52,7 @@ final class LoneValidator implements AutoCloseable {
   private final Validator validator;
   private final ApiServer server;
   private volatile long frozenForMicros;
-  private volatile boolean isDiskHung;
+  private volatile long hungAtMs;
   private volatile LongSupplier stopwatchMicros = this::clockMicros;
 
   /** It listens, but is not ready until it is started. */
@@ -109,9 +109,12 @@ final class LoneValidator implements AutoCloseable {
     awaitPhase(Phase.STALE);
   }
 
-  /** No sync ends from now on, so what it admits stays under way. */
+  /**
+   * No sync ends from now on, so what it admits stays under way. Its calendar stops, so it does not
+   * go stale.
+   */
   void hangDisk() {
-    isDiskHung = true;
+    hungAtMs = System.currentTimeMillis();
   }
 
   /** Skips ahead and then measures no time, so its budgets do not refill. Its timers still run. */
@@ -127,10 +130,6 @@ final class LoneValidator implements AutoCloseable {
 
   long read(ToLongFunction<Metrics> figure) throws InterruptedException {
     return loop.submit(() -> figure.applyAsLong(validator.metrics())).sync().getNow();
-  }
-
-  boolean takesRetries() throws InterruptedException {
-    return loop.submit(validator::whyNoRetries).sync().getNow().isEmpty();
   }
 
   int port() {
@@ -189,7 +188,7 @@ final class LoneValidator implements AutoCloseable {
   private final class OneThread implements Loop {
     @Override
     public long wallMicros() {
-      return System.currentTimeMillis() * 1000 + frozenForMicros;
+      return (hungAtMs == 0 ? System.currentTimeMillis() : hungAtMs) * 1000 + frozenForMicros;
     }
 
     @Override
@@ -211,7 +210,7 @@ final class LoneValidator implements AutoCloseable {
 
     @Override
     public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
-      if (worker != Worker.SYNC || !isDiskHung) {
+      if (worker != Worker.SYNC || hungAtMs == 0) {
         loop.execute(() -> done.accept(job.get()));
       }
     }

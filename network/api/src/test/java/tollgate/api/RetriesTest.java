@@ -27,11 +27,11 @@ class RetriesTest {
       api.post("/v1/deployments?waitMs=60000", Calls.body(first));
       assertThat(api.postBinary(RETRY, NO_BATCH).error()).isEqualTo("400 bad-request");
 
+      byte[] moreThanTheirPart = batchOf(validator, 200);
+      byte[] one = batchOf(validator, 1);
       validator.holdStopwatchAfter(0);
       validator.hangDisk();
-      while (validator.takesRetries()) {
-        api.postBinary(RETRY, batchOf(validator, 100));
-      }
+      api.postBinary(RETRY, moreThanTheirPart);
       // The API's copy of the door's verdict is renewed on a timer.
       while (api.postBinary(RETRY, NO_BATCH).status() == 400) {
         Thread.sleep(20);
@@ -39,15 +39,18 @@ class RetriesTest {
 
       assertThat(api.postBinary(RETRY, NO_BATCH).error()).isEqualTo("429 busy");
       assertThat(api.postBinary(NEW, NO_BATCH).error()).isEqualTo("400 bad-request");
-      assertThat(Calls.answersIn(api.postBinary(NEW, batchOf(validator, 1))))
-          .containsExactly(new Answer.Pending(0));
+      assertThat(Calls.answersIn(api.postBinary(NEW, one))).containsExactly(new Answer.Pending(0));
     }
   }
 
   private static byte[] batchOf(LoneValidator validator, int count) {
     List<byte[]> deployments =
         IntStream.range(0, count)
-            .mapToObj(i -> Calls.of(validator, i % 100, SOURCE, "x").withoutProgram().toBytes())
+            .mapToObj(
+                i ->
+                    Calls.of(validator, i % 20, SOURCE, "x".repeat(2_000))
+                        .withoutProgram()
+                        .toBytes())
             .toList();
     return Batch.encodeRequest(deployments);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
@@ -78,7 +79,14 @@ class CheckQueueTest {
     for (int i = 0; i < count; i++) {
       queue.add(
           new Submission(
-              0, Bytes.wrap(new byte[bytes]), deployment, Hash.ZERO, true, false, 0, _ -> {}));
+              0,
+              Bytes.wrap(new byte[bytes]),
+              deployment,
+              Hash.ZERO,
+              Optional.empty(),
+              false,
+              0,
+              _ -> {}));
       world.runFor(1_000);
     }
     world.runFor(1_000_000);
