@@ -70,6 +70,8 @@ interface Facts {
   readonly faults: readonly Fault[];
   /** The published names that it imported or published, and those of each program that emitted. */
   readonly names: readonly Name[];
+  /** Whether it says that its values are typed, as none under rules 3 does. */
+  readonly isTyped: boolean;
   /** Of the receipt before it in a run over several cuts. */
   readonly previousHeight?: number;
 }
@@ -148,6 +150,7 @@ function decodeEffects(from: Decoder, version: number, itemsMax: number) {
     events: isTyped ? events.map((event) => ({ ...event, data: dataOf(event.value) })) : events,
     faults,
     names,
+    isTyped,
     ...(after && { previousHeight: Number(after[1]) }),
   };
 }

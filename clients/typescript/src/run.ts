@@ -15,7 +15,9 @@ export interface Run {
 /** Whether its run began in an earlier cut, so that it has only part of the run's movements. */
 export function hasEarlier(receipt: Receipt): boolean {
   if (receipt.status === "refused" || receipt.status === "follow-up") return false;
-  return receipt.previousHeight !== undefined || (receipt.bound > 0 && receipt.debits.length === 0);
+  if (receipt.previousHeight !== undefined) return true;
+  // Under rules 3 only the lack of debits tells. A service's message has none either, but is typed.
+  return !receipt.isTyped && receipt.bound > 0 && receipt.debits.length === 0;
 }
 
 /** A receipt names the height of the one before, except under rules 3, and adds to its steps. */

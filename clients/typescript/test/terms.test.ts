@@ -78,6 +78,21 @@ test("terms that do not hash to the id are not believed, though all validators g
   }
 });
 
+test("the receipt of a service's message is its whole run", async () => {
+  const plain = "new bell in { publish bell | contract bell(@n: Nat) = { Nil } }";
+  await net.deploy(await net.build("bell", net.write("bell.rho", plain)), { signers: [shipper] });
+  const source = 'import bell\nservice "ringer" ends never { on start { bell!(1) } }';
+  const out = await net.run("deploy", net.write("ringer.rho", source), "--dir", "net");
+  const id = /"sent", \\?(\w+)/.exec(out)?.[1] ?? assert.fail(out);
+  await net.reach(Number(/at height (\d+)/.exec(out)?.[1]));
+
+  const run = await net.client.run(await net.client.receipt(id));
+  assert.deepEqual(
+    run.receipts.map(({ status }) => status),
+    ["executed"],
+  );
+});
+
 test("a service shows its terms, views, cells and rows, whatever one validator says", async (t) => {
   const source = `param first: Nat
     service "squares" ends never {

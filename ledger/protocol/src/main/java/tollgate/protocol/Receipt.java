@@ -127,13 +127,13 @@ public record Receipt(
     return out;
   }
 
-  /**
-   * Whether its run began in an earlier cut, whose receipt has the debits. See {@link WholeRun}.
-   */
+  /** Whether its run began in an earlier cut. See {@link WholeRun}. */
   public boolean hasEarlier() {
     boolean isOfRun = status != Status.REFUSED && status != Status.FOLLOW_UP;
-    return isOfRun
-        && (effects.notes().previousHeight() > 0 || (bound > 0 && movements.debits().isEmpty()));
+    // Under rules 3, which made no notes, only the lack of debits tells.
+    boolean goesOnUnderRules3 =
+        !effects.notes().isTyped() && bound > 0 && movements.debits().isEmpty();
+    return isOfRun && (effects.notes().previousHeight() > 0 || goesOnUnderRules3);
   }
 
   /**

@@ -72,10 +72,13 @@ record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected
         null);
   }
 
-  /** For the cut in which a service sent a message. Its call paid, so it has no debit. */
+  /**
+   * For the cut in which a service sent a message. Its call paid, so it has no debit. It is always
+   * typed, or it would pass for a {@linkplain Receipt#hasEarlier later receipt} of rules 3.
+   */
   Receipt started(Post.Mail mail, Progress progress) {
     Accepted letter = mail.deployment();
-    Effects effects = effects(progress, List.of(mail.name()));
+    Effects effects = effects(progress, List.of(mail.name()), true);
     return new Receipt(
         letter.id(),
         status(progress, effects),
@@ -151,13 +154,17 @@ record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected
         !(progress.output().isEmpty()
             && progress.errorOutput().isEmpty()
             && progress.events().isEmpty());
+    return effects(progress, names, hasValues);
+  }
+
+  private Effects effects(Progress progress, List<Name> names, boolean isTyped) {
     return new Effects(
         progress.output(),
         progress.errorOutput(),
         map(progress.events(), Receipts::event),
         map(progress.notices(), Receipts::fault),
         withEmitters(names, progress.events()),
-        new Notes(hasValues, 0));
+        new Notes(isTyped, 0));
   }
 
   /** Whoever follows a name hears of each receipt that lists it. */

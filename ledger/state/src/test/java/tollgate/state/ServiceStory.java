@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import tollgate.codec.Bytes;
+import tollgate.kernel.Data;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.value.Printer;
@@ -56,7 +59,9 @@ final class ServiceStory {
     sources.put(label + ".rho", source);
     plainLabels.add(label);
     Published name = new Published(label, entry(0, source));
-    assertThat(run(name.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);
+    exchange.cut(name.entry());
+    exchange.settle();
+    assertThat(exchange.fate(name.entry())).isEqualTo("EXECUTED");
     return name;
   }
 
@@ -72,6 +77,14 @@ final class ServiceStory {
             .running()
             .program();
     return Prover.proveUpgrade(sourceOf(service.label(), rest, imports), options(), last);
+  }
+
+  /** Posts new code for a service. */
+  Receipt post(int user, Published service, byte[] code) {
+    String source =
+        "param code: Bytes<49152>\npurse wallet\n%satomic as wallet { %s.upgrade(code) }"
+            .formatted(importing(service), service.label());
+    return run(entry(user, source, List.of(new Data.Blob(Bytes.wrap(code))), service));
   }
 
   /** A block that speaks for a user's {@code wallet}. */
@@ -106,6 +119,10 @@ final class ServiceStory {
   }
 
   CheckedCut.Entry entry(int user, String source, Published... imports) {
+    return entry(user, source, List.of(), imports);
+  }
+
+  CheckedCut.Entry entry(int user, String source, List<Data> arguments, Published... imports) {
     return exchange.deploy(
         user,
         proved.computeIfAbsent(source, _ -> Prover.prove(source, options()).orThrow().program()),
@@ -113,7 +130,7 @@ final class ServiceStory {
           for (Published each : imports) {
             intent.importing(new Import(each.name(), each.entry().authorized().id()));
           }
-          return intent;
+          return intent.arguments(arguments);
         });
   }
 

@@ -49,8 +49,7 @@ final class SupplyCheck implements Check {
   private void checkReductions(Receipt receipt) {
     boolean isFollowUp = receipt.status() == Receipt.Status.FOLLOW_UP;
     Long earlier = isFollowUp ? null : burntByRunning.remove(receipt.id());
-    boolean isFirst = isFollowUp || !receipt.movements().debits().isEmpty();
-    if (earlier == null && !isFirst && receipt.refusal() == null) {
+    if (earlier == null && receipt.hasEarlier()) {
       return; // The run began before the heights under audit.
     }
     long burnt = receipt.movements().burnt() + (earlier == null ? 0 : earlier);
