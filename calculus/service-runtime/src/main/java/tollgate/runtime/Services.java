@@ -91,11 +91,24 @@ public final class Services {
     if (listing == null) {
       throw new Fault(Fault.Reason.NO_CONTRACT, "there is no such service");
     }
-    long loadTicks = Cost.ofLoadingProgram(listing.size().bytes());
-    Inquiry.requireLight(loadTicks);
-    loading.accept(loadTicks);
-    return new Inquiry(begin(height, timeMs, _ -> 0), find(listing), Steps.VIEW_MAX)
+    long loadTicks = payToLoad(listing.size().bytes(), 0, loading);
+    Deployed service = find(listing);
+    // The listing has the imports' sizes at its birth, and upgrades may have added to them.
+    int bytes = service.program().bytes().length;
+    for (Hash id : service.charter().footprint()) {
+      bytes += find(id).map(it -> it.program().bytes().length).orElse(0);
+      loadTicks = payToLoad(bytes, loadTicks, loading);
+    }
+    return new Inquiry(begin(height, timeMs, _ -> 0), service, Steps.VIEW_MAX)
         .forBody(name, loadTicks);
+  }
+
+  /** Charges what so many bytes take beyond the ticks that are paid, and returns all that are. */
+  private static long payToLoad(int bytes, long paidTicks, LongConsumer loading) {
+    long ticks = Math.max(paidTicks, Cost.ofLoadingProgram(bytes));
+    Inquiry.requireLight(ticks);
+    loading.accept(ticks - paidTicks);
+    return ticks;
   }
 
   /**

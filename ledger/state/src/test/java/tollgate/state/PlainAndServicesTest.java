@@ -3,6 +3,8 @@ package tollgate.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.state.Exchange.MONEY;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -118,6 +120,26 @@ class PlainAndServicesTest {
   }
 
   @Test
+  void aReadPaysForLoadingImportsThatHaveGrown() {
+    String terms = "ends never upgradable by owner after 0 { view v(): Nat { return 1 } %s }";
+    Published[] imports = new Published[5];
+    Arrays.setAll(imports, i -> story.deploy("s" + i, terms.formatted("")));
+    String all = "s0.v() + s1.v() + s2.v() + s3.v() + s4.v()";
+    Published sum =
+        story.deploy("sum", "ends never { view v(): Nat { return " + all + " } }", imports);
+    List<String> answers = new ArrayList<>();
+    for (Published each : imports) {
+      String grown = terms.formatted("method m() { emit(\"" + "x".repeat(45_000) + "\") }");
+      byte[] code = story.successor(each, grown).orThrow().program().bytes();
+      assertThat(code).hasSizeGreaterThan(45_000);
+      assertThat(story.post(0, each, code).status()).isEqualTo(Receipt.Status.EXECUTED);
+      exchange.cut();
+      answers.addAll(story.run(reading(sum, "v()")).effects().output());
+    }
+    assertThat(answers).containsExactly("5", "5", "5", "5", "\"none\"");
+  }
+
+  @Test
   void aReadInALaterBodyNeedsTry() {
     String source =
         """
@@ -162,6 +184,7 @@ class PlainAndServicesTest {
     assertThat(call.effects().events().getFirst().value())
         .isEqualTo("(\"sent\", " + letter.id() + ")");
     assertThat(letter.movements().debits()).isEmpty();
+    assertThat(letter.hasEarlier()).isFalse();
     assertThat(call.charge().paid()).isGreaterThan(30);
     assertThat(letter.status()).isEqualTo(Receipt.Status.EXECUTED);
     assertThat(letter.effects().events().getFirst().value())
