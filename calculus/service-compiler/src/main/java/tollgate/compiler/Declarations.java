@@ -1,12 +1,16 @@
 package tollgate.compiler;
 
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import tollgate.kernel.ChannelType;
 import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Limits;
+import tollgate.kernel.Shape;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
@@ -18,7 +22,14 @@ final class Declarations {
   private final Globals globals;
   private final ServiceImport.Resolver resolver;
 
-  Declarations(Globals globals, ServiceImport.Resolver resolver) {
+  /** New code must keep every import, though it has gone or is of no more use. */
+  private final boolean isUpgrade;
+
+  /** What to say of each import that is not known, if an upgrade turns out to need it. */
+  private final Map<ImportedService, Rejected> unknown = new IdentityHashMap<>();
+
+  Declarations(Globals globals, ServiceImport.Resolver resolver, boolean isUpgrade) {
+    this.isUpgrade = isUpgrade;
     this.globals = globals;
     this.resolver = resolver;
   }
@@ -150,18 +161,42 @@ final class Declarations {
               : new ImportedService(
                   index, source, new ServiceInterface(List.of()), resolver.typeOf(source)));
     } catch (ServiceImport.NotFoundException e) {
-      throw Rejected.of("unknown-import", name.at(), String.valueOf(e.getMessage()), e.advice);
+      Rejected why =
+          Rejected.of("unknown-import", name.at(), String.valueOf(e.getMessage()), e.advice);
+      if (!isUpgrade) {
+        throw why;
+      }
+      ChannelType plain = declared.isService() ? null : ChannelType.PLAIN;
+      ImportedService blank =
+          new ImportedService(index, source, new ServiceInterface(List.of()), plain);
+      globals.imports.put(name.text(), blank);
+      unknown.put(blank, why);
+    }
+  }
+
+  /** A call of an unknown service has been refused as one of a method that it lacks. */
+  void reportUnknownImports() {
+    boolean hasErrors = globals.errors.rejections() > 0;
+    for (ImportedService each : globals.imports.values()) {
+      Rejected why = unknown.get(each);
+      if (why != null && (hasErrors || !each.sent().isEmpty())) {
+        globals.errors.report(why);
+      }
     }
   }
 
   /** The header tells a plain name from a service by what is sent on it. */
   void requireSends(List<Declaration> all) {
     for (Declaration each : all) {
-      if (each instanceof Declaration.Import declared
-          && !declared.isService()
-          && Objects.requireNonNull(globals.imports.get(declared.name().text())).sent().isEmpty()) {
-        throw Rejected.invalid(
-            declared.name().at(), "nothing is sent on this plain name", "Leave the import out.");
+      if (each instanceof Declaration.Import declared && !declared.isService()) {
+        Map<Integer, Shape> sent =
+            Objects.requireNonNull(globals.imports.get(declared.name().text())).sent();
+        if (sent.isEmpty() && !isUpgrade) {
+          throw Rejected.invalid(
+              declared.name().at(), "nothing is sent on this plain name", "Leave the import out.");
+        } else if (sent.isEmpty()) {
+          sent.put(0, Shape.plain(0));
+        }
       }
     }
   }

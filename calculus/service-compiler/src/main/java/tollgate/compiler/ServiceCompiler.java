@@ -40,7 +40,7 @@ public final class ServiceCompiler {
     this.errors = new Diagnostics(source);
     this.globals = new Globals(errors);
     this.upgradability = new Upgradability(globals, last == null ? null : last.service());
-    this.declarations = new Declarations(globals, resolver);
+    this.declarations = new Declarations(globals, resolver, last != null);
   }
 
   /** It recurses through nesting and calls, so a hostile source needs a deep stack. */
@@ -160,6 +160,7 @@ public final class ServiceCompiler {
     errors.passes(() -> lifecycle.provideWayOut(service.at(), before));
     lifecycle.checkEnd();
     globals.methods.checkTimers();
+    declarations.reportUnknownImports();
     if (errors.rejections() == 0) {
       declarations.requireSends(all);
     }

@@ -5,15 +5,19 @@ import static tollgate.state.Exchange.MONEY;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.TextForm;
+import tollgate.kernel.Program;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
+import tollgate.prover.Attempt;
+import tollgate.prover.Options;
 import tollgate.prover.Prover;
 import tollgate.prover.Unproved;
 import tollgate.runtime.Query;
@@ -168,6 +172,31 @@ class ServiceUpgradeTest {
 
     Receipt posted = story.call(0, upgrade("caller", code), caller);
     assertThat(posted.effects().faults().getFirst().message()).contains("what `s` does not have");
+  }
+
+  @Test
+  void newCodeMayStopUsingItsImportsThoughTheyHaveGone() {
+    Published till =
+        story.deployPlain("till", "new till in { publish till | contract till(_) = { Nil } }");
+    String terms = "ends never upgradable by owner after 0 { method m() { %s } }";
+    Published user = story.deploy("user", terms.formatted("till!(s.version())"), till, service);
+    Program last = exchange.ledger.published(user.name()).orElseThrow().program().program();
+    Function<String, Attempt> withNeither =
+        body ->
+            Prover.proveUpgrade(
+                story.sourceOf("user", terms.formatted(body), till, service),
+                Options.DEFAULT,
+                last);
+
+    for (String use : List.of("till!(1)", "emit(s.version())")) {
+      assertThat(withNeither.apply(use))
+          .isInstanceOfSatisfying(
+              Unproved.class, it -> assertThat(it.code()).isEqualTo("unknown-import"));
+    }
+    story.post(0, user, withNeither.apply("emit(7)").orThrow().program().bytes());
+    pass(0);
+    story.call(1, "user.m()", user);
+    assertThat(events()).endsWith("7");
   }
 
   @Test
