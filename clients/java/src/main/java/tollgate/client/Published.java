@@ -36,7 +36,7 @@ public record Published(
   public record Upgradable(Hash admin, long noticeMs, Optional<Posted> posted) {}
 
   /** A program that replaces a service's at that time, unless its admin withdraws it. */
-  public record Posted(Hash program, long dueMs) {}
+  public record Posted(Hash deployment, Hash program, long dueMs) {}
 
   /** The program, or for an upgraded service the code that it runs now. */
   public Optional<VerifiedProgram> running() {

@@ -317,7 +317,12 @@ public final class ValidatorApi {
         json.get("admin").hash(),
         json.get("noticeMs").nat(),
         json.find("posted")
-            .map(it -> new Published.Posted(it.get("program").hash(), it.get("dueMs").nat())));
+            .map(
+                it ->
+                    new Published.Posted(
+                        it.get("deployment").hash(),
+                        it.get("program").hash(),
+                        it.get("dueMs").nat())));
   }
 
   /** They hash to the id. That the contract runs is this validator's word. */

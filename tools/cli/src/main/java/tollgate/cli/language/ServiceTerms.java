@@ -16,7 +16,9 @@ import tollgate.compiler.Invocation;
 import tollgate.kernel.Data;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
+import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Instance;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Term;
 import tollgate.schema.Json;
@@ -53,6 +55,13 @@ public final class ServiceTerms {
                       shown.apply(purse(call)),
                       shown.apply(service(call)),
                       shown.apply(call.method()))));
+    }
+    for (Hash posted : postedPrograms()) {
+      rows.add(ReceiptText.row("posts", "program " + posted));
+      rows.add(
+          ReceiptText.row(
+              "",
+              "Compare it with what `tollgate upgrade --dry-run` gives for source that you trust"));
     }
     Service service = program.service();
     if (service != null) {
@@ -140,6 +149,22 @@ public final class ServiceTerms {
         + (known instanceof Data.Blob(Bytes bytes)
             ? HexFormat.of().formatHex(bytes.array(), 0, Math.min(bytes.length(), Hash.BYTES))
             : given(given, shown));
+  }
+
+  /** The arguments that are services' code, if the block calls an {@code upgrade}. */
+  private List<Hash> postedPrograms() {
+    if (instance == null
+        || invocations().stream().noneMatch(it -> it.method().equals(Service.UPGRADE))) {
+      return List.of();
+    }
+    List<Hash> posted = new ArrayList<>();
+    for (Data argument : instance.arguments()) {
+      if (argument instanceof Data.Blob(Bytes code)
+          && Checker.check(code.array()) instanceof VerifiedProgram next) {
+        posted.add(next.hash());
+      }
+    }
+    return posted;
   }
 
   private List<Invocation> invocations() {

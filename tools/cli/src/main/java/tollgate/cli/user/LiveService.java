@@ -14,6 +14,7 @@ import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.kernel.Program;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
@@ -88,6 +89,19 @@ record LiveService(Name name, Hash id, Service declared, long minHeight, Session
                   rows.addAll(upgradeRows(Shown.quoted(name.label()) + ", which it calls: ", it)));
     }
     return rows;
+  }
+
+  /** The imports that still live, by the names that a program has for them. */
+  static Map<String, Published> pinnedBy(Program importer, List<Import> pinned, Session session) {
+    Map<String, Published> live = new LinkedHashMap<>();
+    for (int i = 0; i < pinned.size(); i++) {
+      Import wanted = pinned.get(i);
+      String name = importer.header().imports().get(i).name();
+      TollProbe.published(wanted.name(), session.client())
+          .filter(it -> it.deployment().equals(wanted.pin()))
+          .ifPresent(it -> live.put(name, it));
+    }
+    return live;
   }
 
   private static boolean isService(Published found) {

@@ -63,10 +63,15 @@ final class NameCommand implements Action {
               .upgrade()
               .flatMap(id -> RunningContract.upgradeOf(found, id, session))
               .map(it -> TermsReport.of(it, session));
+      Optional<TermsReport> posted =
+          RunningContract.postedFor(found, session).map(it -> TermsReport.of(it, session));
       Map<String, @Nullable Object> json = new LinkedHashMap<>(answer.json().fields());
       json.putAll(first.toJson());
       json.put("upgradeTerms", upgrade.map(TermsReport::toJson));
-      console.result(json, describe(name, answer, first, upgrade));
+      json.put("postedTerms", posted.map(TermsReport::toJson));
+      String next =
+          posted.map(it -> "\n\nThe code that is posted:\n" + it.rows() + it.source()).orElse("");
+      console.result(json, describe(name, answer, first, upgrade) + next);
     }
     return OK;
   }

@@ -13,6 +13,7 @@ import tollgate.cli.ReceiptText;
 import tollgate.client.Published;
 import tollgate.codec.Hash;
 import tollgate.kernel.Header;
+import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
@@ -98,11 +99,11 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
 
   private static Review check(RunningContract contract, Session session) {
     VerifiedProgram program = contract.program();
-    List<Hash> pins =
+    List<Import> pinned =
         contract.terms().or(contract::replaced).stream()
             .flatMap(it -> it.intent().imports().stream())
-            .map(Import::pin)
             .toList();
+    List<Hash> pins = pinned.stream().map(Import::pin).toList();
     List<Header.Import> imports = program.program().header().imports();
     Map<String, VerifiedProgram> callees = new LinkedHashMap<>();
     for (int i = 0; i < pins.size(); i++) {
@@ -110,20 +111,15 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
       RunningContract.find(pins.get(i), 0, session)
           .ifPresent(it -> callees.put(name, it.program()));
     }
-    Imports ledger =
-        Imports.NONE
-            .withPublishers(spec -> Optional.ofNullable(callees.get(spec.name())))
-            .withRegistry(
-                uri ->
-                    Session.await(
-                        session.client().borneOut(it -> it.registered(uri), Function.identity())));
     List<VerifiedProgram> imported =
         callees.size() == imports.size() ? List.copyOf(callees.values()) : List.of();
+    SourceCheck againstFirst = sourceOf(contract, callees, session);
+    // A service may have been written for what its imports' upgrades have added.
     Optional<SourceCheck> source =
         Optional.of(
-            contract.replaced().isPresent()
-                ? SourceCheck.ofUpgrade(program, ledger)
-                : SourceCheck.of(program, ledger));
+            againstFirst == SourceCheck.DIFFERS && program.program().direct() != null
+                ? sourceOf(contract, running(program.program(), pinned, session), session)
+                : againstFirst);
     Optional<Unproved> flaw =
         contract
             .terms()
@@ -132,6 +128,28 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
     return flaw.isPresent() || imported.size() == imports.size()
         ? new Review(source, flaw, true)
         : new Review(source, Inspection.doubtAboutBuilt(program), false);
+  }
+
+  private static Map<String, VerifiedProgram> running(
+      Program importer, List<Import> pinned, Session session) {
+    Map<String, VerifiedProgram> running = new LinkedHashMap<>();
+    LiveService.pinnedBy(importer, pinned, session)
+        .forEach((name, found) -> found.running().ifPresent(it -> running.put(name, it)));
+    return running;
+  }
+
+  private static SourceCheck sourceOf(
+      RunningContract contract, Map<String, VerifiedProgram> callees, Session session) {
+    Imports ledger =
+        Imports.NONE
+            .withPublishers(spec -> Optional.ofNullable(callees.get(spec.name())))
+            .withRegistry(
+                uri ->
+                    Session.await(
+                        session.client().borneOut(it -> it.registered(uri), Function.identity())));
+    return contract.replaced().isPresent()
+        ? SourceCheck.ofUpgrade(contract.program(), ledger)
+        : SourceCheck.of(contract.program(), ledger);
   }
 
   /** Its arguments are judged as of when it was signed, since its deadlines may have passed. */

@@ -39,6 +39,23 @@ record RunningContract(
             .map(it -> new RunningContract(id, it, List.of(), Optional.empty(), name.terms()));
   }
 
+  /** The code whose notice is running, unless that has just been withdrawn. */
+  static Optional<RunningContract> postedFor(Published name, Session session) {
+    return name.upgradable()
+        .flatMap(Published.Upgradable::posted)
+        .flatMap(
+            posted ->
+                ifKept(session.client().program(posted.program()))
+                    .map(
+                        it ->
+                            new RunningContract(
+                                posted.deployment(),
+                                it,
+                                List.of(),
+                                Optional.empty(),
+                                name.terms())));
+  }
+
   static Optional<RunningContract> behind(Published name) {
     return name.program()
         .map(

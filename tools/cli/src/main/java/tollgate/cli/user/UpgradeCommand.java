@@ -2,8 +2,6 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +19,6 @@ import tollgate.client.Published;
 import tollgate.client.ServiceMethod;
 import tollgate.codec.Bytes;
 import tollgate.kernel.Data;
-import tollgate.kernel.Header;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Field;
@@ -95,16 +92,8 @@ final class UpgradeCommand implements Action {
 
   /** What the service pinned at its birth, by the names that its code has for them. */
   private static Imports importsOf(Published service, Program last, Session session) {
-    List<Import> pinned = service.intent().orElseThrow().imports();
-    List<Header.Import> declared = last.header().imports();
-    Map<String, Published> live = new HashMap<>();
-    for (int i = 0; i < pinned.size(); i++) {
-      Import wanted = pinned.get(i);
-      String name = declared.get(i).name();
-      TollProbe.published(wanted.name(), session.client())
-          .filter(it -> it.deployment().equals(wanted.pin()))
-          .ifPresent(it -> live.put(name, it));
-    }
+    Map<String, Published> live =
+        LiveService.pinnedBy(last, service.intent().orElseThrow().imports(), session);
     return Imports.NONE
         .orLookup(spec -> Optional.ofNullable(live.get(spec.name())).map(Published::type))
         .withPublishers(

@@ -267,6 +267,44 @@ class TermsTest {
   }
 
   @Test
+  void postedCodeCanBeReadByItsSignersAndDuringItsNotice() throws IOException {
+    String source =
+        "purse owner\nservice \"slow\" ends never upgradable by owner after 600000 { %s }";
+    deploy(write(source.formatted("")));
+    String next = write(source.formatted("method grab() { }"));
+    String posts =
+        desk.run("upgrade dev:0 slow " + next + " --out post.json")
+            .err()
+            .lines()
+            .findFirst()
+            .orElseThrow();
+    assertThat(posts).contains("program");
+    assertThat(desk.run("sign post.json").out()).contains(posts);
+    assertThat(desk.run("submit post.json").exitCode()).isZero();
+    deploy(write("Nil"));
+
+    assertThat(desk.run("name dev:0 slow").out())
+        .containsSubsequence(
+            "The code that is posted", "its source proves", "{ method grab() { } }")
+        .doesNotContain("warning", "NOT verified");
+    assertThat(sourceCheckIn(desk.run("name dev:0 slow --json").json().get("postedTerms")))
+        .isEqualTo("matches");
+  }
+
+  @Test
+  void aSourceMayCallWhatAnUpgradeHasAdded() throws IOException {
+    String source = "purse owner\nservice \"grown\" ends never upgradable by owner after 0 { %s }";
+    deploy(write(source.formatted("")));
+    desk.run("upgrade dev:0 grown " + write(source.formatted("method added() { }")));
+    deploy(write("Nil"));
+    deploy(
+        write(
+            "import service grown\nservice \"late\" ends never { method m() { grown.added() } }"));
+
+    assertThat(sourceCheckIn(desk.run("name dev:0 late --json").json())).isEqualTo("matches");
+  }
+
+  @Test
   void anAbortNamesItsServiceAndCannotReorderItsLine() throws IOException {
     deploy(write("service \"inner\" ends never { method m() { abort \"no\u202Epe\" } }"));
     deploy(
