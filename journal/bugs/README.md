@@ -221,6 +221,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
 | [A join of lists of many deployments' names runs a validator out of heap](many-owners-fill-heap.md) | none | [`HeavyTermsTest.noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
+| [The receipt of a service's message passed for the tail of a longer run](message-taken-for-a-tail.md) | none | [`MixedTrafficTest`](../../ledger/state/src/test/java/tollgate/state/MixedTrafficTest.java) |
 | [A number that did not fit undid a timer or a service's end](misfit-undoes-a-timer.md) | none | [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and stories in the compiler's `sources.txt` |
 | [A validator that misses a handover hangs unless it can reach its peers' APIs](missed-handover-needs-api.md) | N54 | [`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [The state files of two runs, laid together, may be read as one state](mixed-state-logs.md) | none | [`DiskTest.aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
@@ -265,6 +266,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A piece of a pool went home in ways that the prover did not list](pieces-go-home-unseen.md) | `break-prover/piece-dropped-in-else`, `break-prover/piece-goes-home-unseen`, `money/piece-sent-away-refunds-others`, `money/last-stage-drops-the-rest`, `break-prover3/pool-and-reserve-cannot-upgrade` | [`SaversTest.aPoolWithNoBooksIsPaidOutWholeOrStaysHeld`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [`MeaningTest.theFirstVersionSettlesWhetherKeptStateIsAPool`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A pool pays one saver in another's tokens, and then refunds him too](pool-refunds-wrong-saver.md) | `programs/pool-refunds-wrong-saver`, `programs/known-N7-pool-passed-whole`, N7 | [the story `pool-interest.txt`](../../calculus/machine/src/test/resources/scenarios/pool-interest.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aPoolGoesWholeOnlyToAProgramThatCannotSplitIt`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.anUpgradeDoesNotLeaveAPieceOfAKeptPoolToGoHome`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [Past column 4,095, a direct debit takes from another party's purse](positions-as-identities.md) | `programs/long-line-draws-wrong-purse` | [`MeaningTest.aSourceOnOneLongLineIsTheSameProgram`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [The commands did not show the code of an upgrade until it was too late](posted-code-unreadable.md) | none | [`TermsTest.postedCodeCanBeReadByItsSignersAndDuringItsNotice`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [A payment ran after its client had said that it would not](pruned-by-wrong-clock.md) | `users/pruned-by-wrong-clock` | [`SubmitTest.norThatItWillNotRunNow`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
 | [A client's read that throws, or that meets a damaged page, ends the validator](read-ends-process.md) | A | [`FailingReadsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [Asking where a purse's tokens are brought a shelved run back, and made the validator drift](read-unshelves-run.md) | none | [`HoldingsTest`](../../calculus/machine/src/test/java/tollgate/machine/HoldingsTest.java) |
@@ -291,6 +293,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [The runbook called an archive's backup useless, and left out the certificate of an https address](runbook-omits-steps.md) | `ops4/archive-backup-is-of-use`, `ops4/https-card-serves-plain` | none: the faults were in the text. The tester's controls are the steps that it now gives |
 | [A running total that gained a time or a pot's count on each call overflowed, and locked the pot](running-total-overflows.md) | `break-prover3/sums-of-products` | [`TotalsTest.noTotalLocksItsPot`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java), [`LocksTest.aRunningTotalAddsOnlyWhatIsNewOrIsTested`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
+| [A scenario passed lines that did not hold](scenario-passes-wrongly.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [A sealed auction that closed before its reveal took a tenth of every bid](sealed-no-reveal-window.md) | `inputs/sealed-no-reveal-window` | [`SealedAuctionTest.anAuctionWithNoTimeToOpenABidTakesNone`](../../tools/load/src/test/java/tollgate/load/examples/SealedAuctionTest.java) |
 | [After a restore, sealing one history file replaces another](sealing-overwrites-a-volume.md) | `ops6/sealing-overwrites-a-volume` | [`ShelfTest.theFilesOfTwoRunsThatAreLaidTogetherLoseNoHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
@@ -315,6 +318,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`devnet up` could list as unready a validator that it had just seen ready](slow-validator-shown-unready.md) | none | [`DevnetCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/DevnetCommandTest.java), only under such pauses. A test of its own would depend on timing |
 | [With a small history budget, a validator fetches and prunes one height without end](small-budget-never-ready.md) | `upkeep/small-budget-never-ready` | [`BackfillTest.aHeightThatIsPrunedAsSoonAsItIsFetchedIsNotFetchedAgain`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Sound programs that 0.4.0 proved were refused, with advice that did not work](sound-programs-refused.md) | `contracts/sound-programs-refused` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [A true source was called false if it used what an upgrade had added](source-differs-after-an-upgrade.md) | none | [`TermsTest.aSourceMayCallWhatAnUpgradeHasAdded`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [A URL in the source makes an escrow pay a stranger](source-text-decides-caller.md) | `programs/url-in-source-pays-stranger`, N9 | [`SourceTest.aUrlInTheSourceChangesNothing`](../../calculus/machine/src/test/java/tollgate/machine/SourceTest.java), [`RightPartyTest.noProgramStartsWhoseMeaningRestsOnItsSource`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A sponsor paid a user's bond](sponsor-pays-bond.md) | `sponsor-pays-bond` | [`SponsoringTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [A squatter on an open name still voided a close, by a toll that has no value](squatters-toll-voids-close.md) | `break-machine/squatters-toll-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -364,12 +368,14 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [An upgrade with one more field silenced its contract](upgrade-changes-arity.md) | `inputs/upgrade-changes-arity` | [`HandoversTest.anUpgradeThatWouldLeaveCallsUnansweredIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/HandoversTest.java) |
 | [An upgrade's own tokens could be locked for good](upgrade-locks-its-own-state.md) | `checker/upgrade-locks-own-state` | [`MeaningTest.anUpgradeMayLockOnlyWhatTheNextOneGets`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [After an upgrade, one bad call empties the contract](upgrade-loses-the-pot.md) | `programs/upgrade-loses-the-pot` | [`RightPartyTest.aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`MeaningTest.anUpgradeIsCheckedForFaultsWithTheSortsOfTheFirstVersion`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [An upgrade could not do without an import](upgrade-needs-its-imports.md) | none | [`ServiceUpgradeTest.newCodeMayStopUsingItsImportsThoughTheyHaveGone`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [After an upgrade, calls to two contracts of one program cut into each other](upgrade-splits-calls.md) | `programs4/upgrade-splits-calls` | [`PassedCallsTest.anUpgradeToTheSameBodyKeepsShortCallsWhole`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.anEntryIsMissingOnlyOnce`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [In an upgrade, anyone passes a test of the caller](upgrade-wrong-caller.md) | `programs/upgrade-wrong-caller` | [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [Once a contract is upgraded, its deadline beats a long call again](upgrades-deadline-beats-call.md) | `break-machine/upgrades-deadline-beats-call` | [`DeadlineTest.andOneThatImportsWhatHasBeenUpgraded`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [A used-up direct debit handed back a claim that had been paid](used-up-allowance-pays-twice.md) | `contracts/used-up-allowance-pays-twice`, `break-prover/declined-draw-pays-again` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The prover missed values that a stranger can choose, and operations that they can break](values-missed.md) | `contracts/answer-voids-escrow`, `contracts/upgrade-state-unchecked`, `contracts/wrapped-text-voids-close`, `contracts/map-to-list-voids-close`, `contracts/interpolation-voids-close`, `contracts/event-with-a-stack-voids-close`, `contracts/large-bid-overflows-fee`, `break-prover/tuple-hides-growth`, `break-prover/literal-in-a-tuple-voids`, `break-prover/prover-takes-minutes` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.whatAnImportAnswersOrAnotherVersionKeptMayBeAStrangers`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.aFeeThatARichBidderCouldOverflowIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`WorkTest.theChecksOfContractsOnOneStateTakeAtMostCubicWork`](../../calculus/prover/src/test/java/tollgate/prover/flow/WorkTest.java) |
 | [`verify` passed fields that it had not checked, and a part of a run as the whole](verify-vouches-for-more.md) | `commands/verify-exact-forged`, `clients/verify-part-of-run` | [`UserCommandsTest.noFieldThatAReaderPrefersCanBeAddedToASavedReceipt`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
+| [A plain read of a view did not pay for loading imports that had been upgraded](view-loads-unpaid.md) | none | [`PlainAndServicesTest.aReadPaysForLoadingImportsThatHaveGrown`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |

@@ -33,6 +33,7 @@ import tollgate.prover.Imports;
 import tollgate.state.Applied;
 import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
+import tollgate.state.PublishedName;
 import tollgate.state.Rulebook;
 
 /** A ledger in memory with a clock of its own, so that the same files always give the same hash. */
@@ -174,7 +175,17 @@ public final class Sandbox {
 
   /** Newest first. Those that have been retired stay, so that a late caller gets its refusal. */
   public List<Published> published() {
-    return published.reversed();
+    return published.reversed().stream().map(this::upToDate).toList();
+  }
+
+  /** With the code that a service runs now. */
+  public Published upToDate(Published name) {
+    return ledger
+        .published(name.pinned().name())
+        .filter(it -> it.deployment().equals(name.pinned().pin()))
+        .flatMap(PublishedName::service)
+        .map(it -> new Published(name.pinned(), name.type(), it.running()))
+        .orElse(name);
   }
 
   /** The newest whose label an import can have, whatever its arguments. */

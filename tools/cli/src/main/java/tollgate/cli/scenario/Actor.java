@@ -16,13 +16,16 @@ import tollgate.cli.language.SourceFile;
 import tollgate.client.Draft;
 import tollgate.client.PurseNames;
 import tollgate.client.ServiceMethod;
+import tollgate.codec.Bytes;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
+import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
 import tollgate.protocol.Import;
@@ -53,14 +56,15 @@ final class Actor {
     switch (action) {
       case Step.Call call -> call(call);
       case Step.Deploy deploy -> deploy(deploy);
+      case Step.Upgrade upgrade -> upgrade(upgrade);
       case Step.Wait wait -> untilMs = endOf(wait);
     }
     if (!sandbox.runUntil(untilMs)) {
       throw new Unmet("timers go on setting timers. Wait for a shorter time");
     }
-    receipts.addAll(sandbox.followUps());
+    List<Receipt> later = List.copyOf(sandbox.followUps());
     sandbox.followUps().clear();
-    return new Outcome(receipts);
+    return action instanceof Step.Wait ? new Outcome(later) : new Outcome(receipts, later);
   }
 
   /** The type of what the action returned, if its program says. */
@@ -78,19 +82,7 @@ final class Actor {
   }
 
   private void call(Step.Call call) {
-    List<Signature> methods = stage.declared(call.service()).published();
-    Signature method =
-        methods.stream()
-            .filter(it -> it.name().equals(call.method()))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new Unmet(
-                        "%s has no method %s. It has %s"
-                            .formatted(
-                                call.service(),
-                                call.method(),
-                                methods.stream().map(Signature::name).toList())));
+    Signature method = method(call.service(), call.method());
     if (method.parameters().size() != call.arguments().size()) {
       throw new Unmet(
           call.method()
@@ -102,13 +94,43 @@ final class Actor {
       Type type = method.parameters().get(arguments.size()).type().counted();
       arguments.add(Expression.valueOf(stage, argument, type).data());
     }
-    Import pinned = stage.service(call.service()).pinned();
+    invoke(call.party(), call.service(), method, arguments);
+  }
+
+  private void upgrade(Step.Upgrade upgrade) {
+    Signature post = method(upgrade.service(), Service.UPGRADE);
+    Program last = stage.service(upgrade.service()).program().program();
+    Options options = Options.DEFAULT.withImports(sandbox.imports(sandbox::find));
+    try {
+      Proof next =
+          SourceFile.read(scenario.resolveSibling(upgrade.file())).proveUpgrade(options, last);
+      Data code = new Data.Blob(Bytes.wrap(next.program().bytes()));
+      invoke(upgrade.party(), upgrade.service(), post, List.of(code));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Signature method(String service, String name) {
+    List<Signature> methods = stage.declared(service).published();
+    return methods.stream()
+        .filter(it -> it.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new Unmet(
+                    "%s has no method %s. It has %s"
+                        .formatted(service, name, methods.stream().map(Signature::name).toList())));
+  }
+
+  private void invoke(String party, String service, Signature method, List<Data> arguments) {
+    Import pinned = stage.service(service).pinned();
     VerifiedProgram program =
         stage.once(
-            List.of(stage.service(call.service()).program().hash(), call.method()),
+            List.of(stage.service(service).program().hash(), method.name()),
             VerifiedProgram.class,
             () -> new ServiceMethod(pinned, method).program());
-    send(call.party(), program, arguments, List.of(pinned), new LinkedHashMap<>());
+    send(party, program, arguments, List.of(pinned), new LinkedHashMap<>());
   }
 
   private void deploy(Step.Deploy deploy) {

@@ -71,6 +71,9 @@ final class Expression {
       }
       if (reading != null) {
         String parameter = "reading_" + parameters.size();
+        while (text.contains(parameter)) {
+          parameter += "_";
+        }
         parameters.put(parameter, reading);
         asWritten.put(text.substring(word.start(), end), reading);
         code.append(text, copied, word.start()).append(parameter);

@@ -9,14 +9,26 @@ import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 
-/** The receipts of a step, with those of the timers and ends that came due in it. */
-record Outcome(List<Receipt> receipts) {
+/**
+ * The receipts of a step.
+ *
+ * @param own those of its deployment, or of a wait's timers and ends
+ * @param later those of the messages that a deployment sent, and of the timers that came due
+ */
+record Outcome(List<Receipt> own, List<Receipt> later) {
   record Event(Data topic, Data value) {}
 
+  Outcome(List<Receipt> own) {
+    this(own, List.of());
+  }
+
   Step.Ending ending() {
-    return refusal().isPresent()
-        ? Step.Ending.REFUSED
-        : fault().isPresent() ? Step.Ending.ABORTS : Step.Ending.RETURNS;
+    if (refusal().isPresent()) {
+      return Step.Ending.REFUSED;
+    } else if (own.stream().anyMatch(it -> !it.effects().faults().isEmpty())) {
+      return Step.Ending.ABORTS;
+    }
+    return fault().isPresent() ? Step.Ending.FAULTS : Step.Ending.RETURNS;
   }
 
   /** A refusal's code, or an abort's text. */
@@ -26,7 +38,7 @@ record Outcome(List<Receipt> receipts) {
 
   /** The last value that the deployment returned or printed, or else {@code ()}. */
   Data result() {
-    return receipts.stream()
+    return own.stream()
         .filter(it -> it.status() != Receipt.Status.FOLLOW_UP)
         .map(Receipt::effects)
         .flatMap(it -> it.stdout().stream().map(line -> dataOf(it, line)))
@@ -50,14 +62,14 @@ record Outcome(List<Receipt> receipts) {
                 fault()
                     .map(
                         it ->
-                            "aborts "
+                            (ending() == Step.Ending.FAULTS ? "faults " : "aborts ")
                                 + stage.show(new Data.Text(it.message()))
                                 + (it.line() == 0 ? "" : ", at the contract's line " + it.line())))
         .orElseGet(() -> "returns " + stage.show(result()));
   }
 
   private Optional<Refusal> refusal() {
-    return receipts.stream().map(Receipt::refusal).filter(Objects::nonNull).findFirst();
+    return own.stream().map(Receipt::refusal).filter(Objects::nonNull).findFirst();
   }
 
   private Optional<Effects.Fault> fault() {
@@ -65,7 +77,7 @@ record Outcome(List<Receipt> receipts) {
   }
 
   private Stream<Effects> effects() {
-    return receipts.stream().map(Receipt::effects);
+    return Stream.concat(own.stream(), later.stream()).map(Receipt::effects);
   }
 
   /** A name or a process has only its text. */

@@ -62,7 +62,7 @@ final class Stage {
   }
 
   Sandbox.Published service(String name) {
-    return found("service", name, services);
+    return sandbox.upToDate(found("service", name, services));
   }
 
   Service declared(String name) {

@@ -24,7 +24,9 @@ sealed interface Step {
   enum Ending {
     RETURNS,
     ABORTS,
-    REFUSED
+    REFUSED,
+    /** It went through, but a message that it sent or a timer did not. */
+    FAULTS
   }
 
   /** A step that changes the ledger. */
@@ -34,6 +36,8 @@ sealed interface Step {
       implements Action {}
 
   record Deploy(String party, String file, Map<String, Phrase> given) implements Action {}
+
+  record Upgrade(String party, String service, String file) implements Action {}
 
   record Wait(Phrase ms, boolean isUntil) implements Action {}
 
@@ -62,6 +66,11 @@ sealed interface Step {
     for (Ending ending : Ending.values()) {
       Optional<List<Phrase>> parts = line.match("(.+\\s)(?iu:" + ending + ")\\b(.*)");
       if (parts.isPresent()) {
+        if (ending == Ending.RETURNS
+            && parts.get().getLast().isEmpty()
+            && action(parts.get().getFirst()).isPresent()) {
+          throw new Unmet("`returns` needs a value. For none, write `returns ()`");
+        }
         return action(parts.get().getFirst())
             .map(it -> new Act(name, it, ending, parts.get().getLast()));
       }
@@ -76,6 +85,10 @@ sealed interface Step {
             () ->
                 line.match(NAME + "\\s*:\\s*deploy\\s+\"(\0+)\"(?:\\s+with\\b(.+))?")
                     .map(it -> new Deploy(it.get(0).text(), it.get(1).text(), named(it.get(2)))))
+        .or(
+            () ->
+                line.match(NAME + "\\s*:\\s*upgrade\\s+" + NAME + "\\s+\"(\0+)\"")
+                    .map(it -> new Upgrade(it.get(0).text(), it.get(1).text(), it.get(2).text())))
         .or(
             () ->
                 line.match(NAME + "\\s*:\\s*" + NAME + "\\." + NAME + "\\s*\\((\0*)\\)")

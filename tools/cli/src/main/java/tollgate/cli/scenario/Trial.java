@@ -81,7 +81,7 @@ final class Trial {
             && (detail.isEmpty()
                 || switch (act.ending()) {
                   case RETURNS -> dataOf(detail).equals(last.result());
-                  case ABORTS -> dataOf(detail).equals(new Data.Text(last.reason()));
+                  case ABORTS, FAULTS -> dataOf(detail).equals(new Data.Text(last.reason()));
                   case REFUSED -> detail.text().equals(last.reason());
                 });
     if (!isMet) {
@@ -105,6 +105,7 @@ final class Trial {
     return switch (act.ending()) {
       case RETURNS -> detail.isEmpty() ? "success" : "returns " + stage.show(dataOf(detail));
       case ABORTS -> detail.isEmpty() ? "an abort" : "aborts " + stage.show(dataOf(detail));
+      case FAULTS -> detail.isEmpty() ? "a later fault" : "faults " + stage.show(dataOf(detail));
       case REFUSED -> ("refused " + detail).strip();
     };
   }

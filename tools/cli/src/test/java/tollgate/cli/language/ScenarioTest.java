@@ -102,6 +102,7 @@ class ScenarioTest {
       textBlock =
           """
           bob bids 60                       # a line begins with
+          bob: auction.bid(60) returns      # `returns` needs a value
           expect (1 == 1                    # this never ends
           party ann                         # `ann` is not a new name
           maybe wait 9..1                   # 9..1 is empty
@@ -132,6 +133,34 @@ class ScenarioTest {
                 """);
     assertThat(call.json().get("failures").list(it -> it.get("test").text()))
         .containsExactly("another's", "earlier");
+  }
+
+  @Test
+  void whatASentMessageDoesIsNotItsCallsOutcome() throws IOException {
+    Files.writeString(
+        folder.resolve("till.rho"),
+        "new till, out(`rho:io:stdout`) in { publish till | contract till(@n: Nat) = { out!(12 / n) } }");
+    Files.writeString(
+        folder.resolve("shop.rho"),
+        "import till\nservice \"shop\" ends never { method buy(n: Nat): Nat { till!(n); return n } }");
+    String opening = "party ann\nann: deploy \"till.rho\"\nlet shop = ann: deploy \"shop.rho\"\n";
+    Call call =
+        run(
+            opening
+                + """
+            test "own result"
+            ann: shop.buy(3) returns 3
+            test "printed"
+            ann: shop.buy(3) returns 4
+            test "committed"
+            ann: shop.buy(0) aborts
+            test "unnoticed"
+            ann: shop.buy(0)
+            """);
+    assertThat(call.json().get("failures").list(it -> it.get("test").text()))
+        .containsExactly("printed", "committed", "unnoticed");
+    assertThat(run(opening + "ann: shop.buy(0) faults").exitCode()).isZero();
+    assertThat(run(opening + "ann: shop.buy(1) faults").exitCode()).isOne();
   }
 
   @Test
@@ -167,6 +196,13 @@ class ScenarioTest {
     assertThat(failureOf(call).get("line").nat()).isEqualTo(3);
     assertThat(failureOf(call).get("steps").list(JsonValue::text))
         .containsExactly("ann: bank.save(37)", "ann: bank.take(37)");
+  }
+
+  @Test
+  void noNameOfATestIsTakenForAReading() throws IOException {
+    String named = OPENING + "let reading_1 = 5\nexpect reading_1 ";
+    assertThat(run(named + "== auction.best").exitCode()).isOne();
+    assertThat(run(named + "< auction.best").exitCode()).isZero();
   }
 
   @Test
