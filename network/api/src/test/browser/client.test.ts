@@ -62,6 +62,18 @@ async function visitor(t: TestContext, path = "/"): Promise<Page> {
   return page;
 }
 
+async function withLibrary(t: TestContext): Promise<Page> {
+  const page = await visitor(t, "/setup.json");
+  const { outputFiles } = await build({
+    stdin: { contents: 'export * from "@tollgate/client"', resolveDir: "." },
+    bundle: true,
+    globalName: "tollgate",
+    write: false,
+  });
+  await page.addScriptTag({ content: outputFiles[0]?.text });
+  return page;
+}
+
 async function addressOf(page: Page): Promise<string> {
   await page.locator("#tokens", { hasText: /\d/ }).waitFor();
   return page.locator("#me").innerText();
@@ -99,6 +111,7 @@ test("carriers with no tokens bid, see each other's bids come, and one is paid",
 
   await carrier.reload();
   assert.equal(await addressOf(carrier), carriers);
+  await carrier.getByText("700 on load 1").waitFor();
   assert.deepEqual(await carrier.locator("#mine li").allInnerTexts(), ["700 on load 1Withdraw"]);
   const folder = process.env.SCREENSHOTS;
   if (folder) await carrier.screenshot({ path: `${folder}/freight-board.png` });
@@ -121,14 +134,7 @@ test("the sponsor pays for nothing but the board", async () => {
 });
 
 test("a page signs as Node.js does, and pays while it follows more than it has connections", async (t) => {
-  const page = await visitor(t, "/setup.json");
-  const { outputFiles } = await build({
-    stdin: { contents: 'export * from "@tollgate/client"', resolveDir: "." },
-    bundle: true,
-    globalName: "tollgate",
-    write: false,
-  });
-  await page.addScriptTag({ content: outputFiles[0]?.text });
+  const page = await withLibrary(t);
   const window = { fromMs: Date.now() - 10_000, untilMs: Date.now() + 600_000 };
   const given = { network: net.read("net/network.json"), built: net.read("transfer.json"), window };
   const seen = await page.evaluate(async ({ network, built, window }) => {
@@ -161,4 +167,31 @@ test("a page signs as Node.js does, and pays while it follows more than it has c
   });
   assert.deepEqual([seen.text, seen.kind, seen.heard], [same.toText(), "final", same.id]);
   assert.match(seen.exported as string, /not extractable/);
+});
+
+test("a page on another origin can use a follower alone", async (t) => {
+  const up = await net.run("devnet", "up", "--dir", "net", "--followers", "1", "--json");
+  const followers = (JSON.parse(up) as { followers: { api: string }[] }).followers.map(
+    (it) => it.api,
+  );
+  const page = await withLibrary(t);
+  const given = {
+    network: net.read("net/network.json"),
+    built: net.read("transfer.json"),
+    followers,
+  };
+  const tokens = await page.evaluate(async ({ network, built, followers }) => {
+    const { address, Client, parseNetwork, Program, Purse, SigningKey, WebKey } = tollgate;
+    const client = new Client(parseNetwork(network), { followers, onlyFollowers: true });
+    const payee = Purse.of(await WebKey.generate());
+    const fate = await client.submit(
+      Program.parse(built).call(client.network, {
+        signers: [SigningKey.development(3)],
+        arguments: { to: address(payee), amount: 6n },
+      }),
+    );
+    if (fate.kind !== "final") return fate.kind;
+    return (await client.balance(payee.address, fate.receipt.height)).tokens;
+  }, given);
+  assert.equal(tokens, 6n);
 });
