@@ -1,6 +1,7 @@
 // The explorer in a real browser, served by a real validator. With SCREENSHOTS set to a folder,
 // each test leaves its last page there.
 import assert from "node:assert/strict";
+import { resolve } from "node:path";
 import { after, test } from "node:test";
 import type { Page, Route } from "playwright-core";
 import {
@@ -36,7 +37,11 @@ const publisher = Purse.of(alice).address;
 /** A page looks things up only once, so it must not meet a stall. */
 async function lookUpOnceReady(route: Route): Promise<void> {
   const request = route.request();
-  const answer = await fetchOnceReady(request.url(), { headers: request.headers() });
+  const answer = await fetchOnceReady(request.url(), {
+    headers: request.headers(),
+    method: request.method(),
+    body: request.postData(),
+  });
   const [status, headers] = [answer.status, Object.fromEntries(answer.headers)];
   await route.fulfill({ status, headers, body: Buffer.from(await answer.arrayBuffer()) });
 }
@@ -535,6 +540,26 @@ visit("a validator that is away or starting says nothing of the others", async (
   await page.route("**/v1/status*", (route) => route.fulfill({ json: { ...json, regions } }));
   await page.getByText("· starting").waitFor();
   assert.doesNotMatch((await page.locator(".banner").textContent()) ?? "", /stalled/);
+});
+
+visit("a service's page shows its members, its cells, and who can replace it", async (page) => {
+  const meter = await net.build("meter", resolve("examples/services/meter.rho"));
+  await net.deploy(meter, { signers: [alice], arguments: { noticeMs: 86_400_000n } });
+  await net.run("upgrade", "dev:0", "meter", resolve("examples/services/meter-2.rho"));
+  await net.deploy(transfer, {
+    signers: [alice],
+    arguments: { to: formatAddress(publisher), amount: 1n },
+  });
+  await page.goto(origin);
+  await search(page, `${formatAddress(publisher)}/meter`);
+  const service = cardOf(page, "Service");
+  await service.getByText("can take all that it holds after 86,400,000 ms").waitFor();
+  await service.getByText("Next code").waitFor();
+  await service.getByText("(plate: String<16>, hours: Nat, pay: Stack): ()").waitFor();
+  await service.getByText("String<16> -> Int").waitFor();
+  await service
+    .getByRole("row", { name: `Cell operator Address ${formatAddress(publisher)}` })
+    .waitFor();
 });
 
 // This stops validators, so it comes last.

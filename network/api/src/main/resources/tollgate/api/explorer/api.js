@@ -31,11 +31,11 @@
  * @property {string} [earlierReceipts]
  * @property {Pick<Receipt, "debits" | "credits" | "output" | "errorOutput" | "events"> & {earlier: Receipt[]}} [wholeRun]
  *
- * @typedef {{hash: string, parameters: {name: string, sort: string, type?: string}[], purses: string[], imports: unknown[], publications: unknown[], fuel: string, source: string}} Program
+ * @typedef {{hash: string, parameters: {name: string, sort: string, type?: string}[], purses: string[], imports: unknown[], publications: unknown[], fuel: string, source: string, service?: import("./service.js").Service}} Program
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
  * @typedef {{address: string, balance: Tokens, held: Tokens, height: number, holdings: Holding[]}} Purse
  * @typedef {import("./terms.js").Terms} Terms
- * @typedef {Terms & {messages: {fields: string[], toll: string}[]}} Published
+ * @typedef {Terms & {messages: {fields: string[], toll: string}[], address?: string, endsAtMs?: Tokens, upgradable?: import("./service.js").Upgradable, upgradeProgram?: Program}} Published
  * @typedef {{receipts: Receipt[], cursor: string, more: boolean, retainedFromHeight: number}} History
  * @typedef {{height: number, hash: string, timeMs: number, stateHash: string, supply: Supply}} Checkpoint
  * @typedef {{cuts: {checkpoint: Checkpoint, receipts: Receipt[]}[]}} Cuts
@@ -79,13 +79,15 @@ export function parse(text) {
 
 /**
  * @param {string} path
+ * @param {object} [query] makes it a POST, which still only reads
  * @returns {Promise<unknown>}
  */
-async function get(path) {
+async function get(path, query) {
   // A browser may hold a 410 that an earlier release let it keep.
   const response = await fetch(`v1/${path}`, {
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
+    ...(query && { method: "POST", body: JSON.stringify(query) }),
   });
   const body = parse(await response.text());
   // A validator that is not ready still describes itself.
@@ -109,6 +111,11 @@ export const api = {
   /** @param {Name} name */
   published: ({ publisher, label }) =>
     /** @type {Promise<Published>} */ (get(pathOf("names", publisher, label))),
+  /** @param {Name} name */
+  cells: ({ publisher, label }) =>
+    /** @type {Promise<{deployment: string, value: {map: [string, unknown][]}}>} */ (
+      get(pathOf("names", publisher, label, "query"), { cells: [] })
+    ),
   /** @param {number | string} height */
   cut: (height) =>
     /** @type {Promise<Cuts>} */ (get(`cuts?limit=1&from=${encodeURIComponent(height)}`)),

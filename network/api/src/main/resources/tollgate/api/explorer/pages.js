@@ -13,6 +13,7 @@ import {
   refusalCard,
   sourceCard,
 } from "./receipts.js";
+import { serviceCard } from "./service.js";
 import { termsCard } from "./terms.js";
 
 /** @import { Child } from "./dom.js" */
@@ -168,11 +169,12 @@ export async function namePage(publisher, label) {
     Publisher: hashLink("purse", publisher),
     "Published by": published ? hashLink("deployment", published.deployment) : absence,
     "Last published by": trail?.opening && hashLink("deployment", trail.opening.id),
-    Takes: messages && el("div", ...messages),
+    Takes: !published?.program.service && messages && el("div", ...messages),
   });
   return [
     heading("Name", label, hasEnded && el("span.badge.returned", "retired")),
     card("Interface", about),
+    published && (await serviceCard({ publisher, label }, published)),
     published && termsCard(published),
     ...lastWords.flatMap((last) => [
       el(

@@ -14,7 +14,7 @@ import { card, el, hashLink, link, table } from "./dom.js";
  * @param {boolean} hasAddresses whether any 32 bytes in it are taken for one
  * @returns {string}
  */
-function written(value, hasAddresses) {
+export function written(value, hasAddresses) {
   /** @param {unknown[]} items */
   const all = (items, between = ", ") => items.map((it) => written(it, hasAddresses)).join(between);
   if (value === null) return "Nil";
@@ -28,6 +28,12 @@ function written(value, hasAddresses) {
   if (map) return `{${map.map((entry) => all(entry, ": ")).join(", ")}}`;
   return int ?? `\`${(uri ?? "").replace(/[`\\]/g, "\\$&")}\``;
 }
+
+/**
+ * Whether nothing else in a value of this type can be 32 bytes.
+ * @param {string} type
+ */
+export const hasOnlyAddresses = (type) => !/Wide|Asset|Bytes/.test(type);
 
 /**
  * In full, since it is there to be compared.
@@ -57,7 +63,7 @@ export function termsCard(terms) {
         ...(terms.arguments ?? []).map((value, i) => [
           "Argument",
           program.parameters[i]?.name,
-          el("code", written(value, !/Wide|Asset|Bytes/.test(program.parameters[i]?.type ?? ""))),
+          el("code", written(value, hasOnlyAddresses(program.parameters[i]?.type ?? ""))),
         ]),
         ...signers.map((signer, i) => ["Signer", i === 0 && "deployer", purseLink(signer)]),
         ...purses.map((purse, i) => ["Purse", program.purses[i], purseLink(purse)]),

@@ -12,8 +12,10 @@ import tollgate.compiler.Outline;
  * bindings.ts} derives the types and the calls. Every name is in a string, so none can be code.
  */
 final class TypeScriptBindings {
-  private static final String MODULE =
-      """
+  private TypeScriptBindings() {}
+
+  static String of(Hash program, Outline outline) {
+    return """
       // Written by `tollgate bindings`. Pass it to `client.service`.
       import type { Bindings } from "@tollgate/client";
 
@@ -24,17 +26,13 @@ final class TypeScriptBindings {
         cells: %s,
         tables: %s,
       } as const satisfies Bindings;\
-      """;
-
-  private TypeScriptBindings() {}
-
-  static String of(Hash program, Outline outline) {
-    return MODULE.formatted(
-        program,
-        methods(outline, false),
-        methods(outline, true),
-        members(outline.cells().stream().map(it -> member(it.name(), type(it)))),
-        members(outline.tables().stream().map(TypeScriptBindings::table)));
+      """
+        .formatted(
+            program,
+            methods(outline, false),
+            methods(outline, true),
+            members(outline.cells().stream().map(it -> member(it.name(), type(it)))),
+            members(outline.tables().stream().map(TypeScriptBindings::table)));
   }
 
   private static String methods(Outline outline, boolean areViews) {
