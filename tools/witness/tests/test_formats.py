@@ -8,7 +8,7 @@ from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
-from witness import record, wire
+from witness import reads, record, wire
 from witness.devnet import ROOT
 from witness.ed25519 import Key
 from witness.evidence import Evidence
@@ -38,6 +38,18 @@ class FormatsTest(unittest.TestCase):
             for spoiled in (data.replace(receipt.id, wire.ZERO, 1), data[:-1]):
                 with self.assertRaises(wire.BadProofError):
                     wire.read_certified_receipt(wire.Reader(spoiled), wire.Sizes(VALIDATORS))
+
+    def test_a_readers_answer_counts_only_if_the_certified_chain_bears_it_out(self) -> None:
+        sizes, data = (
+            wire.Sizes(VALIDATORS),
+            bytes.fromhex(VECTORS["certifiedReceipts"][0]["bytes"]),
+        )
+        receipt, chain = wire.read_certified_receipt(wire.Reader(data), sizes)
+        true = [data, b'{"value": ""}']
+        false = [data.replace(receipt.id, wire.ZERO, 1), data[:-1], b'{"value": "x"}', b"{}"]
+        counts = reads.judge(true + false, {chain[-1].hash}, sizes, "")
+        self.assertEqual(counts, {"receipts": 1, "views": 1, "wrong": len(false)})
+        self.assertEqual(reads.judge([data], set(), sizes, ""), {"wrong": 1})
 
     def test_receipts_of_the_second_version_are_read_to_their_end(self) -> None:
         vectors = [bytes.fromhex(each["bytes"]) for each in VECTORS["secondVersionReceipts"]]

@@ -15,7 +15,7 @@ from dataclasses import replace
 from pathlib import Path
 from subprocess import CalledProcessError
 
-from witness import club, diary, followers, record
+from witness import club, diary, followers, reads, record
 from witness.closing import Closer, StalledError, await_ready, await_receipt, follow
 from witness.devnet import ROOT, Devnet, launch, tollgate
 from witness.evidence import Evidence
@@ -25,7 +25,7 @@ from witness.network import Api, Network
 from witness.probes import Probes, Programs
 from witness.record import Header, Recorder, now_ms
 from witness.report import Report
-from witness.wire import BadProofError
+from witness.wire import BadProofError, Sizes
 
 _AFTERMATH_S = 5
 _LOAD_S_MAX = 3_600
@@ -140,6 +140,15 @@ def run_check(options: argparse.Namespace) -> bool:
     return _judge(options.records, options.load)
 
 
+def run_reads(options: argparse.Namespace) -> bool:
+    network = Network.read(options.network)
+    answers = (answer for file in options.answers for answer in reads.saved_in(file))
+    chain = reads.certified_chain(network)
+    counts = reads.judge(answers, chain, Sizes(len(network.apis)), options.value)
+    print(json.dumps(counts))
+    return bool(counts) and "wrong" not in counts
+
+
 def _judge(records: list[Path], loads: list[Path]) -> bool:
     lines = (line for path in records for line in record.read(path))
     report = Report(Evidence.of(lines, Load.read(loads)))
@@ -247,7 +256,11 @@ def _parser() -> argparse.ArgumentParser:
     begin.add_argument("--dead", action="store_true", help="they are not just paused or cut off")
     end = commands.add_parser("end", help="note that the last fault is about to be undone")
     end.set_defaults(run=run_end)
-    for command in (recording, begin):
+    reading = commands.add_parser("reads", help="verify the answers that tools/readers saved")
+    reading.set_defaults(run=run_reads)
+    reading.add_argument("answers", type=Path, nargs="+")
+    reading.add_argument("--value", type=json.loads, required=True, help="of every view")
+    for command in (recording, begin, reading):
         command.add_argument("--network", type=Path, required=True, help="its file or folder")
     for command in (begin, end):
         command.add_argument("--faults", type=Path, required=True, help="the file of faults")

@@ -57,6 +57,10 @@ final class LoneValidator implements AutoCloseable {
 
   /** It listens, but is not ready until it is started. */
   LoneValidator(Optional<ApiServer.Tls> tls) throws IOException {
+    this(tls, Limits.DEFAULT);
+  }
+
+  LoneValidator(Optional<ApiServer.Tls> tls, Limits limits) throws IOException {
     NetworkFile.Seat seat = new NetworkFile.Seat(key.toMember("here"), "", URI.create("http://x"));
     network =
         new NetworkFile(
@@ -79,7 +83,7 @@ final class LoneValidator implements AutoCloseable {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new ApiServer.Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class),
             tls,
-            Limits.DEFAULT);
+            limits);
     server = ApiServer.start(options, network, validator, loop);
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tollgate.crypto.FakeSignatures;
 import tollgate.host.Host;
@@ -32,6 +33,7 @@ public final class Member implements Machine {
   private final Cluster cluster;
   private final int index;
   private final Map<Count, Long> earlierCounts = new EnumMap<>(Count.class);
+  private Predicate<byte[]> isHelpers = _ -> false;
   private MemoryDisk disk = new MemoryDisk();
   private Settings settings;
   private Life life;
@@ -219,6 +221,11 @@ public final class Member implements Machine {
     return new Life(loop, validator);
   }
 
+  /** Which false answers its network lays to a helper that spoke in a peer's place. */
+  public void layToHelpers(Predicate<byte[]> contents) {
+    isHelpers = contents;
+  }
+
   private Network network() {
     Network wire = cluster.links().networkOf(index);
     return new Network() {
@@ -235,6 +242,11 @@ public final class Member implements Machine {
       @Override
       public boolean isLinked(int peer) {
         return wire.isLinked(peer);
+      }
+
+      @Override
+      public boolean disowns(int peer, byte[] content) {
+        return isHelpers.test(content);
       }
     };
   }

@@ -6,8 +6,10 @@ import static tollgate.sim.world.Cluster.SECOND;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -253,6 +255,23 @@ class ComingBackTest {
     rig.lie(2, message -> new Message.Offers(List.of(1L << 40), 1L << 41, false));
     rig.wipe(0);
     rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void aHelpersFalseAnswersCostThePeersNothing() {
+    Rig rig = new Rig(12);
+    rig.payFor(14);
+    Set<Class<?>> garbled = new HashSet<>();
+    for (int member : List.of(1, 2, 3)) {
+      rig.lie(member, it -> garble(it).equals(it) || !garbled.add(it.getClass()) ? it : garble(it));
+    }
+    List<byte[]> disowned = new ArrayList<>();
+    rig.member(0).layToHelpers(disowned::add);
+    rig.wipe(0);
+
+    rig.assertHasAllSaved(0);
+    assertThat(disowned).as("a piece, and a slice of history").hasSize(2);
+    assertThat(rig.count(0, Count.BAD_SERVERS)).isZero();
   }
 
   @Test

@@ -12,7 +12,9 @@ import tollgate.consensus.EpochDisk;
 import tollgate.consensus.Standing;
 import tollgate.consensus.Status;
 import tollgate.host.Disk;
+import tollgate.protocol.CommitteeChange;
 import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.Phase;
 import tollgate.validator.metrics.Count;
 
 /** Followers that join the committee. */
@@ -90,6 +92,21 @@ class PromotionTest {
     seven.await("it has seen the end", joiner::hasSeenTheEnd);
     seven.cutOff.clear();
     assertArrivesLost(seven, joiner);
+  }
+
+  @Test
+  void oneFollowsARecoveryFromADisasterAndJoinsWithIt() {
+    follow(4);
+    Machine follower = rig.at(4);
+    rig.members().forEach(Machine::losePower);
+    rig.machines.subList(2, 4).forEach(machine -> machine.wipe(0));
+    rig.await("it says so", () -> follower.validator().phase() == Phase.STALE);
+    CommitteeChange recovery = rig.change(List.of(0, 1, 2, 3, 4), 0, 1);
+    rig.members().forEach(machine -> machine.start(recovery));
+
+    rig.awaitEpoch(1);
+    assertThat(follower.validator().metrics().of(Count.SNAPSHOTS_FETCHED)).isZero();
+    rig.audit();
   }
 
   private static void assertArrivesLost(EpochRig rig, Machine joiner) {
