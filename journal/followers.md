@@ -14,7 +14,7 @@ A node needed a seat, so every read and stream landed on a machine that votes, a
 | Question | Chosen | Not chosen, and why. None of these was built |
 |---|---|---|
 | What is fed | Certified cuts. One pairing covers a page of up to 32, and a follower never holds a result that awaits a certificate, so a balance takes no round of votes | Final cuts, ahead of their certificates, as the first design had it: two pairings a cut, to save one run of a cut. The whole lag measured 40 ms at the median |
-| Transport | Requests to the API, held for up to 1 s. No new port or key, and proxies and TLS work as they are | A port for listed followers. It would keep strangers from using up the budget, which is this design's weak point |
+| Transport | Requests to the API, held for up to 1 s. No new port or key, and proxies and TLS work as they are | A port for listed followers. A password in the source's URL does that job: see [below](#listed-followers) |
 | Two sources | Both are asked for every cut, and the slower copy costs no check | One for cuts and one for heights halves the bytes, but a paused source then costs a timeout |
 | Snapshots, history | The validators' own frames and fetchers, with sources as peers. `Census` says how far peers' word goes. A follower draws one source's offer at random, since all but one may lie | Mapping sources onto the committee's seats would have made one liar look like a quorum |
 | Forwarding | The follower's own door checks first, so only the follower's certified state gives a final answer, and no client's junk spoils its connection's record at a validator | Passing bodies through |
@@ -51,7 +51,7 @@ while the generators shared a machine with a load average near 100.
 | 19,000 streams | Lag of 40 ms at the median, 86 at the p99; none lost | 1,347, 470. The first was disturbed, and says nothing |
 | One follower on the shared machine | 10,602 a second. The bulk worker took 47% of a core, the API 40% | 474, 594 |
 
-The reads' statuses were counted, and their proofs not verified. The receipts were those of 20 s of history, so the files were in memory. The machine allows a process 20,000 open files, so 40,000 streams were not tried.
+In those runs the reads' statuses were counted, and their proofs not verified. The witness now verifies every answer afterwards: in a small run on the shared machine, all 60,936 held. The receipts were those of 20 s of history, so the files were in memory. The machine allows a process 20,000 open files, so 40,000 streams were not tried.
 Two changes came before the first run, and were not timed apart: a follower's budget for reads is ten times a validator's, and errands go to a worker up to 32 at a time.
 What limits it next is that budget, and then a receipt's look-up, which decodes its whole cut and builds its tree.
 
@@ -73,7 +73,21 @@ A shelf of 20 million made-up receipts, 42 to a cut, took 3.2 GB with its indexe
 That is the shelf alone, without HTTP, on the busy machine. Deflating each cut's receipts saved a third of a real devnet's at 100 a second. They are mostly hashes, so more would take a dictionary of purses and programs.
 Only followers compress receipts, since 0.5.0 would take such a file for damage, and a validator may have to go back to it.
 
-An archive cannot yet fill a gap in its cuts from another.
+A gap in an archive's cuts is filled with the feed's own pages, since a page proves itself to the committee of its height. A source that lacks a cut says where its own begin again, so two with a part each make a whole.
+Bisecting for that height would need no new field, but misses an island. Gaps are found from the files' directories, 64 at a time, and are not noted on the disk, where a note could disagree with them.
+On real processes a late archive got heights 339 to 506 from validators, and the rest, across a handover, from another archive over TLS. It was then replayed from the genesis.
+Damage inside a file whose directory is whole is still only logged.
+
+## Listed followers
+
+Strangers could use up four things: the API's share for feeds, the feeder's bytes, its waiting places, and the turn at the disk. Listed followers have a second of each, so a source's worst cost is twice what it was.
+A turn for each connection would favour whoever opens the most. A signature by the follower's key would let a stranger make the source verify, and a source could replay it elsewhere.
+In the simulator a listed follower stays within three heights beside 4,000 strangers' requests a second. They still share the API's limits on connections and memory.
+
+## Whose lie it was
+
+`Detour` hands a follower's answer over as a peer's. So a false one dropped that peer from the transfer, and counted as its failure in `Denials`, where two let a gap be given up without it.
+A false list of changes counted as no lie at all, and rested a peer for 4 s each time. Now `Detour` remembers who gave which content, and whoever finds it false asks the network first.
 
 ## Checks
 
