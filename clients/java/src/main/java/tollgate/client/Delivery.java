@@ -194,7 +194,11 @@ final class Delivery implements Dispatch.Job {
     if (problem.reason().equals("busy")) {
       dispatch.onBusy();
     }
-    refusalsOfRoom += NO_ROOM.contains(problem.reason()) ? 1 : 0;
+    // One slow door must not leave in the backlog what others are about to call.
+    boolean isRationed =
+        NO_ROOM.contains(problem.reason())
+            && !(setbacks < QUICK_RETRIES && dispatch.publishes(deployment));
+    refusalsOfRoom += isRationed ? 1 : 0;
     // A window that is open by our clock will soon be so by a ledger's that lags.
     boolean isRebuff =
         REBUFFS.contains(problem.reason())
@@ -203,7 +207,7 @@ final class Delivery implements Dispatch.Job {
     if (isRebuff && ++rebuffs >= dispatch.options().rebuffsMax()) {
       giveUp();
     } else {
-      retryIfCurrent(peer, NO_ROOM.contains(problem.reason()) ? this::awaitRetry : this::tryNext);
+      retryIfCurrent(peer, isRationed ? this::awaitRetry : this::tryNext);
     }
   }
 
@@ -468,7 +472,7 @@ final class Delivery implements Dispatch.Job {
     // One that has waited for the budget is part of a backlog, though it was refused only once.
     boolean isOld =
         dispatch.clock().nanos() - startNanos > TimeUnit.MILLISECONDS.toNanos(PAUSE_MS_MAX);
-    boolean isRetry = (refusalsOfRoom >= 2 || isOld) && NO_ROOM.contains(lastProblem.reason());
+    boolean isRetry = refusalsOfRoom >= (isOld ? 1 : 2) && NO_ROOM.contains(lastProblem.reason());
     Attempt.Kind kind = isRetry ? Attempt.Kind.RETRY : Attempt.Kind.SUBMISSION;
     Attempt attempt =
         new Attempt(

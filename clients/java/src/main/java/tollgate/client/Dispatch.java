@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +18,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tollgate.client.http.Clock;
+import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
+import tollgate.codec.Recent;
 import tollgate.crypto.Domain;
+import tollgate.kernel.ProgramCodec;
+import tollgate.protocol.Deployment;
 
 /** What all of one client's deliveries share. Only the loop touches it. */
 final class Dispatch {
@@ -49,6 +55,7 @@ final class Dispatch {
   private final Options options;
   private final Threads threads;
   private final SequencedSet<Hash> recentPrograms = new LinkedHashSet<>();
+  private final Recent<Hash, Boolean> publishers = new Recent<>(PROGRAMS_MAX);
   private final Set<Job> open = ConcurrentHashMap.newKeySet();
   private final Map<String, Waits> waitsByRegion = new HashMap<>();
   private final Map<String, Attempt> newestServedByRegion = new HashMap<>();
@@ -220,6 +227,21 @@ final class Dispatch {
   /** Whether the ledger probably has the program, so that its hash will do. */
   boolean isRecent(Hash program) {
     return recentPrograms.contains(program);
+  }
+
+  /** Whether its program is attached, and makes a name that others may call. */
+  boolean publishes(Deployment deployment) {
+    Optional<Bytes> program = deployment.programBytes();
+    return program.isPresent()
+        && publishers.getOrAdd(deployment.programHash(), () -> publishes(program.get()));
+  }
+
+  private static boolean publishes(Bytes program) {
+    try {
+      return !ProgramCodec.decode(program.array()).header().publications().isEmpty();
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   void onProgramRun(Hash program) {

@@ -30,6 +30,7 @@ import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.protocol.Window;
+import tollgate.prover.Prover;
 import tollgate.schema.Answer;
 import tollgate.schema.Batch;
 import tollgate.schema.ErrorCode;
@@ -166,6 +167,21 @@ class SubmitTest {
                   : Optional.of(i -> new Answer.Rejected(i, busy));
     }
     assertThat(network.get(submit().validator()).queries).anyMatch(it -> it.contains("retry"));
+  }
+
+  @Test
+  void whatPublishesTriesAFewDoorsAsNew() {
+    Problem busy = new Problem(ErrorCode.NOT_ADMITTED, "busy", "no room");
+    for (int validator = 0; validator < 2; validator++) {
+      network.get(validator).onSubmit = _ -> Optional.of(i -> new Answer.Rejected(i, busy));
+    }
+    String source = "new bid in { publish bid as \"bid\" | contract bid(@n: Nat) = { Nil } }";
+    Deployment opening =
+        new Draft(network.file.domain(), Prover.prove(source).orThrow().program())
+            .signedBy(DevelopmentPurses.key(0))
+            .build();
+    assertThat(client.submit(opening, IN_ORDER).join().validator()).isEqualTo(2);
+    assertThat(network.get(2).queries).noneMatch(it -> it.contains("retry"));
   }
 
   /** The options alone would wait for ever. */
