@@ -60,9 +60,8 @@ final class Backlog {
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
     return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
-        || (load.isEasy(0)
-            && upTo(rank, inAllLanes) + unheardUpTo(rank) + checking * lanes
-                < load.doneIn(unheardMicros + load.unqueuedMicros()));
+        || upTo(rank, inAllLanes) + unheardUpTo(rank) + checking * lanes
+            < load.doneIn(unheardMicros + load.unqueuedMicros());
   }
 
   void onRetry(long cost) {
