@@ -12,7 +12,8 @@ import tollgate.validator.pace.TokenBucket;
 
 /**
  * Submissions that wait to be checked, in an order that is fair among connections. Checks that come
- * to nothing have a budget. The rest are free, since the {@link Gate} bounds them.
+ * to nothing have a budget. The rest are free, since the {@link Gate} bounds them, and each pays
+ * for a wasted one beside it, so that a fast network has room for its clients' copies.
  */
 final class CheckQueue {
   /**
@@ -144,7 +145,7 @@ final class CheckQueue {
     checker.check(
         batch,
         admittedCost -> {
-          waste.spend(batchCost - admittedCost, loop.nowMicros());
+          waste.spend(Math.max(0, batchCost - 2 * admittedCost), loop.nowMicros());
           retriesCost -= batch.stream().mapToLong(Submission::retryCost).sum();
           batches--;
           scheduleBatch();

@@ -23,13 +23,15 @@ class CheckQueueTest {
   private final World world = new World(1);
   private final List<Batch> batches = new ArrayList<>();
   private long blockMs;
+  private long admittedPercent = 100;
   private final CheckQueue queue =
       new CheckQueue(
           new FakeLoop(world),
           Door.PROMPT,
           (batch, done) -> {
             batches.add(new Batch(elapsedMicros() / 1_000, batch.size()));
-            done.accept(batch.stream().mapToLong(Submission::checkCost).sum());
+            long cost = batch.stream().mapToLong(Submission::checkCost).sum();
+            done.accept(cost * admittedPercent / 100);
           },
           _ -> {},
           () -> Math.max(0, 1_000 * blockMs - elapsedMicros()));
@@ -66,6 +68,18 @@ class CheckQueueTest {
     blockMs = 500;
     submitEachMs(3, 60_000);
     assertThat(batches).containsExactly(new Batch(2, 3));
+  }
+
+  @Test
+  void eachThatIsAdmittedPaysForOneThatIsNot() {
+    admittedPercent = 50;
+    submitEachMs(500, 60_000);
+    assertThat(batches.stream().mapToInt(Batch::size).sum()).isEqualTo(500);
+
+    batches.clear();
+    admittedPercent = 25;
+    submitEachMs(500, 60_000);
+    assertThat(batches.stream().mapToInt(Batch::size).sum()).isLessThan(300);
   }
 
   private void submitEachMs(int count, int bytes) {
