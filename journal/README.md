@@ -107,6 +107,18 @@
 - [Measuring by stage, and a generator that outruns the network](measuring-by-stage.md)
 - [The freight workload as services, and its checks](services-workload.md)
 - [Scenarios: tests that the compiler checks](scenarios.md)
+- [96 real validators, after the path was rebuilt](96-validators.md)
+- [What a cut and a block cost](cost-of-a-cut.md)
+- [From a final cut to its result](cut-to-result.md)
+- [The flat path, second part: the door, the books and the checks](flat-door.md)
+- [Followers](followers.md)
+- [The protocol's limits under heavy loads](heavy-loads.md)
+- [Logging changes, and writing pages only in rotation](logging-changes.md)
+- [One estimate of load, and retries that go last](one-load.md)
+- [Waiting at a second validator](second-validator.md)
+- [Services and plain code together](services-and-plain-code.md)
+- [Upgrading a service](services-upgrades.md)
+- [Stand-ins for leaders that are away, far or slow](stand-ins.md)
 
 ## Designs that have been replaced
 

@@ -65,3 +65,5 @@ One machine holds at most 16 validators of two cores, and the one-machine rates 
 1. What does a member of a large committee spend at the peak, and at which rate does it fail with two cores?
 2. Does a term's end still make a bad second, and in which stage?
 3. What do a third's death and return cost, when cold processes share no core with voters?
+
+[The answers](96-validators.md) are in their own entry.

@@ -15,15 +15,14 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | none | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
-| [Lying or silent leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | none | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
+| [A small disk fills at a high rate before history is rationed](small-disk-fills-at-a-high-rate.md) | none | none |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
-| [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
-| [A validator that hears its peers but is not heard goes on admitting](unheard-door-admits.md) | none | [`BoundsUnderFaultsTest.oneThatHearsButIsNotHeardAdmitsNothingAfterFiveSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39 | [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java), for N38 |
 
@@ -132,6 +131,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The witness's default run left out the rounds that failed, and some checks became looser after 0.3.0](fault-tests-loosened.md) | T1, T7, T8, T11 | [`LateDepositsTest`](../../tools/load/src/test/java/tollgate/load/audit/LateDepositsTest.java), [`AuditTest.anAcceptedRunFaultsForRoom`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java) |
 | [A caller faulted one activation of its call, and kept what the others had done](fault-undoes-half-a-call.md) | `programs4/buyer-voids-auto-release`, `programs4/paid-before-marked`, `break-prover4/imported-gift-paid-twice`, `break-prover4/tuple-voids-release` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aCallToAnImportWithTokensMayPay`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aPaymentIsAtStakeInsideATupleToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A run that prints much loses faults from its receipts](faults-lost-from-receipts.md) | `ledger/faults-lost-from-receipts`, X16 | [`ToldFaultsTest`](../../ledger/state/src/test/java/tollgate/state/ToldFaultsTest.java) |
+| [A fetch from several damaged copies could fail in the same way for ever](fetch-repeats-its-failure.md) | `store/fetch-repeats-its-failure` | [`StateOnDiskTest.damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [Sound keyed escrows were refused, with advice that locked their tokens](filed-entry-taken-for-empty.md) | `break-prover4/turn-advice-locks-escrow` | [`AbsencesTest.anEntryIsAskedForWithNoOtherInHandOrWithATurn`](../../calculus/prover/src/test/java/tollgate/prover/AbsencesTest.java) |
 | [Clients never asked a `filling` archive for history](filling-archive-is-never-asked.md) | `exchange5/filling-archive-is-never-asked` | [`HistoryTest.anArchiveThatIsFillingGivesWhatItHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [An API whose URL ended in a slash could not be reached](final-slash-hides-an-api.md) | none | [`EndpointTest.aFinalSlashOfTheBaseChangesNoPath`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`ApiQueryTest`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts) |
@@ -142,6 +142,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`receipt` exited 0 for a refused payment of which only a follow-up was kept](follow-up-taken-for-outcome.md) | `core/pruned-refusal-exits-0` | [`UserCommandsTest.aFollowUpIsNotTakenForTheOutcome`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [A follower from 0 skipped, in silence, what only one validator kept](follower-skips-what-one-keeps.md) | `apps/cut-off-archive-skipped`, `apps/liar-hides-longest-keeper`, `break-clients/false-pruned-notice` | [`HistoryTest.anArchiveThatIsCutOffStillGivesWhatItHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.norWhatOnlyOneOfThemKeeps`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A lying leader could have honest relays ignored, and stretch its own timeout](forged-mandate-blames-relays.md) | `tester/forged-mandate-blames-relays` | [`StandInTest.aLeaderCannotHaveHonestRelaysBlamedForAMandate`](../../tools/sim/src/test/java/tollgate/sim/stories/StandInTest.java), and `aLeaderThatMakesNoCutsGainsNoTimeByHandingItsTermToItself` |
 | [After a fork, the chosen branch cannot go on if the other reached higher views](fork-runbook-never-resumes.md) | `operator/fork-runbook-never-resumes` | [`ForkTest.theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A branch that is over 100 heights shorter never sees the fork](fork-unseen-by-the-shorter.md) | `operator/fork-unseen-runbook-halts` | [`ForkTest.oneThatHearsOfAFarLongerBranchKeepsComparingCertificates`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [Formatting keys that have voted starts a second history](format-starts-second-history.md) | `upkeep/format-starts-second-history` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.aVoteInAnyEpochOfThisNetworkShows`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
@@ -175,6 +176,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A Java follower that caught up kept every page, and ran out of heap](java-catch-up-fills-heap.md) | `exchange4/java-catch-up-fills-heap` | [`HistoryTest.aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [In a private join, `caller()` is whoever called first](join-names-earlier-caller.md) | `programs/join-names-an-earlier-caller` | [`RewritesTest.whoeverCalledIsTheCallerAtTheEndOfAnyChain`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [With pruned history and one member down, new validators never become ready](joiners-never-ready.md) | `operator/joiners-never-ready` | [`DenialsTest`](../../network/validator/src/test/java/tollgate/validator/history/DenialsTest.java) |
+| [Followers that join a committee which needs their votes stop the network](joining-followers-stall.md) | `followers/joining-followers-stall` | [`PromotionTest.twoJoinAtOnceThoughThoseWhoStayAreNoQuorum`](../../tools/sim/src/test/java/tollgate/sim/stories/PromotionTest.java) |
 | [A joint purse's call to a contract that checks its caller and emits halts every validator](joint-caller-halts.md) | `proofs/caller-check-halts`, `ledger/joint-caller-halts-network` | [`PublishingTest`](../../calculus/machine/src/test/java/tollgate/machine/PublishingTest.java) |
 | [Batches of empty entries stall a validator, and then end it](junk-batches.md) | `guards/junk-batches-out-of-memory` | [`ReservationTest.leavingBuysNoMoreOfTheDoorsTime`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`CrossingTest`](../../network/api/src/test/java/tollgate/api/CrossingTest.java) |
 | [A pool paid one party twice when a share was kept and the rest dropped](kept-share-refunds-wrong-party.md) | `contracts/kept-share-refunds-wrong-party` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
@@ -256,6 +258,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A change that was proposed from a file with its own routes halted every validator](own-route-halts-all.md) | `ops4/own-route-halts-all`, `ops4/recover-says-propose-again` | [`RunbooksTest.aChangeIsNotProposedWithTheProposersOwnRouteToAValidator`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A look-up leaves out follow-ups in silence, or calls a part of a run whole](partial-look-ups.md) | `storage/filling-hides-follow-ups`, `clients/verify-part-of-run` (the API) | [`WholeHistoryTest.aLookUpSaysWhenFollowUpsMayBeMissing`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`HeavyRequestsTest.aRunThatGoesOnIsNotShownAsWhole`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A read error that passes makes an archive drop whole files of receipts](passing-read-error-loses-history.md) | `break-core/passing-read-error-loses-history` | [`DamagedHistoryTest.readErrorsThatPassLoseNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
+| [An archive that was paused skipped cuts that another archive had](paused-archive-skips-cuts.md) | `tester/paused-archive-skips-cuts` | [`FollowersTest.anArchiveThatWasCutOffLooksForItsCutsBeforeItSkipsThem`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [The status shows a paused validator as up](paused-peer-shown-as-up.md) | N53 | [`MeshTest.aPausedPeerIsFoundSilentThoughItsLinkStays`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
 | [While one validator was paused, each page from the archive took 10 to 20 s](paused-validator-slows-archive.md) | `apps/paused-validator-throttles-archive` | [`HistoryTest.theArchivesPagesDoNotWaitForAValidatorThatHasAlreadyFailed`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A purse file's `payTo` could name another address](pay-to-is-unchecked.md) | none | [`OfflineCommandsTest.aPurseIsTheSameInAnyOrderOfOwnersAndNoticesAnEdit`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
@@ -290,7 +293,9 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
+| [A `return` still sent a row's stack to the wrong party](return-drops-a-taken-stack.md) | none | [`MovesTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
+| [`run` failed on any call that sent on a plain name](run-fails-on-a-sent-message.md) | none | [`SentMessagesTest`](../../tools/cli/src/test/java/tollgate/cli/language/SentMessagesTest.java) |
 | [The runbook called an archive's backup useless, and left out the certificate of an https address](runbook-omits-steps.md) | `ops4/archive-backup-is-of-use`, `ops4/https-card-serves-plain` | none: the faults were in the text. The tester's controls are the steps that it now gives |
 | [A running total that gained a time or a pot's count on each call overflowed, and locked the pot](running-total-overflows.md) | `break-prover3/sums-of-products` | [`TotalsTest.noTotalLocksItsPot`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java), [`LocksTest.aRunningTotalAddsOnlyWhatIsNewOrIsTested`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A scenario passed lines that did not hold](scenario-passes-wrongly.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
@@ -308,6 +313,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [While a slow clock's vote was needed, time that a restart had lost was not made up](slow-clock-after-a-stop.md) | N42, `core/slow-clock-loses-time-in-a-stall` | [`SlowClockTest.norDoesOneWhoseLinksStall`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoesOneThatRestartsMeanwhile`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoHandovers`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`ClockTest.onSlowLinksOnlyAClockThatIsSlowIsNamed`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java) |
 | [After a power cut everywhere, one slow clock and one latecomer halted the network for good](slow-clock-and-a-latecomer.md) | none | [`SlowClockTest.oneThatLostItsDiskInAPowerCutEverywhereGetsReadyBesideASlowClock`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.allGetReadyThoughALiarShowsARightClockAndNeverVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`ClockTest.theClocksOfThoseWhoAreCatchingUpDoNotStandInForASlowOne`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java) |
 | [One slow clock stopped the ledger's time when its vote was needed, and payments failed](slow-clock-holds-time.md) | `timing/N42-slow-clock`, N42 | [`SlowClockTest.aSlowClockWhoseVoteIsNeededHoldsNothingBack`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
+| [A wiped joiner with a slow clock takes itself for new, and a late one for lost](slow-clock-joins-twice.md) | `feeds/slow-clock-joins-twice`, `feeds/late-joiner-stalls` | [`PromotionTest.aSlowClockAndStaleSourcesDoNotMakeAWipedOneNew`](../../tools/sim/src/test/java/tollgate/sim/stories/PromotionTest.java), and `twoThatFirstCatchUpAfterTheHandoverCompleteTheQuorum` |
 | [A slow disk whose vote was needed gave a silence of 30 s every minute](slow-disk-outlasts-timeouts.md) | `record/slow-disk-outlasts-timeouts` | [`SlowLinksTest.soIsOneWhoseDiskIsSlow`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |
 | [A slow head is not dropped after 20 s, and `HEAD` on a stream never ends](slow-head.md) | `guards/slow-head-outlasts-20-s`, the lead on `HEAD` | [`ReservationTest.aRequestsTimeRunsFromItsFirstByte`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.theHeadOfAStreamEnds`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [Liars who serve a snapshot slowly keep a validator out for over a minute](slow-liars-hold-a-fetch.md) | N35 | [`SlowFetchTest.liarsWhoDripAreGivenUpEvenWithNoDisksToFallBackOn`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
@@ -339,6 +345,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
 | [Exit 0 with the answer lost, a true proof called damaged, and another network called ready](three-small-falsehoods.md) | `clients6/three-small-falsehoods` | [`MainTest.anAnswerThatCannotBeWrittenIsAnErrorUnlessItsReaderHasLeft`](../../tools/cli/src/test/java/tollgate/cli/MainTest.java), [`UserCommandsTest.aSavedListOfBalancesVerifiesUntilItIsEdited`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.theStatusOfAnotherNetworkAtTheSameAddressesIsNotThisOnes`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [An index that grew with the time faulted every call before it took the pot](time-index-bars-the-way.md) | `break-prover5/time-index-bars-the-way` | [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
@@ -359,6 +366,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [TypeScript gave up honest pages while it verified them](typescript-gives-up-pages.md) | `break-clients/full-page-never-verifies`, `break-clients/busy-follower-skips-archive` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's large answers could fill a TypeScript process](typescript-holds-large-answers.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "only a few of one validator's large answers are held at a time" |
 | [Validators that had just come back kept a dead leader, or unseated a sound one](unfit-keeps-a-dead-leader.md) | none | [`HealingTest.thoseWhoHaveJustRestartedHelpToReplaceADeadLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), [`HealingTest.oneThatIsCutOffObjectsToNoLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
+| [A validator that hears its peers but is not heard goes on admitting](unheard-door-admits.md) | none | [`BoundsUnderFaultsTest.oneThatHearsButIsNotHeardAdmitsNothingAfterFiveSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [An earlier release's small archive is pruned if its first start has a wrong config](unmarked-archive-is-pruned.md) | none | [`RetentionMarkTest.anEarlierReleasesSmallArchiveOutlivesAWrongConfig`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java) |
 | [A slow copy of a running 0.4.0 validator goes unnoticed, and a folder made under a fast clock seems a copy](unmarked-folders-misjudged.md) | `break-saved7/fast-clock-upgrade-seems-copied` | [`DataFolderTest.anEarlierReleasesFolderIsNeitherCalledACopyNorKnownToBeNone`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java), [`RunbooksTest.aFolderFromBeforeTheMarksIsNoSurvivorUntilItsOperatorVouchesForIt`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Some nodes of a program cost no ticks, or far too few, so one run makes everyone wait](unmetered-nodes.md) | `proofs/empty-new-is-free`, `proofs/overweight-quote-undercharged` | [`TicksTest`](../../calculus/machine/src/test/java/tollgate/machine/TicksTest.java) |

@@ -28,7 +28,10 @@ import tollgate.host.Disk;
 public final class DataFolder implements AutoCloseable {
   private static final String LOCK_FILE = "lock";
   private static final String STAMP_PREFIX = "owner-";
-  private static final String LAYOUT_VERSION = "v1";
+  private static final String LAYOUT_VERSION = "v2";
+
+  /** Up to 0.5.0, which would take a log of changes for damage, and so must refuse the folder. */
+  private static final String FIRST_LAYOUT_VERSION = "v1";
 
   /** Closing any handle on a file drops a process's lock on it, so a second is never opened. */
   private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
@@ -129,24 +132,30 @@ public final class DataFolder implements AutoCloseable {
 
   private void claim(Hash network, PublicKey identity) {
     Disk top = new FileDisk(path);
-    String ours = STAMP_PREFIX + String.join("-", LAYOUT_VERSION, "" + network, "" + identity);
+    String owner = "-" + network + "-" + identity;
+    String ours = STAMP_PREFIX + LAYOUT_VERSION + owner;
+    String former = STAMP_PREFIX + FIRST_LAYOUT_VERSION + owner;
     List<String> stamps = top.names().stream().filter(n -> n.startsWith(STAMP_PREFIX)).toList();
     for (String stamp : stamps) {
-      if (!stamp.equals(ours)) {
+      if (!stamp.equals(ours) && !stamp.equals(former)) {
         throw new SetupException(
             "foreign-data",
             "%s belongs to another %s (see its file %s). Choose another folder, or move it away."
                 .formatted(path, difference(stamp, network), stamp));
       }
     }
-    if (stamps.isEmpty()) {
+    if (!stamps.contains(ours)) {
       top.open(ours).close();
       top.syncNames();
+    }
+    if (stamps.contains(former)) {
+      top.delete(former);
     }
   }
 
   private static String difference(String stamp, Hash network) {
-    if (!stamp.startsWith(STAMP_PREFIX + LAYOUT_VERSION + "-")) {
+    if (Stream.of(LAYOUT_VERSION, FIRST_LAYOUT_VERSION)
+        .noneMatch(it -> stamp.startsWith(STAMP_PREFIX + it + "-"))) {
       return "release";
     }
     return stamp.contains("-" + network + "-") ? "validator's key" : "network";

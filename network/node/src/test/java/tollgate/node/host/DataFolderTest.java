@@ -32,7 +32,18 @@ class DataFolderTest {
       assertThat(opened.disk().names()).isEmpty();
     }
     assertThat(new FileDisk(data).names())
-        .containsExactly("lock", "owner-v1-" + "00".repeat(32) + "-" + "11".repeat(32), "store");
+        .containsExactly("lock", "owner-v2-" + "00".repeat(32) + "-" + "11".repeat(32), "store");
+  }
+
+  @Test
+  void aFolderOfAnEarlierReleaseOpensWholeAndIsThenClosedToThatRelease() throws IOException {
+    String owner = "-" + "00".repeat(32) + "-" + "11".repeat(32);
+    Files.createFile(folder.resolve("owner-v1" + owner));
+    Files.createFile(Files.createDirectory(folder.resolve("store")).resolve("votes-v1-0"));
+    try (DataFolder opened = DataFolder.open(folder, Hash.ZERO, KEY)) {
+      assertThat(opened.disk().names()).containsExactly("votes-v1-0");
+    }
+    assertThat(new FileDisk(folder).names()).containsExactly("lock", "owner-v2" + owner, "store");
   }
 
   @Test
@@ -160,7 +171,7 @@ class DataFolderTest {
     assertThatThrownBy(
             () -> DataFolder.open(folder, Hash.ZERO, new PublicKey(Bytes.fromHex("22".repeat(32)))))
         .hasMessageContaining("another validator's key");
-    Files.createFile(folder.resolve("owner-v2"));
+    Files.createFile(folder.resolve("owner-v3"));
     assertThatThrownBy(() -> DataFolder.open(folder, Hash.ZERO, KEY))
         .hasMessageContaining("another release");
   }
