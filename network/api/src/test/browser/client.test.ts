@@ -139,6 +139,13 @@ test("a page signs as Node.js does, and pays while it follows more than it has c
   const given = { network: net.read("net/network.json"), built: net.read("transfer.json"), window };
   const seen = await page.evaluate(async ({ network, built, window }) => {
     const { Client, parseNetwork, Program, Purse, SigningKey, WebKey } = tollgate;
+    const [send, polls] = [fetch, new Set<RequestInit>()];
+    let pollsMax = 0;
+    globalThis.fetch = (url, init = {}) => {
+      if (typeof url === "string" && url.includes("/history?")) polls.add(init);
+      pollsMax = Math.max(pollsMax, [...polls].filter((it) => !it.signal?.aborted).length);
+      return send(url, init).finally(() => polls.delete(init));
+    };
     // A proxy's password makes the browser ask leave for one more header.
     const client = new Client(parseNetwork(network.replaceAll("http://", "http://a:b@")));
     const payees = Array.from({ length: 30 }, (_, i) =>
@@ -157,7 +164,7 @@ test("a page signs as Node.js does, and pays while it follows more than it has c
     const heard = (await news.at(-1))?.value as Library.News;
     const { privateKey } = (await WebKey.generate()).pair;
     const exported = await crypto.subtle.exportKey("pkcs8", privateKey).catch(String);
-    return { text: payment.toText(), kind: fate.kind, heard: heard.receipt.id, exported };
+    return { text: payment.toText(), kind: fate.kind, heard: heard.receipt.id, exported, pollsMax };
   }, given);
   const same = transfer.call(net.network, {
     signers: [SigningKey.development(2)],
@@ -166,6 +173,8 @@ test("a page signs as Node.js does, and pays while it follows more than it has c
     nonce: -7n,
   });
   assert.deepEqual([seen.text, seen.kind, seen.heard], [same.toText(), "final", same.id]);
+  // Three followers at a time, each of which may ask all four validators.
+  assert.ok(seen.pollsMax > 0 && seen.pollsMax <= 3 * 4, `${seen.pollsMax} polls were open`);
   assert.match(seen.exported as string, /not extractable/);
 });
 
