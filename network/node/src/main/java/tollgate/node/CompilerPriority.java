@@ -22,10 +22,10 @@ import java.util.stream.Stream;
  */
 final class CompilerPriority {
   /**
-   * About a tenth of another thread's share. With none, a full core would never get faster code,
-   * and a collection could wait long for the compiler to let go of the heap.
+   * A third of another thread's share. With a tenth, a core that slow code had filled stayed full
+   * for minutes. See journal/wakes-and-compilers.md.
    */
-  static final int NICENESS = 10;
+  static final int NICENESS = 5;
 
   private static final System.Logger LOG = System.getLogger("tollgate.node");
   private static final int PRIO_PROCESS = 0;
