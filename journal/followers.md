@@ -82,7 +82,7 @@ Damage inside a file whose directory is whole is still only logged.
 
 Strangers could use up four things: the API's share for feeds, the feeder's bytes, its waiting places, and the turn at the disk. Listed followers have a second of each, so a source's worst cost is twice what it was.
 A turn for each connection would favour whoever opens the most. A signature by the follower's key would let a stranger make the source verify, and a source could replay it elsewhere.
-In the simulator a listed follower stays within three heights beside 4,000 strangers' requests a second. They still share the API's limits on connections and memory.
+In the simulator a listed follower stays within 50 ms of its source beside 4,000 strangers' requests a second. They still share the API's limits on connections and memory.
 
 ## Whose lie it was
 

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -216,13 +219,16 @@ class FollowersTest {
     Follower listed = ready(follower(Rig.SETTINGS, rig.member(0)));
     listed.beListed();
     Validator source = rig.at(0);
+    rig.world.runFor(SECOND);
+    Queue<Long> lately = new ArrayDeque<>(Collections.nCopies(50, 0L));
     for (int ms = 0; ms < 8_000; ms++) {
       long height = source.status().height();
       for (long from : List.of(1L, height, height + 1, height + 1_000_000)) {
         source.serveFollower(Guest.STRANGER, new FeedRequest(0, from).toFrame(), _ -> {});
       }
       rig.world.runFor(1_000);
-      assertThat(listed.validator().status().height()).isGreaterThan(height - 3);
+      lately.add(height);
+      assertThat(listed.validator().status().height()).isGreaterThanOrEqualTo(lately.remove());
     }
   }
 
