@@ -1,6 +1,6 @@
 package tollgate.compiler;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +26,7 @@ final class Declarations {
   private final boolean isUpgrade;
 
   /** What to say of each import that is not known, if an upgrade turns out to need it. */
-  private final Map<ImportedService, Rejected> unknown = new IdentityHashMap<>();
+  private final Map<Integer, Rejected> unknown = new HashMap<>();
 
   Declarations(Globals globals, ServiceImport.Resolver resolver, boolean isUpgrade) {
     this.isUpgrade = isUpgrade;
@@ -170,7 +170,7 @@ final class Declarations {
       ImportedService blank =
           new ImportedService(index, source, new ServiceInterface(List.of()), plain);
       globals.imports.put(name.text(), blank);
-      unknown.put(blank, why);
+      unknown.put(index, why);
     }
   }
 
@@ -178,7 +178,7 @@ final class Declarations {
   void reportUnknownImports() {
     boolean hasErrors = globals.errors.rejections() > 0;
     for (ImportedService each : globals.imports.values()) {
-      Rejected why = unknown.get(each);
+      Rejected why = unknown.get(each.index());
       if (why != null && (hasErrors || !each.sent().isEmpty())) {
         globals.errors.report(why);
       }
