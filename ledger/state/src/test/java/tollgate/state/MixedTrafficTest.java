@@ -43,7 +43,7 @@ class MixedTrafficTest {
         } |
         contract wake(@pay: Stack) = { deposit(pay, deployer()) } |
         contract spin(@n: Nat, @pay: Stack) = { if (n > 0) { spin!(n - 1, pay) } else { Nil } } |
-        stop!() at %d | for (<- stop) { retire() }
+        stop!() at RETIRES | for (<- stop) { retire() }
       }
       """;
 
@@ -103,7 +103,8 @@ class MixedTrafficTest {
     Exchange exchange = new Exchange(budget, Exchange.FUEL, new Tariff(1, 1 << 30));
     ServiceStory story = new ServiceStory(exchange);
     Published till =
-        story.deployPlain("till", TILL.formatted(END_MS - 3000 + random.nextInt(5000)));
+        story.deployPlain(
+            "till", TILL.replace("RETIRES", "" + (END_MS - 3000 + random.nextInt(5000))));
     Published bank = story.deploy("bank", BANK, till);
     Published shop = story.deploy("shop", SHOP, till, bank);
 
@@ -128,8 +129,8 @@ class MixedTrafficTest {
         Object[] numbers = LongStream.range(0, version++).boxed().toArray();
         String next = SHOP.replace("table rows", more.formatted(numbers) + "table rows");
         byte[] code = story.successor(shop, next, till, bank).orThrow().program().bytes();
-        String post = "shop.upgrade(\"%s\".hexToBytes()); require height() %% 4 > 0 else \"no\"";
-        entries.add(story.block(0, post.formatted(HexFormat.of().formatHex(code)), shop));
+        String post = "shop.upgrade(\"" + HexFormat.of().formatHex(code) + "\".hexToBytes())";
+        entries.add(story.block(0, post + "; require height() % 4 > 0 else \"no\"", shop));
       }
       exchange.cut(entries.toArray(CheckedCut.Entry[]::new));
     }

@@ -102,6 +102,17 @@ class DiskTest {
   }
 
   @Test
+  void openingAlsoReadsWhatHasChangedSinceTheBase() {
+    Store store = funded(100_000, 64 << 20);
+    IntStream.range(0, 5000).forEach(i -> store.put(RecordKind.MACHINE, address(i), new byte[99]));
+    store.commit();
+
+    Store opened = Store.open(storage(64 << 20), save(store), 0);
+    assertThat(opened.balance(address(5))).isEqualTo(6);
+    assertThat(log.reads).isLessThan(300);
+  }
+
+  @Test
   void theLogStaysInProportionWhileAHotPartChangesAndTheRestLiesStill() {
     Store store = funded(50_000, 0);
     Random random = new Random(3);
