@@ -103,8 +103,10 @@ class MixedTrafficTest {
     Exchange exchange = new Exchange(budget, Exchange.FUEL, new Tariff(1, 1 << 30));
     ServiceStory story = new ServiceStory(exchange);
     Published till =
-        story.deployPlain(
+        story.draftPlain(
             "till", TILL.replace("RETIRES", "" + (END_MS - 3000 + random.nextInt(5000))));
+    exchange.cut(till.entry());
+    exchange.settle();
     Published bank = story.deploy("bank", BANK, till);
     Published shop = story.deploy("shop", SHOP, till, bank);
 

@@ -55,13 +55,15 @@ final class ServiceStory {
   }
 
   /** User 0's plain program, which publishes the label. Services import it as a plain name. */
-  Published deployPlain(String label, String source) {
+  Published draftPlain(String label, String source) {
     sources.put(label + ".rho", source);
     plainLabels.add(label);
-    Published name = new Published(label, entry(0, source));
-    exchange.cut(name.entry());
-    exchange.settle();
-    assertThat(exchange.fate(name.entry())).isEqualTo("EXECUTED");
+    return new Published(label, entry(0, source));
+  }
+
+  Published deployPlain(String label, String source) {
+    Published name = draftPlain(label, source);
+    assertThat(run(name.entry()).status()).isEqualTo(Receipt.Status.EXECUTED);
     return name;
   }
 
