@@ -129,7 +129,7 @@ final class GapFiller {
   private Optional<Integer> nextSource() {
     return sources.honest().stream()
         .filter(source -> restedMicros[source] <= loop.nowMicros())
-        .min(Comparator.comparing(source -> Math.floorMod(source - turn, restedMicros.length)));
+        .min(Comparator.comparingInt(source -> Math.floorMod(source - turn, restedMicros.length)));
   }
 
   private void ask(int source) {
