@@ -93,3 +93,4 @@ A false list of changes counted as no lie at all, and rested a peer for 4 s each
 
 `sim --contracts followers` passed seeds 1 to 40. It catches a follower that runs a cut which its certificate does not name, one that keeps forwarding to a source that swallows, and one that joins with a formatted log after a wipe.
 `tools/witness/run followers` was clean over eleven rounds at 200 a second, and caught a build that passed a source's refusal on as `expired`.
+After the changes to joining, gaps and budgets it was clean again, with four validators and seed 17478: 56,175 answers.
