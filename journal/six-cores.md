@@ -1,0 +1,53 @@
+# Four validators of six cores
+
+## The problem
+
+The aim is 30,000 deployments a second with services, for two minutes at a p99 of 1 s, and 0.9 of that when half of them touch ten purses or one service. No one had run either.
+**The first is missed:** one short run of five passed, and the one of two minutes collapsed.
+
+## The runs
+
+`tools/stages --cores 6 --contracts services`, on rented machines of 32 virtual cores, with 8 left for the generator. Each is one run with a new seed, after 39 or 45 s of warming.
+"Stolen" is the seconds for which the cores waited for their host. Threads are in cores, at the busiest validator. Rows between rules shared a machine.
+
+| Build | Offered; seconds | Carried | p50, p99 | `execute` | `bulk` | µs | Stolen |
+|---|---|---|---|---|---|---|---|
+| One core's inlining | 30,000; 15 | 24,962 | 1,344, 25,821 | 0.88 | 0.55 | 127 | 0.5 |
+| Full inlining | 30,000; 15 | 30,231 | **482, 649** | 0.76 | 0.51 | 96 | 0.4 |
+| One core's inlining, both hot shapes | 30,000; 15 | 30,080 | 472, 610 | 0.70 | 0.37 | 84 | 0.6 |
+| Full inlining, both hot shapes | 30,000; 15 | 30,114 | 447, 570 | 0.63 | 0.20 | 79 | 0.5 |
+| | | | | | | | |
+| Full inlining | 30,000; 120 | 19,087 | 11,139, and a third unserved | 0.74 | 0.50 | 145 | 38 |
+| The same | 38,000; 15 | 26,620 | 4,362, and a ninth unserved | 0.86 | 0.63 | 117 | 7 |
+| | | | | | | | |
+| With the door's later rules for retries | 30,000; 12 | 29,271 | 1,210, 13,000 | 0.94 | 0.59 | 128 | 26 |
+| And the pace below | 30,000; 12 | 30,153 | 685, 1,693 | 0.80 | 0.62 | 110 | 0.9 |
+
+The audits were clean, but for the two with hot shapes. Those left out the comparison with the plan, for a fault of the audit that is mended since, and their other findings were not kept.
+
+## The limit
+
+It is the `execute` thread, which takes 25 µs a deployment here, where a ledger alone took 14. So it is full at about 32,000 on a quiet host, while half of a validator's cores are idle.
+In the run that passed, the loop took 0.41 of a core, the assistants together 0.54, block checks 0.29, the door 0.21, the collector 0.17 and the API 0.12. The generator took 3.9 of its 8.
+
+| Stage | µs | Stage | µs |
+|---|---|---|---|
+| Signatures | 18.9 | Collector, compilers | 4.8 each |
+| Tree | 10.9 | Decoding, admission | 4.4 each |
+| History | 10.9 | Links, merge | 4.3, 4.2 |
+| Contracts | 9.3 | HTTP, votes | 3.4, 3.2 |
+| Intake | 7.3 | Receipts, saving, syncs | 3.1 together |
+
+On one validator of six cores at 24,000, a cut's time on that thread was: calls and timers 38%, intake 15%, services' records and holdings 12%, the merge 10%, balances 8%, and receipts and the root 7%. Nothing in it is large by itself.
+
+**Past the limit it carries less than at it.** A deployment then costs the thread up to 39 µs, and the merge and the tree grow most. We suspect calls of auctions that were shed: each waits for 30 s, is stored with its program, and is examined at every cut.
+And history takes up to 24 µs where writing takes 3 or 4. We suspect clients that ask a second validator: it keeps eight cuts open, and decodes and hashes a whole one for any other receipt. Neither was profiled.
+
+## What was tried
+
+**Full inlining on four cores or more** is kept, with a third compiler thread. It took a tenth off `execute` in the one pair where both builds kept up. Two and three cores were not measured, and keep the limits.
+
+**A pace that knows of cores** (the commit "Stretch cuts on several cores too") is taken out again. Cuts never slow on six cores: the pace takes one core's full cut as the largest, and a leader sees strain only as late timers.
+With both mended, cuts fell from 19.5 a second to 11.5, and the run did not collapse. But its rival lost 26 s to the host, and its own waits missed the aim. It is the first thing to try again.
+
+**Not built:** hashing beside the next cut, which could take about a fifth off the thread; reading services' records on all threads, 3%; and more API threads, which would gain nothing yet.
