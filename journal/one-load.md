@@ -38,7 +38,7 @@ In the model of 16 doors, with eight seeds, and six for the second column. The b
 | Services, 22,000 for 20 s, then 3,000. Also marked once a second old. It was 1.3 s late | 7,500 | 1.07 s after 3 s, and 0.63 after 6. Usual is 0.41 |
 
 **We guessed wrongly** that a second refusal comes soon. The client's budget held deployments for tens of seconds after their first, and then sent them as new.
-The aim of 3 s is missed. So is the p99: bids on auctions that were shed are never served. Receipts also dip to 3,000 or 4,000 in some seconds of a burst, for a cause that we did not find.
+The aim of 3 s is missed. So is the p99: bids on auctions that were shed are never served. Receipts also dip to 3,000 or 4,000 in some seconds of a burst, for a cause that we did not find. [A later entry](overload-and-callers.md) takes this up.
 
 **Refusing cost too much on paper.** The API booked 100 µs of waste for each deployment of a large batch that a full door turned away, against a budget of 2% of a core: 200 a second. Small ones now pay for their bytes, as reads.
 
