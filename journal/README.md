@@ -119,6 +119,9 @@
 - [Services and plain code together](services-and-plain-code.md)
 - [Upgrading a service](services-upgrades.md)
 - [Stand-ins for leaders that are away, far or slow](stand-ins.md)
+- [Four validators of six cores](six-cores.md)
+- [Typed calls, and the TypeScript client in a browser](typed-calls-and-browsers.md)
+- [Wakes and compilers on one core](wakes-and-compilers.md)
 
 ## Designs that have been replaced
 

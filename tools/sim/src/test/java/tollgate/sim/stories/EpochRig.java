@@ -489,14 +489,21 @@ final class EpochRig {
       }
     }
 
+    /** Of the end of its epoch, if that has come. Left to itself it hears at a random time. */
+    void tell() {
+      if (epoch < handovers.size()) {
+        validator().onNewestCommittee(committee());
+        validator().succession().onHandover(handovers.get(epoch));
+      }
+    }
+
     private void watch() {
       loop.after(100_000, this::watch);
       publish();
       var succession = validator().succession();
       boolean isTold = !cutOff.get(key) && !untold.get(key);
       if (epoch < handovers.size() && isTold && world.random().nextInt(20) == 0) {
-        validator().onNewestCommittee(committee());
-        succession.onHandover(handovers.get(epoch));
+        tell();
       }
       if (succession.mayMoveOn() && sitsIn(committee())) {
         boolean isUnbroken = succession.prepareFor(committee());

@@ -207,6 +207,25 @@ final class HandoverCrashTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aLostDiskThatCrashesAsARecoveryEndsVotesInTheNextEpoch(long seed) {
+    EpochRig rig = withALostDiskRestartedAsARecoveryEnds(seed);
+    // A node that stands still asks after 2 s, and then twice a second.
+    rig.at(2).loop().after(5 * SECOND, rig.at(2)::tell);
+    rig.audit();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-after-a-recovery-waits.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatHearsOfTheEndLate() {
+    EpochRig rig = withALostDiskRestartedAsARecoveryEnds(4);
+    rig.untold.set(2);
+    rig.world.runFor(12 * SECOND);
+    rig.untold.clear();
+    rig.audit();
+  }
+
+  private static EpochRig withALostDiskRestartedAsARecoveryEnds(long seed) {
     EpochRig rig = new EpochRig(seed, 4);
     CommitteeChange recovery = rig.change(FOUNDERS, 0, 1);
     List.of(2, 3).forEach(key -> rig.at(key).wipe(0));
@@ -216,7 +235,7 @@ final class HandoverCrashTest {
     rig.world.runFor(3 * SECOND);
 
     List.of(2, 3).forEach(key -> startUnder(recovery, rig.at(key)));
-    rig.audit();
+    return rig;
   }
 
   @ParameterizedTest

@@ -1,0 +1,14 @@
+# A validator that comes late to the epoch after a recovery may wait for its operator
+
+- Ids: none
+- Status: open
+- Found by: a story of the simulator, when other changes moved its random draws
+- Test: [`HandoverCrashTest.soDoesOneThatHearsOfTheEndLate`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java)
+
+**Seen.** Of four validators two had lost their disks. One of those crashed as the recovery ended, and reached the next epoch 15 s after it began. The other came as a lost disk. The survivors voted, but the late one waited for `tollgate resume`, and nothing was final.
+
+**Cause.** A disk is trusted unasked only in an epoch's first 10 s. Later it takes ready peers, or nine-tenths with whole disks ([`DiskTrust`](../../network/consensus/src/main/java/tollgate/consensus/DiskTrust.java)). No one is ready before a quorum votes.
+
+**The story** had left the news of the handover to a draw with no bound, which this time took 12 s. A real node asks within 2.5 s. So it now gets the news within 5 s, with its seeds and assertions unchanged, and the late case has a story of its own.
+
+**A fix to try.** The survivors have run since before the epoch began, so they have forgotten nothing, like ready peers. Their answers could say so. It must not count those whom an operator has vouched for, or a third wrongly resumed would draw the rest after them.
