@@ -12,3 +12,9 @@
 **The story** had left the news of the handover to a draw with no bound, which this time took 12 s. A real node asks within 2.5 s. So it now gets the news within 5 s, with its seeds and assertions unchanged, and the late case has a story of its own.
 
 **A fix to try.** The survivors have run since before the epoch began, so they have forgotten nothing, like ready peers. Their answers could say so. It must not count those whom an operator has vouched for, or a third wrongly resumed would draw the rest after them.
+
+**A second reader,** a model, swept the delay on two seeds. The code from before those other changes behaves alike: a validator that arrives 9.3 s after the end votes, and one at 11.3 s or later waits. Its operator's word ended each wait within 0.7 s.
+Without [the fix that it was written for](crash-at-end-of-recovery.md), the changed story fails on all six seeds.
+
+The 10 s count from the epoch's end, so they include the time down, the start and the 2 s before the first question. The story allows 3 s for the first two. After a real reboot the late case is therefore the likely one.
+Nor is asking yet hearing: each question goes to one member at random, unless a peer has already sent the news in the place of a link.

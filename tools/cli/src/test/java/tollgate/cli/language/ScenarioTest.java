@@ -199,6 +199,19 @@ class ScenarioTest {
   }
 
   @Test
+  void anInvariantIsCheckedAfterEachWrittenStep() throws IOException {
+    Call call = run(OPENING + "invariant auction.best == 50\nbob: auction.bid(60)");
+    assertThat(failureOf(call).get("line").nat()).isEqualTo(4);
+  }
+
+  @Test
+  void theLinesAfterRandomStepsAreRun() throws IOException {
+    String random = OPENING + "maybe bob: auction.bid(60..60)\nrandom 1 steps, 1 times\n";
+    assertThat(run(random + "expect auction.best == 60").exitCode()).isZero();
+    assertThat(failureOf(run(random + "expect auction.best == 50")).get("line").nat()).isEqualTo(6);
+  }
+
+  @Test
   void noNameOfATestIsTakenForAReading() throws IOException {
     String named = OPENING + "let reading_1 = 5\nexpect reading_1 ";
     assertThat(run(named + "== auction.best").exitCode()).isOne();
