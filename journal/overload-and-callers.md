@@ -58,9 +58,11 @@ By reasoning, marked copies that are kept in a door's checks can also hold up ot
 | 50 s of load old, one validator profiled | 1,150 | 1,109 |
 | The same with `AOTCompileEagerly` | 1,280 | 812 |
 | 65 s of load old, with no profiler | 1,090 | 1,158, then 1,027, then under 700 |
+| The same at `d777ef0d`, which trains for longer and has other compiler settings | 1,310 | **656** |
 
 In the first row's worst 2.5 s, execution took 26% of the core where it had taken 11, in parts of the machine that only long runs use. The quick compiler took 10%, the collector 9%, and the API 5% more than before. The door's checks took 4%.
-A door knows that it is flooded after 25 failures, which took most of a second, and what is valid and dear has the spare room until then. **So 800 ms is missed.** Nothing was changed for this.
+A door knows that it is flooded after 25 failures, which took most of a second, and what is valid and dear has the spare room until then. The door was not changed for this.
+**Only the last run meets 800 ms, and it was not repeated.** Its flood lasted 8 s. Its very first second of load had a p99 of 2,174, against 1,129 and 1,176 in the first and third rows.
 
 ## One fair queue
 

@@ -16,6 +16,6 @@
 In the first flood that those processes met it was 2 to 12 s. In the second it was up to 4.3 s for five seconds, and then about 900 ms.
 The doors let in 400,000 of cost a second, against 110,000 when quiet, and 220,000 of that was spare room. That took the whole core, a fifth of it for the compiler.
 
-A first flood of the default mix still lifts the p99 to about 1.1 s for two seconds: see [overload and callers](../overload-and-callers.md#a-first-flood).
+A first flood of the default mix lifted the p99 to about 1.1 s for two seconds, and to 656 ms in one run since training grew: see [overload and callers](../overload-and-callers.md#a-first-flood).
 
 **Not tried.** The room is 1.2 s of work for every rank, and what is admitted is served in order, so a full room slows everyone. Giving worse ranks less room would turn their payers away sooner, which is [a promise of its own](floods-get-more-in.md).
