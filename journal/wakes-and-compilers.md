@@ -65,7 +65,16 @@ When a validator was cut off for 5 s and came back, two peers with a training of
 
 ## Together
 
-With 60 s of warm-up and 40 measured, 5,500 plain deployments a second passed with a p99 of 954 ms and a clean audit, on a host whose load average was 200.
+The compiler's three changes, against their parent, which has the door's. One run each after 60 s of warm-up, and only those of the new build audited, all clean. Each cell has µs a deployment; p50, p99; and the host's load average.
+
+| | Before | After |
+|---|---|---|
+| 833 plain, on shared cores | 532; 376, 445; 36 | 493; 374, 455; 113 |
+| 833 plain, 2 million purses, 90 s | | 504; 370, 458; 24 |
+| 5,500 plain | Not run | 150; 544, 954; 199 |
+| 8,000 with services | 103; 500, 727; 23 | 105; 543, 808; 99 |
+
+So the peak takes 0.41 to 0.42 of a core. **At the high rates these runs show no gain,** and the host differed too much for them to show a small loss. The case for nice 5 rests on the starved validators above.
 
 From cold, with no ramp: p50 and p99 of the first 14 s, one run each.
 
@@ -75,7 +84,7 @@ From cold, with no ramp: p50 and p99 of the first 14 s, one run each.
 | The training and the thresholds | 408, 1,369 | 532, 4,194 |
 | **And nice 5** | 435, 1,468 | 609, 5,733 |
 
-Training takes longer: 92 s against 81 on the busy machine, and 151 against 89 when its load average was 280. Returns were not timed again.
+Training takes longer: 92 s against 81 on the busy machine, and 151 against 89 when its load average was 280. On two shared cores it took 152 s. Returns were not timed again.
 
 ## What is left
 
