@@ -71,7 +71,7 @@ The compiler's three changes, against their parent, which has the door's. One ru
 |---|---|---|
 | 833 plain, on shared cores | 532; 376, 445; 36 | 493; 374, 455; 113 |
 | 833 plain, 2 million purses, 90 s | | 504; 370, 458; 24 |
-| 5,500 plain | Not run | 150; 544, 954; 199 |
+| 5,500 plain | 159; 492, 746; 47 | 150; 544, 954; 199 |
 | 8,000 with services | 103; 500, 727; 23 | 105; 543, 808; 99 |
 
 So the peak takes 0.41 to 0.42 of a core. **At the high rates these runs show no gain,** and the host differed too much for them to show a small loss. The case for nice 5 rests on the starved validators above.
