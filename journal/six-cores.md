@@ -3,11 +3,12 @@
 ## The problem
 
 The aim is 30,000 deployments a second with services, for two minutes at a p99 of 1 s, and 0.9 of that when half of them touch ten purses or one service. No one had run either.
-**The first is missed:** one short run of five passed, and the one of two minutes collapsed.
+**The first is missed:** one short run of three with full inlining passed, the one of two minutes collapsed, and two minutes at 24,000 gave a p99 of 1,378 ms.
+The hot loads cost the limiting thread less than the usual one at the same rate, but no limit was searched, so the ratio itself is not measured.
 
 ## The runs
 
-`tools/stages --cores 6 --contracts services`, on rented machines of 32 virtual cores, with 8 left for the generator. Each is one run with a new seed, after 39 or 45 s of warming.
+`tools/stages --cores 6 --contracts services`, on rented machines of 32 virtual cores, with 8 left for the generator. Each is one run with a new seed, after 33 to 45 s of warming.
 "Stolen" is the seconds for which the cores waited for their host. Threads are in cores, at the busiest validator. Rows between rules shared a machine.
 
 | Build | Offered; seconds | Carried | p50, p99 | `execute` | `bulk` | µs | Stolen |
@@ -22,8 +23,12 @@ The aim is 30,000 deployments a second with services, for two minutes at a p99 o
 | | | | | | | | |
 | With the door's later rules for retries | 30,000; 12 | 29,271 | 1,210, 13,000 | 0.94 | 0.59 | 128 | 26 |
 | And the pace below | 30,000; 12 | 30,153 | 685, 1,693 | 0.80 | 0.62 | 110 | 0.9 |
+| | | | | | | | |
+| As it is now | 24,000; 120 | 24,028 | 478, 1,378 | 0.70 | 0.48 | 112 | 5 |
+| Half on one service | 24,000; 12 | 24,074 | 438, 564 | 0.61 | 0.38 | 97 | 0.3 |
+| Half on ten purses | 24,000; 12 | 24,067 | 415, 528 | 0.43 | 0.25 | 83 | 0.4 |
 
-The audits were clean, but for the two with hot shapes. Those left out the comparison with the plan, for a fault of the audit that is mended since, and their other findings were not kept.
+The audits were clean, but for the two with both hot shapes. Those left out the comparison with the plan, for a fault of the audit that is mended since, and their other findings were not kept.
 
 ## The limit
 
@@ -41,7 +46,8 @@ In the run that passed, the loop took 0.41 of a core, the assistants together 0.
 On one validator of six cores at 24,000, a cut's time on that thread was: calls and timers 38%, intake 15%, services' records and holdings 12%, the merge 10%, balances 8%, and receipts and the root 7%. Nothing in it is large by itself.
 
 **Past the limit it carries less than at it.** A deployment then costs the thread up to 39 µs, and the merge and the tree grow most. We suspect calls of auctions that were shed: each waits for 30 s, is stored with its program, and is examined at every cut.
-And history takes up to 24 µs where writing takes 3 or 4. We suspect clients that ask a second validator: it keeps eight cuts open, and decodes and hashes a whole one for any other receipt. Neither was profiled.
+And history takes up to 24 µs where writing takes 3 or 4. We suspect clients that ask a second validator: it keeps eight cuts open, and decodes and hashes a whole one for any other receipt. Neither was profiled, and history also took 0.25 of a core in a run with only 226 second requests, against 0.08 on a lone validator.
+At 24,000, the worst seconds all came in the first 25 of the measured time, for a cause that we did not find.
 
 ## What was tried
 
