@@ -122,6 +122,7 @@
 - [Four validators of six cores](six-cores.md)
 - [Typed calls, and the TypeScript client in a browser](typed-calls-and-browsers.md)
 - [Wakes and compilers on one core](wakes-and-compilers.md)
+- [An overload sheds last what others will call](overload-and-callers.md)
 
 ## Designs that have been replaced
 
