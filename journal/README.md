@@ -123,6 +123,7 @@
 - [Typed calls, and the TypeScript client in a browser](typed-calls-and-browsers.md)
 - [Wakes and compilers on one core](wakes-and-compilers.md)
 - [An overload sheds last what others will call](overload-and-callers.md)
+- [What the rebuilt path gained together](second-steps-of-the-rate.md)
 
 ## Designs that have been replaced
 
