@@ -19,11 +19,15 @@ import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
 
 /** A verified program with its arguments and purses, and the tokens that it demands for them. */
 public final class Instance implements Instantiation {
   /** All that a deployment takes from one purse. */
   public record Claim(Hash purse, long amount) {}
+
+  /** The same for an asset other than the token. */
+  public record AssetClaim(Hash asset, Hash purse, long amount) {}
 
   private final VerifiedProgram program;
   private final List<Data> arguments;
@@ -35,6 +39,7 @@ public final class Instance implements Instantiation {
   private final long[] drawAmounts;
   private final Cost directCost;
   private final List<Claim> demand = new ArrayList<>(2);
+  private List<AssetClaim> assetDemand = List.of();
   private final List<String> labels = new ArrayList<>(0);
 
   Instance(VerifiedProgram program, List<Data> arguments, List<Hash> purses, long startMs) {
@@ -61,6 +66,11 @@ public final class Instance implements Instantiation {
     for (int i = 0; i < drawAmounts.length; i++) {
       Header.Draw draw = header.draws().get(i);
       drawAmounts[i] = evaluate(draw.amount());
+      Hash asset = drawAsset(i);
+      if (!asset.equals(Hash.ZERO)) {
+        claim(asset, purses.get(draw.purse()), drawAmounts[i]);
+        continue;
+      }
       total = add(total, drawAmounts[i]);
       fuelInAll += draw.amount() instanceof Amount.Fuel ? drawAmounts[i] : 0;
       claim(purses.get(draw.purse()), drawAmounts[i]);
@@ -120,7 +130,23 @@ public final class Instance implements Instantiation {
     return drawAmounts[draw];
   }
 
-  /** Fuel and draws together, one positive claim for each purse. Their sum fits in a long. */
+  /** Zeros for the token. */
+  public Hash drawAsset(int draw) {
+    Direct direct = program.program().direct();
+    int parameter = direct == null ? -1 : direct.draws().get(draw).bound() - Type.FIRST_NAMED_ASSET;
+    return parameter < 0
+        ? Hash.ZERO
+        : Hash.read(((Data.Blob) arguments.get(parameter)).value().array(), 0);
+  }
+
+  /** Its draws of other assets than the token, one positive claim for each asset and purse. */
+  public List<AssetClaim> assetDemand() {
+    return assetDemand;
+  }
+
+  /**
+   * Fuel and draws of tokens together, one positive claim for each purse. Their sum fits in a long.
+   */
   public List<Claim> demand() {
     return Collections.unmodifiableList(demand);
   }
@@ -216,6 +242,22 @@ public final class Instance implements Instantiation {
     if (amount > 0) {
       demand.add(new Claim(purse, amount));
     }
+  }
+
+  private void claim(Hash asset, Hash purse, long amount) {
+    List<AssetClaim> claims = new ArrayList<>(assetDemand.size() + 1);
+    long total = add(0, amount);
+    for (AssetClaim earlier : assetDemand) {
+      if (earlier.asset().equals(asset) && earlier.purse().equals(purse)) {
+        total = add(total, earlier.amount());
+      } else {
+        claims.add(earlier);
+      }
+    }
+    if (total > 0) {
+      claims.add(new AssetClaim(asset, purse, total));
+    }
+    assetDemand = List.copyOf(claims);
   }
 
   private void label(Header.Publication publication) {

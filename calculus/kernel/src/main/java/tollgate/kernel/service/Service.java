@@ -2,6 +2,8 @@ package tollgate.kernel.service;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 
 /**
  * What a service keeps, and its methods. Terms refer to each by its index. The names are for users,
@@ -24,7 +26,12 @@ public record Service(
   /** The method by which the compiler lets an admin post new code. */
   public static final String UPGRADE = "upgrade";
 
-  public record Asset(String name, boolean isFreezable) {}
+  public record Asset(String name, boolean isFreezable) {
+    /** Its id, in the service that a deployment made. */
+    public Hash idIn(Hash deployment) {
+      return new Encoder().text("asset").hash(deployment).text(name).digest();
+    }
+  }
 
   /**
    * Rows in ascending order of key: numbers by value, false before true, bytes and UTF-8 text as

@@ -50,5 +50,8 @@ public final class ServiceLimits {
   /** The steps or the room of one call, its timers included. */
   public static final long COUNT_MAX = Integer.MAX_VALUE;
 
+  /** All that there can be of one asset. */
+  public static final long SUPPLY_MAX = (1L << 62) - 1;
+
   private ServiceLimits() {}
 }
