@@ -94,9 +94,8 @@ public record Effects(
     return notes.isTyped() ? ValueText.parse(text) : Optional.empty();
   }
 
-  /** The names as they are encoded, with the notes. */
-  public List<Name> namesAndNotes() {
-    return notes.appendTo(names);
+  Effects withNames(List<Name> others) {
+    return new Effects(stdout, stderr, events, faults, List.copyOf(others), notes);
   }
 
   private List<String> printed(List<String> lines) {
@@ -122,12 +121,12 @@ public record Effects(
     return new Effects(stdout, stderr, events, faults, List.copyOf(names), notes);
   }
 
-  Encoder encode(Encoder out, boolean withEmitters) {
+  Encoder encode(Encoder out, boolean withEmitters, List<Name> namesAndNotes) {
     return out.list(stdout, (line, next) -> next.text(line))
         .list(stderr, (line, next) -> next.text(line))
         .list(events, (event, next) -> encodeEvent(event, next, withEmitters))
         .list(faults, Effects::encodeFault)
-        .list(namesAndNotes(), Name::encode);
+        .list(namesAndNotes, Name::encode);
   }
 
   private static Event decodeEvent(Decoder in, boolean withEmitter) {

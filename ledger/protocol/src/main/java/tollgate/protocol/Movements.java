@@ -1,8 +1,13 @@
 package tollgate.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
+import tollgate.kernel.Leg;
 
 /**
  * What one receipt's work did to the supply, in its own cut alone. Replaying these over the genesis
@@ -11,9 +16,54 @@ import tollgate.codec.Encoder;
  * @param debits the demand, in the cut that accepted the deployment
  * @param credits all that the work put into purses, whoever's tokens they were
  * @param burnt one token for each reduction
+ * @param assets the same for each asset that it touched. The three above are of tokens alone
+ * @param legs absent if the sums {@linkplain Legs imply them}, and before rules 6. Read them with
+ *     {@link Receipt#items}
  */
-public record Movements(List<Amount> debits, List<Amount> credits, long burnt) {
+public record Movements(
+    List<Amount> debits,
+    List<Amount> credits,
+    long burnt,
+    List<AssetFlow> assets,
+    @Nullable List<Leg> legs) {
+  /** What stands for the network's own token where an asset is asked for. */
+  public static final Hash TOKEN = Hash.ZERO;
+
   public static final Movements NONE = new Movements(List.of(), List.of(), 0);
+
+  public Movements(List<Amount> debits, List<Amount> credits, long burnt) {
+    this(debits, credits, burnt, List.of(), null);
+  }
+
+  public Movements(List<Amount> debits, List<Amount> credits, long burnt, List<AssetFlow> assets) {
+    this(debits, credits, burnt, assets, assets.isEmpty() ? null : List.of());
+  }
+
+  public AssetFlow tokens() {
+    return new AssetFlow(TOKEN, debits, credits, 0, burnt);
+  }
+
+  /** The token's, and then each asset's. */
+  public List<AssetFlow> flows() {
+    List<AssetFlow> flows = new ArrayList<>(1 + assets.size());
+    flows.add(tokens());
+    flows.addAll(assets);
+    return flows;
+  }
+
+  /** Each purse that is debited or credited, in the order in which the flows first name them. */
+  HashIndex purses() {
+    HashIndex purses = new HashIndex(debits.size() + credits.size());
+    for (AssetFlow flow : flows()) {
+      flow.debits().forEach(it -> purses.number(it.purse()));
+      flow.credits().forEach(it -> purses.number(it.purse()));
+    }
+    return purses;
+  }
+
+  Movements withLegs(List<Leg> stored) {
+    return new Movements(debits, credits, burnt, assets, stored);
+  }
 
   static Movements decode(Decoder in) {
     return new Movements(

@@ -1,5 +1,7 @@
 package tollgate.protocol;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -93,7 +95,12 @@ public record Receipt(
         "the receipt has a version that this release cannot read");
     Receipt receipt = decodeBody(in, version == SECOND_VERSION);
     Require.that(receipt.version() == version, "a receipt has the lowest version that fits it");
-    return receipt;
+    if (receipt.refusal != null || receipt.effects.names().isEmpty()) {
+      return receipt;
+    }
+    List<Name> names = new ArrayList<>(receipt.effects.names());
+    Movements noted = MovementNotes.takeFrom(names, receipt.movements);
+    return noted.legs() == null ? receipt : receipt.with(noted, receipt.effects.withNames(names));
   }
 
   private static Receipt decodeBody(Decoder in, boolean isSecond) {
@@ -120,11 +127,45 @@ public record Receipt(
     if (isSecond) {
       surcharge.encode(out);
     }
-    effects.encode(movements.encode(charge.encode(out)), isSecond).bool(refusal != null);
+    movements.encode(charge.encode(out));
+    effects.encode(out, isSecond, namesAndNotes()).bool(refusal != null);
     if (refusal != null) {
       refusal.encode(out);
     }
     return out;
+  }
+
+  /** The names as they are encoded, with all that is noted among them. */
+  public List<Name> namesAndNotes() {
+    return effects.notes().appendTo(MovementNotes.appendTo(effects.names(), movements));
+  }
+
+  /** What each balance that it moved gained or lost, for what, and to or from whom. */
+  public List<Item> items() {
+    return Item.of(this);
+  }
+
+  /** The purse that this receipt debits for the fuel and the deposit, if it does. */
+  @Nullable Hash payer() {
+    return status == Status.FOLLOW_UP || movements.debits().isEmpty()
+        ? null
+        : movements.debits().getFirst().purse();
+  }
+
+  public Receipt with(Movements moved, Effects said) {
+    return new Receipt(
+        id,
+        status,
+        height,
+        timeMs,
+        program,
+        bound,
+        reductions,
+        surcharge,
+        charge,
+        moved,
+        said,
+        refusal);
   }
 
   /** Whether its run began in an earlier cut. See {@link WholeRun}. */

@@ -38,6 +38,17 @@ public sealed interface Refusal {
   /** The validators have no room for what it could keep, or for a purse that it could open. */
   record NoRoom(String what) implements Refusal {}
 
+  /** As {@link ShortOfFunds}, of a purse's balance in an asset. */
+  record ShortOfAsset(Hash asset, Hash purse, long demand, long available, long outstanding)
+      implements Refusal {
+    public long shortfall() {
+      return demand - available;
+    }
+  }
+
+  /** It would draw on a balance that the asset's issuer has frozen. */
+  record Frozen(Hash asset, Hash purse) implements Refusal {}
+
   /** A name that stays the same across releases. */
   default String code() {
     return switch (this) {
@@ -48,6 +59,8 @@ public sealed interface Refusal {
       case ImportMissing _ -> "import-missing";
       case TypeConflict _ -> "type-conflict";
       case NoRoom _ -> "no-room";
+      case ShortOfAsset _ -> "short-of-asset";
+      case Frozen _ -> "frozen";
     };
   }
 
@@ -62,6 +75,11 @@ public sealed interface Refusal {
       case ImportMissing(Import wanted) -> describe(wanted) + " is unknown";
       case TypeConflict(String name) -> name + " has another type than the program declares";
       case NoRoom(String what) -> "the ledger has no room for " + what;
+      case ShortOfAsset s ->
+          "purse %s is %s short of the %s needed of asset %s"
+              .formatted(s.purse(), s.shortfall(), s.demand(), s.asset());
+      case Frozen(Hash asset, Hash purse) ->
+          "the issuer of asset " + asset + " has frozen purse " + purse;
     };
   }
 
@@ -75,6 +93,11 @@ public sealed interface Refusal {
       case ImportMissing(Import wanted) -> wanted.encode(out.u8(4));
       case TypeConflict(String name) -> out.u8(5).text(name);
       case NoRoom(String what) -> out.u8(6).text(what);
+      case ShortOfAsset s -> {
+        out.u8(7).hash(s.asset()).hash(s.purse());
+        out.nat(s.demand()).nat(s.available()).nat(s.outstanding());
+      }
+      case Frozen(Hash asset, Hash purse) -> out.u8(8).hash(asset).hash(purse);
     }
   }
 
@@ -88,6 +111,8 @@ public sealed interface Refusal {
       case 4 -> new ImportMissing(Import.decode(in));
       case 5 -> new TypeConflict(in.text(in.remaining()));
       case 6 -> new NoRoom(in.text(in.remaining()));
+      case 7 -> new ShortOfAsset(in.hash(), in.hash(), in.nat(), in.nat(), in.nat());
+      case 8 -> new Frozen(in.hash(), in.hash());
       default -> throw new MalformedException("unknown refusal " + tag);
     };
   }

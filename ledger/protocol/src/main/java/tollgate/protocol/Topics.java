@@ -5,7 +5,7 @@ import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 
-/** What receipts can be looked up by, beside their id: addresses and published names. */
+/** What receipts can be looked up by, beside their id: addresses, assets and published names. */
 public final class Topics {
   private Topics() {}
 
@@ -13,14 +13,29 @@ public final class Topics {
     return Encoder.hashOf(name::encode);
   }
 
-  /** The purses that a receipt moved or fell short in, its events' topics, and its names. */
+  /**
+   * The purses that a receipt moved or fell short in, its assets, its events' topics, and its
+   * names.
+   */
   public static List<Hash> of(Receipt receipt) {
     List<Hash> topics = new ArrayList<>();
     receipt.movements().debits().forEach(amount -> topics.add(amount.purse()));
     receipt.movements().credits().forEach(amount -> topics.add(amount.purse()));
+    receipt
+        .movements()
+        .assets()
+        .forEach(
+            flow -> {
+              topics.add(flow.asset());
+              topics.addAll(flow.changes().keySet());
+            });
     receipt.effects().events().forEach(event -> topics.add(event.topic()));
     receipt.effects().names().forEach(name -> topics.add(of(name)));
     if (receipt.refusal() instanceof Refusal.ShortOfFunds refusal) {
+      topics.add(refusal.purse());
+    } else if (receipt.refusal() instanceof Refusal.ShortOfAsset refusal) {
+      topics.add(refusal.purse());
+    } else if (receipt.refusal() instanceof Refusal.Frozen refusal) {
       topics.add(refusal.purse());
     }
     return topics;

@@ -102,12 +102,12 @@ final class CarriedRuns {
     boolean fits =
         lines(all).mapToLong(line -> LINE_OVERHEAD_CHARS + line.length()).sum() <= OUTPUT_CHARS_MAX
             && hasRoomFor(kept);
-    Receipt stored = with(soFar, fits ? kept : faultsOf(kept, before));
+    Receipt stored = soFar.with(soFar.movements(), fits ? kept : faultsOf(kept, before));
     count(stored, 1);
     int faultsWithheld = tellsEveryFault ? stored.effects().faults().size() : all.faults().size();
     store.put(RecordKind.RUNNING, soFar.id(), stored.toBytes());
-    return with(
-        soFar,
+    return soFar.with(
+        soFar.movements(),
         new Effects(
             fits ? List.of() : all.stdout(),
             fits ? List.of() : all.stderr(),
@@ -162,21 +162,5 @@ final class CarriedRuns {
         + lines(effects)
             .mapToLong(line -> LINE_BYTES + 5L * line.getBytes(StandardCharsets.UTF_8).length)
             .sum();
-  }
-
-  private static Receipt with(Receipt soFar, Effects effects) {
-    return new Receipt(
-        soFar.id(),
-        soFar.status(),
-        soFar.height(),
-        soFar.timeMs(),
-        soFar.program(),
-        soFar.bound(),
-        soFar.reductions(),
-        soFar.surcharge(),
-        soFar.charge(),
-        soFar.movements(),
-        effects,
-        null);
   }
 }

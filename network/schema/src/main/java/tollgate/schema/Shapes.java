@@ -62,7 +62,7 @@ public final class Shapes {
             "faults",
             receipt.effects().faults(),
             "names",
-            receipt.effects().namesAndNotes(),
+            receipt.namesAndNotes(),
             "debits",
             receipt.movements().debits(),
             "credits",
@@ -198,6 +198,18 @@ public final class Shapes {
         json.put("demand", funds.demand());
         json.put("shortfall", funds.shortfall());
       }
+      case Refusal.ShortOfAsset it ->
+          json.putAll(
+              Json.object(
+                  "asset",
+                  it.asset(),
+                  "purse",
+                  it.purse(),
+                  "demand",
+                  it.demand(),
+                  "shortfall",
+                  it.shortfall()));
+      case Refusal.Frozen it -> json.putAll(Json.object("asset", it.asset(), "purse", it.purse()));
       case Refusal.QueueFull full -> json.put("purse", full.purse());
       case Refusal.ImportRetired(Import wanted) -> json.put("import", wanted);
       case Refusal.ImportMissing(Import wanted) -> json.put("import", wanted);

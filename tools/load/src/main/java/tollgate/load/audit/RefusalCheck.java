@@ -75,6 +75,8 @@ final class RefusalCheck implements Check {
       }
       // Every program of the workload was proved against the others' source.
       case Refusal.TypeConflict _ -> false;
+      // And none of them draws an asset.
+      case Refusal.ShortOfAsset _, Refusal.Frozen _ -> false;
     };
   }
 

@@ -1,0 +1,107 @@
+package tollgate.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
+import tollgate.kernel.Leg;
+
+/** Which {@link Leg}s a receipt stores, and which it leaves to be read from its sums. */
+public final class Legs {
+  /** Past so many, and some for each purse that moved, payments to and from others are left out. */
+  private static final int LEGS_MAX = 64;
+
+  private static final int MORE_FOR_EACH_PURSE = 4;
+
+  private Legs() {}
+
+  /**
+   * The receipt with those of its work's legs that concern a purse whose balance it moved, added up
+   * and in order. It stays as it is if its sums imply just those, as a transfer's do.
+   */
+  public static Receipt addTo(Receipt receipt, List<Leg> ofWork) {
+    Movements sums = receipt.movements();
+    HashIndex purses = sums.purses();
+    List<Hash> assets = MovementNotes.idsOf(sums.assets());
+    List<Leg> legs = new ArrayList<>(ofWork.size());
+    long assetTotal = 0;
+    for (Leg leg : ofWork) {
+      if (leg.amount() > 0
+          && assets.contains(leg.asset())
+          && (purses.has(leg.purse()) || purses.has(leg.payee()))) {
+        legs.add(leg);
+        assetTotal += assetTotal < 0 || leg.asset().equals(Movements.TOKEN) ? 0 : leg.amount();
+      }
+    }
+    if (assetTotal < 0) {
+      // Only a loop that passes most of a supply to and fro overflows.
+      legs.removeIf(leg -> !leg.asset().equals(Movements.TOKEN));
+    }
+    addUp(legs);
+    if (legs.size() > LEGS_MAX + MORE_FOR_EACH_PURSE * purses.size()) {
+      legs.removeIf(leg -> !purses.has(leg.purse()) || !purses.has(leg.payee()));
+    }
+    return sums.assets().isEmpty() && legs.equals(impliedBy(receipt))
+        ? receipt
+        : receipt.with(sums.withLegs(legs), receipt.effects());
+  }
+
+  /**
+   * What the sums alone say: if nothing is left held, and one purse has paid all that the others
+   * have gained. This is part of the format, since it stands for the legs that are not stored.
+   */
+  static @Nullable List<Leg> impliedBy(Receipt receipt) {
+    Movements sums = receipt.movements();
+    Charge charge = receipt.charge();
+    if (sums.debits().isEmpty() && sums.credits().isEmpty()) {
+      return List.of();
+    }
+    Hash payer = receipt.payer();
+    if (payer == null || charge.held() > 0) {
+      return null;
+    }
+    Map<Hash, Long> gains = sums.tokens().changes();
+    gains.merge(payer, charge.spent(), Long::sum);
+    Hash giver = payer;
+    long given = 0;
+    long gained = 0;
+    for (Map.Entry<Hash, Long> gain : gains.entrySet()) {
+      if (gain.getValue() >= 0) {
+        gained += gain.getValue();
+      } else if (given > 0) {
+        return null;
+      } else {
+        giver = gain.getKey();
+        given = -gain.getValue();
+      }
+    }
+    if (given != gained || given != charge.paid()) {
+      return null;
+    }
+    List<Leg> legs = new ArrayList<>(2 + gains.size());
+    legs.add(new Leg(Leg.Kind.FUEL, payer, charge.spent()));
+    legs.add(new Leg(Leg.Kind.DEPOSIT_BACK, payer, receipt.surcharge().deposit()));
+    for (Map.Entry<Hash, Long> gain : gains.entrySet()) {
+      legs.add(Leg.payment(Movements.TOKEN, giver, gain.getKey(), gain.getValue()));
+    }
+    legs.removeIf(leg -> leg.amount() <= 0);
+    addUp(legs);
+    return legs;
+  }
+
+  private static void addUp(List<Leg> legs) {
+    legs.sort(Leg::compareParties);
+    int size = 0;
+    for (int i = 0; i < legs.size(); i++) {
+      Leg leg = legs.get(i);
+      if (size > 0 && Leg.compareParties(legs.get(size - 1), leg) == 0) {
+        legs.set(size - 1, legs.get(size - 1).plus(leg.amount()));
+      } else {
+        legs.set(size++, leg);
+      }
+    }
+    legs.subList(size, legs.size()).clear();
+  }
+}

@@ -1,0 +1,115 @@
+package tollgate.protocol;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
+import tollgate.codec.MalformedException;
+import tollgate.kernel.Leg;
+
+/**
+ * How a receipt carries its assets and its legs. A stranger can put a receipt into anyone's
+ * history, so a new version of receipts would let one payment stop every older client. Like {@link
+ * Notes}, these are names under the zero address instead, and come just before those.
+ *
+ * <p>Each label is {@code "moves "} and up to 120 characters of unpadded base64. Joined, they hold
+ * the list of {@link AssetFlow}s and the list of legs. A leg is its kind, its asset (0 for the
+ * token, or a flow's place from 1), its purse, a payment's payee, and its amount. A purse is its
+ * place from 1 among {@link Movements#purses}, or else 0 and its address.
+ *
+ * <p>A refusal lists whatever names its sender chose, so its names are never read as these.
+ */
+final class MovementNotes {
+  private static final String PREFIX = "moves ";
+  private static final int CHARS_IN_A_NAME = 120;
+  private static final Leg.Kind[] KINDS = Leg.Kind.values();
+  private static final Base64.Encoder BASE64 = Base64.getEncoder().withoutPadding();
+
+  private MovementNotes() {}
+
+  static List<Name> appendTo(List<Name> names, Movements movements) {
+    List<Leg> legs = movements.legs();
+    if (legs == null) {
+      return names;
+    }
+    HashIndex purses = movements.purses();
+    List<Hash> assets = idsOf(movements.assets());
+    Encoder out = new Encoder(32).list(movements.assets(), AssetFlow::encode).nat(legs.size());
+    for (Leg leg : legs) {
+      writePurse(leg.purse(), purses, out.tag(leg.kind()).nat(assets.indexOf(leg.asset())));
+      if (leg.kind() == Leg.Kind.PAYMENT) {
+        writePurse(leg.payee(), purses, out);
+      }
+      out.nat(leg.amount());
+    }
+    String text = BASE64.encodeToString(out.toArray());
+    List<Name> all = new ArrayList<>(names);
+    for (int at = 0; at < text.length(); at += CHARS_IN_A_NAME) {
+      String part = text.substring(at, Math.min(text.length(), at + CHARS_IN_A_NAME));
+      all.add(new Name(Hash.ZERO, PREFIX + part));
+    }
+    return all;
+  }
+
+  /** Completes the sums from the notes at the end of some names, and takes those off. */
+  static Movements takeFrom(List<Name> names, Movements sums) {
+    int first = names.size();
+    while (first > 0
+        && names.get(first - 1).publisher().equals(Hash.ZERO)
+        && names.get(first - 1).label().startsWith(PREFIX)) {
+      first--;
+    }
+    if (first == names.size()) {
+      return sums;
+    }
+    List<Name> notes = names.subList(first, names.size());
+    StringBuilder text = new StringBuilder();
+    notes.forEach(note -> text.append(note.label().substring(PREFIX.length())));
+    notes.clear();
+    try {
+      return Decoder.whole(Base64.getDecoder().decode(text.toString()), in -> read(in, sums));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("a receipt's movements do not decode: " + e.getMessage());
+    }
+  }
+
+  private static Movements read(Decoder in, Movements sums) {
+    List<AssetFlow> flows = in.list(in.remaining(), AssetFlow::decode);
+    Movements all = new Movements(sums.debits(), sums.credits(), sums.burnt(), flows);
+    List<Hash> purses = all.purses();
+    List<Hash> assets = idsOf(flows);
+    return all.withLegs(in.list(in.remaining(), _ -> readLeg(in, assets, purses)));
+  }
+
+  private static Leg readLeg(Decoder in, List<Hash> assets, List<Hash> purses) {
+    Leg.Kind kind = in.tag(KINDS);
+    Hash asset = assets.get(in.natUpTo(assets.size() - 1));
+    Hash purse = readPurse(in, purses);
+    Hash payee = kind == Leg.Kind.PAYMENT ? readPurse(in, purses) : purse;
+    return new Leg(kind, asset, purse, payee, in.nat());
+  }
+
+  private static Hash readPurse(Decoder in, List<Hash> purses) {
+    int place = in.natUpTo(purses.size());
+    return place == 0 ? in.hash() : purses.get(place - 1);
+  }
+
+  private static void writePurse(Hash purse, HashIndex purses, Encoder out) {
+    int place = Math.max(0, purses.find(purse) + 1);
+    out.nat(place);
+    if (place == 0) {
+      out.hash(purse);
+    }
+  }
+
+  /** The token, and then each flow's asset. */
+  static List<Hash> idsOf(List<AssetFlow> flows) {
+    List<Hash> assets = new ArrayList<>(1 + flows.size());
+    assets.add(Movements.TOKEN);
+    flows.forEach(flow -> assets.add(flow.asset()));
+    return assets;
+  }
+}
