@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import tollgate.api.http.Crowd;
 import tollgate.api.http.Router;
+import tollgate.consensus.Standing;
 import tollgate.consensus.Status;
 import tollgate.consensus.Warnings;
 import tollgate.kernel.Tariff;
@@ -56,7 +57,7 @@ final class MetricsRoute {
     return text.lines.toString().getBytes(StandardCharsets.UTF_8);
   }
 
-  private static void addStatus(Text text, ValidatorStatus status, Phase phase) {
+  private void addStatus(Text text, ValidatorStatus status, Phase phase) {
     text.gauge(
         "ready", "1 if this validator serves", status.forOperators(phase) == Phase.READY ? 1 : 0);
     text.gauge("executed_height", "the last cut executed", status.executedHeight());
@@ -81,7 +82,7 @@ final class MetricsRoute {
         "1 if it has seen a short certificate that a full one contradicts",
         status.falseShortCertificate().isPresent() ? 1 : 0);
     status.storage().ifPresent(use -> addStorage(text, use));
-    Optional.ofNullable(status.consensus()).ifPresent(consensus -> addConsensus(text, consensus));
+    Optional.ofNullable(status.consensus()).ifPresent(it -> addConsensus(text, it, status.index()));
   }
 
   private static void addStorage(Text text, StorageUse use) {
@@ -95,11 +96,20 @@ final class MetricsRoute {
         tariff.tokensPerUnit());
   }
 
-  private static void addConsensus(Text text, Status consensus) {
+  private void addConsensus(Text text, Status consensus, int self) {
     text.gauge("view", "the current view of consensus", consensus.view());
     text.gauge("leader", "the validator that leads that view", consensus.leader());
     text.gauge("final_height", "the last final cut", consensus.finalHeight());
     Warnings warnings = consensus.warnings();
+    text.gauge("leading", "1 if this validator is that leader", consensus.leader() == self ? 1 : 0);
+    text.gauge(
+        "validators_out",
+        "members that are unlinked, silent or catching up, this one included",
+        warnings.out().size() + (consensus.standing() == Standing.READY ? 0 : 1));
+    text.gauge(
+        "validators_out_max",
+        "how many may be out before the network stalls",
+        validator.committee().size() - validator.committee().quorum());
     text.gauge("twins", "validators whose keys run in two places", warnings.twins().size());
     text.gauge(
         "awaited_peers",

@@ -9,6 +9,8 @@ import static tollgate.api.Calls.purse;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -543,6 +546,8 @@ class ApiTest {
     assertThat(metrics)
         .contains("tollgate_ready 1")
         .allMatch(line -> line.matches("# .*|tollgate_[a-z0-9_]+(\\{\\w+=\"[^\"]*\"})? -?[0-9.]+"));
+    assertThat(metrics.stream().map(line -> line.split("[ {]", 2)[0]))
+        .containsAll(metricsInAlerts());
     assertThat(metrics)
         .filteredOn(line -> line.startsWith("tollgate_http_requests_total"))
         .map(line -> line.split("\"", -1)[1])
@@ -550,6 +555,15 @@ class ApiTest {
     assertThat(api.operations())
         .filteredOn(operation -> operation.contains(" /v1/"))
         .isSubsetOf(api.exercised);
+  }
+
+  private static List<String> metricsInAlerts() throws Exception {
+    Path rules = Path.of(System.getProperty("tollgate.root"), "examples/monitoring/alerts.yml");
+    return Pattern.compile("tollgate_\\w+")
+        .matcher(Files.readString(rules))
+        .results()
+        .map(it -> it.group())
+        .toList();
   }
 
   private static List<Hash> idsIn(JsonValue history) {

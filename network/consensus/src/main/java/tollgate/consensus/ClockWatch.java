@@ -80,6 +80,19 @@ final class ClockWatch {
     return differing;
   }
 
+  /** The peers that have no link, have said that they do not vote, or leave a poll unanswered. */
+  List<Integer> out() {
+    return IntStream.range(0, askedMicros.length)
+        .filter(peer -> !context.peers().isLinked(peer) || clocks.abstains(peer) || isSilent(peer))
+        .boxed()
+        .toList();
+  }
+
+  private boolean isSilent(int peer) {
+    return askedMicros[peer] < context.nowMicros() - ROUND_MICROS
+        && !context.peers().isHeardSince(peer, askedMicros[peer]);
+  }
+
   boolean isCutOff() {
     return roundTrips.isCutOff();
   }

@@ -90,6 +90,10 @@ final class Clocks {
     abstaining.set(peer, standing != Standing.READY);
   }
 
+  boolean abstains(int peer) {
+    return abstaining.get(peer);
+  }
+
   void onVoted(BitSet voters) {
     abstaining.andNot(voters);
   }

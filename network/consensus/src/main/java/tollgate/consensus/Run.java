@@ -230,7 +230,8 @@ final class Run implements Recovery.Progress {
             safetyWatch.twins().current(),
             clockWatch.differing(),
             clockWatch.leadMs(),
-            recovery.awaited()),
+            recovery.awaited(),
+            clockWatch.out()),
         context.counters().snapshot());
   }
 

@@ -10,10 +10,16 @@ import java.util.List;
  * @param clockLeadMs how far its clock is ahead of the time of new cuts, or 0 if it is near
  * @param awaited the silent or lost peers for which it waits in a stall, and will until its
  *     operator vouches for its disk
+ * @param out the peers that do not vote, as far as it knows. A leader asks each every 3 s, and the
+ *     others ask one a second
  */
 public record Warnings(
-    List<Integer> twins, List<Integer> differingClocks, long clockLeadMs, List<Integer> awaited) {
-  public static final Warnings NONE = new Warnings(List.of(), List.of(), 0, List.of());
+    List<Integer> twins,
+    List<Integer> differingClocks,
+    long clockLeadMs,
+    List<Integer> awaited,
+    List<Integer> out) {
+  public static final Warnings NONE = new Warnings(List.of(), List.of(), 0, List.of(), List.of());
 
   public static final String AWAITED_ADVICE =
       "the network is stalled, and validators that are silent or have lost their disks may have seen"

@@ -50,12 +50,7 @@ final class RunCommand implements Action {
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "Rholang programs.")
   List<Path> files;
 
-  @Option(
-      names = "--arg",
-      paramLabel = "NAME=VALUE",
-      description = Arguments.HELP,
-      parameterConsumer = Pairs.class)
-  Map<String, String> arguments = new LinkedHashMap<>();
+  @Mixin ArgumentTexts arguments;
 
   @Option(
       names = "--purse",
@@ -117,7 +112,7 @@ final class RunCommand implements Action {
         runs.clear();
       }
     }
-    requireUsed("--arg ", arguments);
+    requireUsed("--arg ", arguments.given());
     requireUsed("--purse ", owners);
     boolean isFinished = sandbox.fireTimers(Long.MAX_VALUE / 2);
     report(console, runs, sandbox, isFinished);
@@ -181,7 +176,9 @@ final class RunCommand implements Action {
     List<String> names = header.parameters().stream().map(Header.Parameter::name).toList();
     List<Data> values =
         Arguments.parse(
-            proof.program().program(), forFile("--arg ", arguments, number, names), this::named);
+            proof.program().program(),
+            forFile("--arg ", arguments.given(), number, names),
+            this::named);
     waitFor(number, sandbox);
     Intent.Builder intent = sandbox.intent(proof.program()).arguments(values);
     cast.signers().forEach(key -> intent.signer(key.publicKey()));

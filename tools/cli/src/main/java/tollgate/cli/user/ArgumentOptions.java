@@ -1,16 +1,12 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
-import tollgate.cli.OwnFormat;
-import tollgate.cli.Pairs;
+import tollgate.cli.language.ArgumentTexts;
 import tollgate.cli.language.Arguments;
 import tollgate.client.Draft;
 import tollgate.kernel.Data;
@@ -18,27 +14,9 @@ import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
 import tollgate.kernel.Program;
 import tollgate.kernel.Sort;
-import tollgate.schema.TextFile;
 
 /** The values that a command line gives to a program's parameters. */
-final class ArgumentOptions {
-  @Option(
-      names = "--arg",
-      paramLabel = "NAME=VALUE",
-      description = Arguments.HELP,
-      parameterConsumer = Pairs.class)
-  Map<String, String> texts = new LinkedHashMap<>();
-
-  @Option(
-      names = "--arg-file",
-      paramLabel = "NAME=FILE",
-      description = "The same, from a file.",
-      parameterConsumer = Pairs.class)
-  Map<String, Path> files = new LinkedHashMap<>();
-
-  /** Kept, since a file may be a pipe, which can be read only once. */
-  private @Nullable Map<String, String> read;
-
+final class ArgumentOptions extends ArgumentTexts {
   String text(String name) throws IOException {
     String text = given().get(name);
     if (text == null) {
@@ -104,24 +82,5 @@ final class ArgumentOptions {
             .mapToObj(i -> parameters.get(i).name() + ": " + Arguments.typeOf(program, i))
             .toList();
     return "The program takes " + (each.isEmpty() ? "no arguments" : String.join(", ", each));
-  }
-
-  private Map<String, String> given() throws IOException {
-    if (read != null) {
-      return read;
-    }
-    Map<String, String> given = new LinkedHashMap<>(texts);
-    for (Map.Entry<String, Path> file : files.entrySet()) {
-      String text = TextFile.read(file.getValue());
-      if (OwnFormat.of(text).orElse("").endsWith("-key")) {
-        throw Failure.usage(file.getValue() + " holds a secret key, and arguments are public");
-      }
-      // Editors end a file's last line. All else belongs to a String.
-      if (given.put(file.getKey(), text.replaceFirst("\n\\z", "")) != null) {
-        throw Failure.usage(file.getKey() + " is given twice, by --arg and by --arg-file");
-      }
-    }
-    read = given;
-    return given;
   }
 }

@@ -84,6 +84,18 @@ class LanguageCommandsTest {
   }
 
   @Test
+  void runTakesAnArgumentFromAFileForOneProgramAlone() throws IOException {
+    Path echo = file("echo.rho", "param s: String new out(`rho:io:stdout`) in { out!(s) }");
+    String fromFile = "2:s=" + file("s.txt", "\uFEFFfiled\r\n");
+    Call run = Call.of("run", echo, echo, "--arg", "s=typed", "--arg-file", fromFile, "--json");
+    assertThat(
+            run.json()
+                .get("receipts")
+                .list(it -> it.get("output").list(JsonValue::text).getFirst()))
+        .containsExactly("\"typed\"", "\"filed\"");
+  }
+
+  @Test
   void argumentsMustFitTheParameters() throws IOException {
     Path file = file("count.rho", COUNTDOWN);
     assertThat(Call.of("run", file).exitCode()).isEqualTo(2);

@@ -1,0 +1,80 @@
+# Prometheus rules for one network. Scrape /metrics of each validator and follower as the job "tollgate".
+# Check a change with: promtool test rules alerts.test.yml
+groups:
+  - name: tollgate
+    rules:
+      # The leader asks every member each 3 s, so its count is the current one.
+      - record: tollgate:validators_out
+        expr: min(tollgate_validators_out and tollgate_leading == 1 and tollgate_ready == 1)
+
+      - alert: TollgateStalled
+        expr: min(tollgate_age_seconds) > 10
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: No node has a recent certified cut. Start the validators that are down, and look for WAITING in the logs.
+
+      - alert: TollgateNoVoteToSpare
+        expr: tollgate:validators_out > 0 and tollgate:validators_out >= max(tollgate_validators_out_max)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: One more validator out stalls the network. Take none down.
+
+      - alert: TollgateValidatorsOut
+        expr: min(tollgate_validators_out) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Some validators do not vote. The command tollgate status names them.
+
+      - alert: TollgateFork
+        expr: tollgate_forked + tollgate_false_short_receipt > 0
+        labels: { severity: critical }
+        annotations:
+          summary: This node has seen conflicting certificates. Keep its data, and stop acting on receipts.
+
+      - alert: TollgateDrift
+        expr: increase(tollgate_drifts_total[1h]) + increase(tollgate_damaged_states_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: This node's state was wrong or damaged, and it fetched another. Check its memory and disk.
+
+      - alert: TollgateNotServing
+        expr: up{job="tollgate"} == 0 or tollgate_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: This node is down or behind. The end of its log says why.
+
+      - alert: TollgateKeyRunsTwice
+        expr: max(tollgate_twins) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A validator's key runs in two places. The logs name it. Stop one.
+
+      - alert: TollgateDiskNearlyFull
+        expr: increase(tollgate_denied_disk_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: This validator turns deployments away for lack of disk. Make room.
+
+      - alert: TollgateClocksDiffer
+        expr: max(tollgate_differing_clocks) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A validator's clock is seconds off. The logs name it.
+
+      - alert: TollgateSlowReceipts
+        expr: histogram_quantile(0.99, sum by (le) (rate(tollgate_receipt_seconds_bucket[5m]))) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 wait for a receipt is over 1 s.
+
+      - alert: TollgateLedgerNearlyFull
+        expr: max(tollgate_storage_used_bytes / tollgate_storage_capacity_bytes) > 0.8
+        labels: { severity: warning }
+        annotations:
+          summary: The ledger is past four fifths of its capacity. A full one refuses new state.

@@ -1,0 +1,43 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the metric of validators that are out is made from. */
+class WhoIsOutTest {
+  private final Rig rig = new Rig(1);
+
+  @Test
+  void aDeadValidatorIsOutUntilItVotesAgain() {
+    rig.payFor(1);
+    assertThat(out()).isEmpty();
+
+    int dead = rig.leader() == 2 ? 3 : 2;
+    rig.kill(dead);
+    rig.world.runFor(7 * SECOND);
+    assertThat(out()).containsExactly(dead);
+
+    rig.start(dead);
+    rig.awaitReady(dead);
+    rig.world.runFor(7 * SECOND);
+    assertThat(out()).isEmpty();
+  }
+
+  @Test
+  void soIsAPausedOneWhoseLinksLookSound() {
+    rig.payFor(1);
+    int paused = rig.leader() == 2 ? 3 : 2;
+    rig.member(paused).loop().pause();
+    rig.world.runFor(7 * SECOND);
+
+    assertThat(rig.at((paused + 1) % 4).status().unlinked()).isEmpty();
+    assertThat(rig.at((paused + 1) % 4).status().warnings().out()).containsExactly(paused);
+  }
+
+  private List<Integer> out() {
+    return rig.at(rig.leader()).status().warnings().out();
+  }
+}
