@@ -6,6 +6,7 @@ import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
 import tollgate.syntax.service.Declaration;
 import tollgate.syntax.service.Node;
 import tollgate.syntax.service.Node.Name;
@@ -35,6 +36,12 @@ record Assets(Body body, Node.Call call, List<Node> arguments) {
         : NOT_ISSUED;
   }
 
+  /** A parameter may be any asset. No one can freeze the token. */
+  static boolean mayBeFrozen(SourceType stack, Globals globals) {
+    int own = stack.bound() - Type.FIRST_NAMED_ASSET - globals.parameters.size();
+    return own >= 0 ? globals.assets.get(own).isFreezable() : stack.bound() != Type.TOKEN;
+  }
+
   static Rejected notIssued(Node asset) {
     return Rejected.invalid(
         asset.at(),
@@ -46,11 +53,14 @@ record Assets(Body body, Node.Call call, List<Node> arguments) {
     Name name = own();
     Term amount = body.expressions.matching(arguments.getLast(), SourceType.NAT).term();
     List<Term> operands = List.of(idOf(name), amount);
-    return fallback.optional(
-        call,
-        "`mint` with no `else`",
-        body.globals.types.stack(name),
-        otherwise -> new Term.Apply(Terms.at(call), Primitive.MINT, operands, otherwise));
+    Value minted =
+        fallback.optional(
+            call,
+            "`mint` with no `else`",
+            body.globals.types.stack(name),
+            otherwise -> new Term.Apply(Terms.at(call), Primitive.MINT, operands, otherwise));
+    body.frame.moves.take(Moves.Origin.MINT);
+    return minted;
   }
 
   Value freeze() {

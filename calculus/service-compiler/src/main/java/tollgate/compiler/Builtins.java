@@ -158,11 +158,13 @@ final class Builtins {
 
   private Value estate() {
     body.effects.change(call, "`estate`");
-    List<Term> operands =
-        List.of(
-            body.expect(arguments.get(0), SourceType.ANY_BYTES),
-            body.expect(arguments.get(1), SourceType.NAT),
-            body.expect(arguments.get(2), SourceType.ADDRESS));
+    Term id = body.expect(arguments.get(0), SourceType.ANY_BYTES);
+    Term height = body.expect(arguments.get(1), SourceType.NAT);
+    Term heir = body.expect(arguments.get(2), SourceType.ADDRESS);
+    if (heir instanceof Term.Apply it && it.op() == Primitive.SELF) {
+      body.globals.wayOut.paySelf(call.at(), body.globals.types.stack(call.asset()));
+    }
+    List<Term> operands = List.of(body.globals.types.asset(call.asset()).term(), id, height, heir);
     return fallback.optional(
         call,
         "`estate`",

@@ -26,7 +26,7 @@ final class Calls {
           "only a call of an imported service speaks for anyone",
           "Leave out the `as`.");
     }
-    if (call.asset() != null && !List.of("draw", "collect").contains(call.name())) {
+    if (call.asset() != null && !List.of("draw", "collect", "estate").contains(call.name())) {
       throw Rejected.invalid(
           call.asset().at(), "`" + call.name() + "` takes no asset", "Leave out the `<...>`.");
     }
@@ -106,11 +106,10 @@ final class Calls {
       body.effects.change(call, "the method `" + call.name() + "`");
     }
     body.effects.mayAbort(call, "a call of another service");
-    if (method.result().has(Kind.STACK)
-        || method.parameters().stream().anyMatch(it -> it.is(Kind.STACK))) {
-      body.globals.ownPayments.add(call.at());
-    }
-    List<Term> arguments = arguments(call, method);
+    List<Value> given = values(call, method);
+    given.forEach(it -> body.globals.wayOut.paySelf(call.at(), it.type()));
+    body.globals.wayOut.paySelf(call.at(), method.result());
+    List<Term> arguments = given.stream().map(Value::term).toList();
     return new Value(
         new Term.Invoke(
             Terms.at(call),
@@ -123,12 +122,16 @@ final class Calls {
   }
 
   List<Term> arguments(Node.Call call, MethodType method) {
+    return values(call, method).stream().map(Value::term).toList();
+  }
+
+  private List<Value> values(Node.Call call, MethodType method) {
     int count = method.parameters().size();
     if (call.arguments().size() != count) {
       throw wrongCount(call, method.toString());
     }
     return IntStream.range(0, count)
-        .mapToObj(i -> body.expect(call.arguments().get(i), method.parameters().get(i)))
+        .mapToObj(i -> body.expressions.expect(call.arguments().get(i), method.parameters().get(i)))
         .toList();
   }
 

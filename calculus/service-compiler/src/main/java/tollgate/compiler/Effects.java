@@ -33,7 +33,8 @@ final class Effects {
   /** The cells that it reads or assigns, itself or in a call. */
   final Set<Variable> cells = new LinkedHashSet<>();
 
-  boolean collects;
+  /** The assets that it collects, as a stack's type numbers them. */
+  final Set<Integer> collects = new HashSet<>();
 
   void change(Node node, String what) {
     changes.add(new Site(node.at(), what, ""));

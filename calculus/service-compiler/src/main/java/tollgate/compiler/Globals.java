@@ -29,17 +29,14 @@ final class Globals {
   final Map<String, ImportedService> imports = new LinkedHashMap<>();
   final List<Service.Asset> assets = new ArrayList<>();
   final Methods methods = new Methods(this);
+  final WayOut wayOut = new WayOut(this);
   final Draws draws = new Draws(this);
 
   boolean isService;
   boolean hasEnd;
-  @Nullable Position collectsAt;
 
   /** The first place that keeps a number which is no tally: see {@link Range}. */
   @Nullable Position keepsAnyWideAt;
-
-  /** Where the service pays itself, makes itself a home, or trades stacks with another. */
-  final List<Position> ownPayments = new ArrayList<>();
 
   private final Map<String, Position> declared = new HashMap<>();
 

@@ -21,7 +21,7 @@ public record Invocation(int purse, @Nullable Term heirOf, int service, String m
       if (term instanceof Term.Invoke call && call.purse() != Term.Invoke.NO_PURSE) {
         Signature method = code.imports().get(call.service()).get(call.method());
         if (!method.isView()) {
-          Term heirOf = call.estate() instanceof Term.Apply it ? it.operands().getFirst() : null;
+          Term heirOf = call.estate() instanceof Term.Apply it ? it.operands().get(1) : null;
           found.add(new Invocation(call.purse(), heirOf, call.service(), method.name()));
         }
       }

@@ -7,8 +7,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tollgate.kernel.service.Binder;
-import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
@@ -20,7 +18,6 @@ import tollgate.syntax.service.Node;
 
 /** The routines that no one calls: what runs at deployment, and at a service's end. */
 final class Lifecycle {
-  private static final String PAY_PUBLISHER = "payPublisher";
 
   private final Globals globals;
   private final Diagnostics errors;
@@ -146,48 +143,6 @@ final class Lifecycle {
 
   void checkEnd() {
     ofEnd.refuseAborts(globals, "`on end`", "");
-  }
-
-  /**
-   * Anyone can pay a service's address, and no key spends it. So one that never ends has a public
-   * method that collects: its own, or else one that pays its publisher.
-   */
-  void provideWayOut(Position at, @Nullable Service last) {
-    if (globals.hasEnd) {
-      return;
-    }
-    if (globals.collectsAt == null) {
-      refuseOwnPayments();
-      globals.methods.supply(PAY_PUBLISHER, List.of(), at, payPublisher(Terms.at(at)));
-    } else if (errors.rejections() == 0 && !globals.methods.collectsOnRequest()) {
-      throw Rejected.stack(
-          globals.collectsAt,
-          "no public method leads to a `collect()`, so later payments to this service would be locked",
-          "Add one, such as `method sweep() { deposit(collect(), owner) }`.");
-    } else if (last != null
-        && last.method(PAY_PUBLISHER) != null
-        && !globals.methods.declared.containsKey(PAY_PUBLISHER)) {
-      // An upgrade drops no method, and what is paid to the service is now its own.
-      globals.methods.supply(PAY_PUBLISHER, List.of(), at, Term.UNIT);
-    }
-  }
-
-  private static Term payPublisher(int at) {
-    Term collected = new Term.Apply(at, Primitive.COLLECT, List.of(Value.TOKEN.term()), null);
-    Term publisher = new Term.Apply(at, Primitive.PUBLISHER, List.of(), null);
-    return Terms.sequence(
-        List.of(new Term.Let(new Binder.Bind(0), collected)),
-        new Term.Apply(at, Primitive.DEPOSIT, List.of(new Term.Local(0), publisher), null));
-  }
-
-  private void refuseOwnPayments() {
-    for (Position at : globals.ownPayments) {
-      errors.report(
-          Rejected.stack(
-              at,
-              "tokens may come to `self()` from here, and only its publisher could take them, since this service neither ends nor collects",
-              "Name a person as their home, or add `method sweep() { deposit(collect(), owner) }`."));
-    }
   }
 
   Term.Given given(Node node, SourceType type) {

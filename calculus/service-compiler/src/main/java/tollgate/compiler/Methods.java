@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Field;
@@ -99,7 +100,7 @@ final class Methods {
   }
 
   /** Whether anyone can have this service collect, through any calls and timers. */
-  boolean collectsOnRequest() {
+  Set<Integer> collectedOnRequest() {
     List<Compiled> reached = new ArrayList<>();
     Set<String> seen = new HashSet<>();
     compiled.values().stream().filter(it -> it.type().signature().isPublic()).forEach(reached::add);
@@ -110,7 +111,9 @@ final class Methods {
           .filter(Objects::nonNull)
           .forEach(reached::add);
     }
-    return reached.stream().anyMatch(it -> it.effects().collects);
+    return reached.stream()
+        .flatMap(it -> it.effects().collects.stream())
+        .collect(Collectors.toSet());
   }
 
   /** Adds a public method that the source does not have. It gives nothing. */

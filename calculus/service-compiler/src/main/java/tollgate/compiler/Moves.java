@@ -25,6 +25,7 @@ final class Moves {
   enum Origin {
     ROW("the row stays removed", "Test with `get` before you `take`, or `put` the row back."),
     CELL("the cell stays short", "Test before you take from it."),
+    MINT("what was minted stays minted", "Test before you mint, or `burn` it."),
     CALL("what the method gave is not kept", "Test before you call it.");
 
     private final String result;

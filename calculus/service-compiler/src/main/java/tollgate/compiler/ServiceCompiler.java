@@ -113,8 +113,6 @@ public final class ServiceCompiler {
     int column = Math.max(1, tollgate.kernel.Position.column(refusal.at()));
     String message = refusal.message();
     return switch (refusal.cause()) {
-      case UNSUPPORTED ->
-          new Diagnostic("unsupported", "not available: " + message, line, column, "");
       case LIMIT, OVERFLOW, MALFORMED ->
           new Diagnostic(
               "too-large",
@@ -157,7 +155,7 @@ public final class ServiceCompiler {
         upgradable == null
             ? null
             : errors.attempt(() -> upgradability.terms(upgradable, lifecycle)).orElse(null);
-    errors.passes(() -> lifecycle.provideWayOut(service.at(), before));
+    errors.passes(() -> globals.wayOut.provide(service.at()));
     lifecycle.checkEnd();
     globals.methods.checkTimers();
     declarations.reportUnknownImports();

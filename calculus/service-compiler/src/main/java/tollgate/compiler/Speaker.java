@@ -28,7 +28,6 @@ record Speaker(int purse, @Nullable Term estate) {
       return new Speaker(body.globals.purse(name), estate);
     }
     if (term instanceof Term.Apply apply && apply.op() == Primitive.SELF) {
-      body.globals.ownPayments.add(node.at());
       return new Speaker(Term.Invoke.NO_PURSE, estate);
     }
     throw body.globals.isService

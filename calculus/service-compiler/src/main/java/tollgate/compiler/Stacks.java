@@ -2,6 +2,7 @@ package tollgate.compiler;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tollgate.kernel.Formula;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Primitive;
@@ -111,33 +112,48 @@ final class Stacks {
     Variable.Single first = place(0);
     Variable.Single second = place(1);
     SourceType type = Expressions.union(first.type(), second.type(), arguments.get(1).at());
-    Term home = recipient();
-    return unlessFrozen(
-        first, type, apply(Primitive.JOIN, moved(first, 0), moved(second, 1), home));
+    return unlessFrozen(Primitive.JOIN, type, List.of(first, second), recipient(type));
   }
 
   private Value handOver() {
     Variable.Single stack = place(0);
-    Term address = recipient();
+    Term address = recipient(stack.type());
     return call.name().equals("deposit")
-        ? unlessFrozen(stack, SourceType.UNIT, apply(Primitive.DEPOSIT, moved(stack, 0), address))
-        : unlessFrozen(stack, stack.type(), apply(Primitive.REHOME, moved(stack, 0), address));
+        ? unlessFrozen(Primitive.DEPOSIT, SourceType.UNIT, List.of(stack), address)
+        : unlessFrozen(Primitive.REHOME, stack.type(), List.of(stack), address);
   }
 
-  private Term recipient() {
+  private Term recipient(SourceType stack) {
     Term address = body.expect(arguments.getLast(), SourceType.ADDRESS);
     if (address instanceof Term.Apply it && it.op() == Primitive.SELF) {
-      body.globals.ownPayments.add(arguments.getLast().at());
+      body.globals.wayOut.paySelf(arguments.getLast().at(), stack);
     }
     return address;
   }
 
-  /** No one can freeze the token, so paying it never fails. */
+  /** Empties some places. If an issuer can stop that, an {@code else} still has their stacks. */
   private Value unlessFrozen(
-      Variable.Single stack, SourceType result, Fallback.Operation operation) {
-    return stack.type().bound() == Type.TOKEN
-        ? new Value(operation.with(null), result)
-        : fallback.optional(call, "paying an asset with no `else`", result, operation);
+      Primitive op, SourceType result, List<Variable.Single> stacks, Term... others) {
+    Term[] operands =
+        Stream.concat(stacks.stream().map(Variable.Single::place), Stream.of(others))
+            .toArray(Term[]::new);
+    Moves moves = body.frame.moves;
+    Moves.Path before = moves.snapshot();
+    for (int i = 0; i < stacks.size(); i++) {
+      moved(stacks.get(i), i);
+    }
+    if (stacks.stream().noneMatch(it -> Assets.mayBeFrozen(it.type(), body.globals))) {
+      return new Value(apply(op, operands).with(null), result);
+    }
+    moves.restore(before);
+    String what = "`" + call.name() + "` of an asset with no `else`";
+    Value value = fallback.optional(call, what, result, apply(op, operands));
+    for (int i = 0; i < stacks.size(); i++) {
+      if (!stacks.get(i).name().isEmpty()) {
+        moves.spend(stacks.get(i), arguments.get(i).at());
+      }
+    }
+    return value;
   }
 
   private Value burn() {
@@ -145,7 +161,7 @@ final class Stacks {
     if (stack.type().bound() < Type.FIRST_NAMED_ASSET + body.globals.parameters.size()) {
       throw Assets.notIssued(arguments.getFirst());
     }
-    return Value.statement(apply(Primitive.BURN, moved(stack, 0)).with(null));
+    return unlessFrozen(Primitive.BURN, SourceType.UNIT, List.of(stack));
   }
 
   private Value draw() {
@@ -185,10 +201,10 @@ final class Stacks {
       throw Rejected.invalid(
           call.at(), "only a service has `collect`", "In a block, `draw` on a purse.");
     }
-    body.globals.collectsAt = call.at();
-    body.effects.collects = true;
-    Value asset = call.asset() == null ? Value.TOKEN : body.globals.types.asset(call.asset());
-    return new Value(
-        Terms.apply(call, Primitive.COLLECT, asset.term()), body.globals.types.stack(call.asset()));
+    Term asset = body.globals.types.asset(call.asset()).term();
+    SourceType type = body.globals.types.stack(call.asset());
+    body.globals.wayOut.collect(call.at(), type, asset);
+    body.effects.collects.add(type.bound());
+    return new Value(Terms.apply(call, Primitive.COLLECT, asset), type);
   }
 }

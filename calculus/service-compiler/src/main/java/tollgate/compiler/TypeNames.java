@@ -146,13 +146,23 @@ final class TypeNames {
         id instanceof Term.Input(int parameter)
             ? parameter
             : own < 0 ? own : globals.parameters.size() + own;
+    if (index < 0 && !id.equals(Value.TOKEN.term())) {
+      throw Rejected.type(
+          asset.at(),
+          "a stack's asset is a parameter, or one of the service's own",
+          "Declare `param " + asset.text() + ": Asset`.");
+    }
     return index < 0
         ? SourceType.TOKENS
         : new SourceType(
             Type.stack(Type.FIRST_NAMED_ASSET + index), List.of(asset.text()), List.of());
   }
 
-  Value asset(Name name) {
+  /** The token, unless another is named. */
+  Value asset(@Nullable Name name) {
+    if (name == null) {
+      return Value.TOKEN;
+    }
     Value value =
         globals.values.getOrDefault(
             name.text(), name.text().equals("token") ? Value.TOKEN : Value.UNIT);

@@ -8,11 +8,9 @@ import org.junit.jupiter.api.Test;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.check.Checker;
-import tollgate.kernel.check.Refusal;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Service;
 
-/** An issuer compiles and is priced. No ledger takes one, since none has balances of assets. */
 class AssetsTest {
   private static final String DOLLAR =
       """
@@ -32,12 +30,10 @@ class AssetsTest {
   private final Program issuer = ((Compilation.Compiled) Sources.compile(DOLLAR)).program();
 
   @Test
-  void anIssuerKeepsEveryRuleAndIsThenRefusedAsUnsupported() {
+  void anIssuerKeepsEveryRule() {
     byte[] bytes = ProgramCodec.encode(issuer);
     assertThat(ProgramCodec.decode(bytes)).isEqualTo(issuer);
-    assertThat(Checker.check(bytes))
-        .isInstanceOfSatisfying(
-            Refusal.class, it -> assertThat(it.cause()).isEqualTo(Refusal.Cause.UNSUPPORTED));
+    assertThat(Checker.check(bytes).orThrow().program()).isEqualTo(issuer);
   }
 
   @Test

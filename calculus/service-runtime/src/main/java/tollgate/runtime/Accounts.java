@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
 import tollgate.kernel.Tariff;
@@ -11,6 +12,9 @@ import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.Prices;
 import tollgate.machine.Progress;
 import tollgate.machine.value.Fault;
+import tollgate.runtime.asset.AssetMove;
+import tollgate.runtime.asset.AssetMove.Kind;
+import tollgate.runtime.asset.AssetMoves;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
 
@@ -38,11 +42,15 @@ final class Accounts {
   private final List<Movement> movements = new ArrayList<>();
   private final List<Stack> loose = new ArrayList<>();
 
-  /** What stands in place of the movements since the savepoint, if those are undone. */
-  private final List<Movement> refunds = new ArrayList<>(1);
+  /** Copies of the stacks in hand at the savepoint, which go home if all since is undone. */
+  private final List<Stack> refunds = new ArrayList<>(1);
 
   private final Set<Hash> opened = HashSet.newHashSet(0);
   private final List<Instance.Claim> collected = new ArrayList<>(0);
+
+  /** Absent while only tokens have moved. */
+  private @Nullable AssetMoves assets;
+
   private long units;
   private int movementsAtSavepoint;
   private long unitsAtSavepoint;
@@ -66,8 +74,31 @@ final class Accounts {
     add(new Movement.Forward(purse, tokens));
   }
 
+  /** Empties a stack into a balance. A purse for tokens must be open. */
+  void credit(Hash purse, Stack stack) {
+    if (stack.isTokens()) {
+      credit(purse, stack.takeAll());
+    } else {
+      assets().add(Kind.CREDIT, stack.asset(), purse, stack.takeAll());
+    }
+  }
+
+  AssetMoves assets() {
+    if (assets == null) {
+      assets = new AssetMoves(cut.assets);
+    }
+    return assets;
+  }
+
+  List<AssetMove> assetMoves() {
+    return assets == null ? List.of() : assets.all();
+  }
+
   /** Takes what earlier cuts paid to a service. */
-  Stack collect(Hash address) {
+  Stack collect(Hash asset, Hash address) {
+    if (!asset.equals(Stack.TOKEN)) {
+      return track(new Stack(asset, assets().collect(asset, address), address));
+    }
     long tokens = collectable(address);
     if (tokens > 0 && collected.size() >= COLLECTIONS_MAX) {
       throw new Fault(
@@ -104,13 +135,21 @@ final class Accounts {
 
   /** Empties the stacks of a value that has just been written to a service's state. */
   void store(Value value, Hash service) {
-    value.forEachStack(stack -> hold(stack.home(), stack.takeAll(), service));
+    value.forEachStack(stack -> hold(stack.asset(), stack.home(), stack.takeAll(), service));
   }
 
   /** Takes up the stacks of a value that has just been removed from there. */
   Value release(Value value, Hash service) {
-    value.forEachStack(stack -> hold(stack.home(), -track(stack).count(), service));
+    value.forEachStack(stack -> hold(stack.asset(), stack.home(), -track(stack).count(), service));
     return value;
+  }
+
+  void hold(Hash asset, Hash purse, long amount, Hash service) {
+    if (asset.equals(Stack.TOKEN)) {
+      hold(purse, amount, service);
+    } else {
+      assets().add(Kind.HOLD, asset, purse, amount);
+    }
   }
 
   void hold(Hash purse, long tokens, Hash service) {
@@ -134,23 +173,38 @@ final class Accounts {
     movementsAtSavepoint = movements.size();
     unitsAtSavepoint = units;
     for (Stack stack : loose) {
-      refunds.add(new Movement.Credit(stack.home(), stack.count()));
+      refunds.add(new Stack(stack.asset(), stack.count(), stack.home()));
+    }
+    if (assets != null) {
+      assets.savepoint();
     }
   }
 
   /** Undoes all since the savepoint, and sends home the stacks that were in hand then. */
   void rollBack() {
     movements.subList(movementsAtSavepoint, movements.size()).clear();
-    movements.addAll(refunds);
+    if (assets != null) {
+      assets.rollBack();
+    }
     units = unitsAtSavepoint;
     loose.clear();
+    loose.addAll(refunds);
     collected.clear();
   }
 
-  /** Sends the loose stacks home, and enters everything in the cut. */
-  void settle(long steps) {
+  /** Sends the loose stacks home. Returns the asset of each account that must then be opened. */
+  List<Hash> sendHome() {
     for (Stack stack : loose) {
-      credit(stack.home(), stack.takeAll());
+      credit(stack.home(), stack);
+    }
+    loose.clear();
+    return assets == null ? List.of() : assets.open();
+  }
+
+  /** Enters everything in the cut, once the loose stacks have gone home. */
+  void settle(long steps) {
+    if (assets != null) {
+      assets.settle(deployment, payer);
     }
     long held = 0;
     long spent = 0;
@@ -164,7 +218,8 @@ final class Accounts {
   }
 
   private long ticks() {
-    return (long) MOVEMENT_TICKS * movements.size() + (long) OPENING_TICKS * opened.size();
+    return (long) MOVEMENT_TICKS * (movements.size() + 2 * assetMoves().size())
+        + (long) OPENING_TICKS * opened.size();
   }
 
   /** How much more the ledger keeps, or less if it is negative. */

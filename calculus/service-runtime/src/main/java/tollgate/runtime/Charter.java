@@ -29,6 +29,7 @@ import tollgate.runtime.value.Functions;
  * @param units the deposit of its payer for this, its cells and its program
  * @param importAddresses kept, since an import may go first. Zero for a plain name
  * @param footprint the ids of its imports, and of theirs
+ * @param assets the ids of those that it issues
  */
 record Charter(
     Bindings bindings,
@@ -39,6 +40,7 @@ record Charter(
     long units,
     List<Hash> importAddresses,
     List<Hash> footprint,
+    List<Hash> assets,
     Bytes intent,
     long height,
     @Nullable Upgrade upgrade) {
@@ -79,6 +81,7 @@ record Charter(
             + DirectCall.storageUnits(call.instance(), call.intent()),
         addresses,
         List.copyOf(footprint),
+        service.assets().stream().map(it -> it.idIn(call.id())).toList(),
         call.intent(),
         height,
         null);
@@ -94,6 +97,7 @@ record Charter(
         units,
         importAddresses,
         footprint,
+        assets,
         intent,
         height,
         next);
@@ -117,6 +121,7 @@ record Charter(
         in.nat(),
         in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash),
         in.list(ServiceLimits.FOOTPRINT_MAX, Decoder::hash),
+        in.list(ServiceLimits.MEMBERS_MAX, Decoder::hash),
         Bytes.wrap(in.bytes(in.remaining())),
         in.nat(),
         in.bool() ? Upgrade.decode(in) : null);
@@ -126,7 +131,8 @@ record Charter(
     Encoder out = bindings.encode(new Encoder(1024));
     out.hash(program).hash(address).hash(heir).nat(latestMs).nat(units);
     out.list(importAddresses, (each, next) -> next.hash(each));
-    out.list(footprint, (id, next) -> next.hash(id)).bytes(intent.array()).nat(height);
+    out.list(footprint, (id, next) -> next.hash(id));
+    out.list(assets, (id, next) -> next.hash(id)).bytes(intent.array()).nat(height);
     out.bool(upgrade != null);
     return (upgrade == null ? out : upgrade.encode(out)).toArray();
   }

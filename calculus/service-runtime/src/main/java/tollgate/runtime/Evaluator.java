@@ -248,7 +248,7 @@ final class Evaluator {
     Value result = primitives.apply(op, operands);
     return result != null
         ? result
-        : fallBack(term.otherwise(), () -> Primitives.failure(op, operands));
+        : fallBack(term.otherwise(), () -> primitives.failure(op, operands));
   }
 
   private @Nullable Value put(Term.Put term) {
@@ -342,7 +342,7 @@ final class Evaluator {
       Arrays.setAll(fields, i -> handTo(home, tuple.items()[i]));
       return Value.Items.tuple(fields);
     }
-    return value instanceof Stack stack ? primitives.rehome(stack, home) : value;
+    return value instanceof Stack stack ? primitives.handTo(home, stack) : value;
   }
 
   private @Nullable Value schedule(Term.Schedule term) {

@@ -10,6 +10,7 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
 import tollgate.machine.Progress;
 import tollgate.machine.value.Fault;
+import tollgate.runtime.asset.AssetMove;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
 
@@ -38,6 +39,12 @@ final class Launch {
       long deposit = claim.purse().equals(payer) ? cut.services.tariff.tokensFor(room) : 0;
       transaction.accounts.debit(claim.purse(), claim.amount() + deposit);
     }
+    for (Instance.AssetClaim claim : instance.assetDemand()) {
+      transaction
+          .accounts
+          .assets()
+          .add(AssetMove.Kind.DEBIT, claim.asset(), claim.purse(), claim.amount());
+    }
     Launch launch = new Launch(call, transaction);
     Value[] draws = launch.draws();
     transaction.attempt(() -> launch.enter(draws), cut.unitsLeft());
@@ -49,7 +56,9 @@ final class Launch {
     Value[] draws = new Value[declared.size()];
     for (int i = 0; i < draws.length; i++) {
       Hash purse = instance.purses().get(declared.get(i).purse());
-      draws[i] = transaction.accounts.track(new Stack(Stack.TOKEN, instance.drawAmount(i), purse));
+      draws[i] =
+          transaction.accounts.track(
+              new Stack(instance.drawAsset(i), instance.drawAmount(i), purse));
     }
     return draws;
   }
@@ -82,6 +91,8 @@ final class Launch {
     transaction.setAside(onEnd.steps(), charter.units() + onEnd.room(), call.id());
     Deployed deployed = catalog.add(charter, instance.program());
     cut.services.agenda.file(deployed, cut.timeMs);
-    return transaction.visit(deployed);
+    Scope scope = transaction.visit(deployed);
+    new Issuer(transaction, scope).declare();
+    return scope;
   }
 }

@@ -1,8 +1,11 @@
 package tollgate.runtime;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Type;
 import tollgate.machine.Progress;
 import tollgate.machine.value.Author;
@@ -46,47 +49,86 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
         Hash address = Scope.addressOf(x[op.places()]);
         yield address == null ? null : applyTo(address, op, x);
       }
-      case ESTATE -> estate(Scope.addressOf(x[0]), x[1], Scope.addressOf(x[2]));
-      case MINT, BURN, FREEZE, ISSUED -> null;
+      case ESTATE ->
+          estate(Scope.addressOf(x[0]), Scope.addressOf(x[1]), x[2], Scope.addressOf(x[3]));
+      case ISSUED -> Value.of(scope.issued().get((int) ((Value.Int) x[0]).value()));
+      case MINT -> new Issuer(transaction, scope).mint(own(x[0]), x[1]);
+      case BURN -> new Issuer(transaction, scope).burn(stack(x[0]));
+      case FREEZE ->
+          new Issuer(transaction, scope)
+              .freeze(own(x[0]), Scope.addressOf(x[1]), x[2] == Value.Bool.TRUE);
       default -> Functions.apply(op, x);
     };
   }
 
   /** Why {@link #apply} failed. */
-  static Fault failure(Primitive op, Value[] x) {
+  Fault failure(Primitive op, Value[] x) {
     return switch (op) {
       case HOME -> new Fault(Fault.Reason.OUT_OF_RANGE, "an empty stack has no home");
       case SPLIT ->
           new Fault(
               Fault.Reason.OUT_OF_RANGE,
               "that many cannot be split from a stack of " + stack(x[0]).count());
-      case EMIT, COLLECT, JOIN, REHOME, DEPOSIT ->
-          Scope.addressOf(x[op.places()]) == null
-              ? Scope.misfit("an address", Type.ADDRESS, x[op.places()])
-              : new Fault(Fault.Reason.WRONG_TYPE, "stacks of two assets cannot be joined");
-      case MINT, BURN, FREEZE, ISSUED ->
-          new Fault(Fault.Reason.NO_RIGHT, "this service does not issue that asset");
+      case EMIT, COLLECT, JOIN, REHOME, DEPOSIT -> {
+        Hash address = Scope.addressOf(x[op.places()]);
+        if (address == null) {
+          yield Scope.misfit("an address", Type.ADDRESS, x[op.places()]);
+        }
+        Hash frozen = frozenOnWay(op, x, address);
+        yield frozen != null
+            ? frozen(frozen)
+            : new Fault(Fault.Reason.WRONG_TYPE, "stacks of two assets cannot be joined");
+      }
+      case FREEZE -> Scope.misfit("an address", Type.ADDRESS, x[1]);
+      case MINT ->
+          transaction.cut.assets.isFrozen(own(x[0]), scope.state().deployed.address())
+              ? frozen(scope.state().deployed.address())
+              : new Fault(
+                  Fault.Reason.OUT_OF_RANGE,
+                  "what is minted must be a Nat, and leave a supply of at most "
+                      + ServiceLimits.SUPPLY_MAX);
+      case BURN ->
+          scope.issued().contains(stack(x[0]).asset())
+              ? frozen(stack(x[0]).home())
+              : new Fault(Fault.Reason.NO_RIGHT, "this service does not issue that asset");
       case ESTATE ->
           new Fault(
               Fault.Reason.NO_RIGHT,
-              "that is not the id, the height and the heir of a service that has gone, or this call has collected too many");
+              "that is not the id, the height and the heir of a service that has gone, or either is frozen, or this call has collected too many");
       default -> Functions.failure(op, x);
     };
   }
 
-  /** Empties a stack into one with another home. */
-  Stack rehome(Stack stack, Hash home) {
+  /** Empties a stack that a service has returned into one whose home is the caller. */
+  Stack handTo(Hash home, Stack stack) {
+    Hash frozen = transaction.frozenOnWay(stack, home);
+    if (frozen != null) {
+      throw frozen(frozen);
+    }
     return stackAt(home, stack.asset(), stack.takeAll());
   }
 
+  private @Nullable Hash frozenOnWay(Primitive op, Value[] x, Hash to) {
+    Hash frozen = null;
+    for (int i = 0; frozen == null && i < op.places(); i++) {
+      frozen = transaction.frozenOnWay(stack(x[i]), to);
+    }
+    return frozen;
+  }
+
+  private static Fault frozen(Hash address) {
+    return new Fault(
+        Fault.Reason.FROZEN, "this asset's issuer has frozen " + TextForm.ADDRESS.format(address));
+  }
+
   private @Nullable Value applyTo(Hash address, Primitive op, Value[] x) {
+    if (frozenOnWay(op, x, address) != null) {
+      return null;
+    }
     return switch (op) {
       case EMIT -> emit(address, x[1]);
-      case COLLECT ->
-          address.equals(Stack.TOKEN)
-              ? transaction.accounts.collect(scope.state().deployed.address())
-              : Stack.empty(address);
-      case REHOME -> rehome(stack(x[0]), address);
+      case COLLECT -> transaction.accounts.collect(address, scope.state().deployed.address());
+      case REHOME -> stackAt(address, stack(x[0]).asset(), stack(x[0]).takeAll());
       case JOIN ->
           stack(x[0]).asset().equals(stack(x[1]).asset())
               ? stackAt(address, stack(x[0]).asset(), stack(x[0]).takeAll() + stack(x[1]).takeAll())
@@ -98,10 +140,12 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     };
   }
 
-  private @Nullable Value estate(@Nullable Hash id, Value birth, @Nullable Hash heir) {
+  private @Nullable Value estate(
+      @Nullable Hash asset, @Nullable Hash id, Value birth, @Nullable Hash heir) {
     ServiceCut cut = transaction.cut;
     long height = Functions.clamp(birth, -1, cut.height);
-    if (id == null
+    if (asset == null
+        || id == null
         || heir == null
         || height < 0
         || height == cut.height
@@ -110,13 +154,13 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
       return null;
     }
     Hash address = Charter.addressOf(id, height, heir);
-    transaction.pay(transaction.accounts.collect(address), heir);
-    return Value.of(address);
+    return transaction.payHeir(asset, address, heir) ? Value.of(address) : null;
   }
 
   private Stack stackAt(Hash home, Hash asset, long count) {
-    transaction.prepareHome(home, count);
-    return transaction.accounts.track(new Stack(asset, count, home));
+    Stack stack = new Stack(asset, count, home);
+    transaction.prepareHome(home, stack);
+    return transaction.accounts.track(stack);
   }
 
   private @Nullable Stack split(Stack stack, long some) {
@@ -140,6 +184,11 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     return own.labels().isEmpty()
         ? own.signer()
         : Author.topic(own.signer(), own.labels().getFirst());
+  }
+
+  /** The checker has seen that it is one of the service's own assets. */
+  private static Hash own(Value asset) {
+    return Objects.requireNonNull(Scope.addressOf(asset));
   }
 
   private static Stack stack(Value value) {

@@ -8,18 +8,22 @@ import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
 import tollgate.machine.Census;
+import tollgate.runtime.asset.AssetRecount;
 import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.value.Stack;
 
 /** Counts what services hold from their cells, rows and timers, and from no running total. */
 final class Recount {
   private final Services services;
   private final SortedMap<Hash, Long> held = new TreeMap<>();
+  private final AssetRecount assets;
   private long timers;
   private long published;
 
   Recount(Services services) {
     this.services = services;
+    this.assets = new AssetRecount(services.assets);
   }
 
   /** A record does not tell its key, but a charter starts with the id that leads back to it. */
@@ -30,7 +34,9 @@ final class Recount {
       if (Arrays.equals(record, services.records.get(Family.CHARTER.key(id)))) {
         count(services.find(id).orElseThrow());
       }
+      assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
     }
+    assets.check();
     return new Census(
         held,
         machine.messages(),
@@ -47,6 +53,7 @@ final class Recount {
     boolean holdsEnd = state.get(Layout.WINDING_UP_KEY) == null;
     Cost end = ending != null && holdsEnd ? ending.onEnd().cost() : Cost.ZERO;
     published++;
+    service.charter().assets().forEach(assets::countIssue);
     Upgrade inForce = service.upgrade();
     if (inForce != null) {
       add(inForce.payer(), 0, inForce.units());
@@ -62,7 +69,15 @@ final class Recount {
       Layout.Kept kept = Layout.Kept.in(entry, service.service());
       timers += entry.key()[0] == Layout.TIMERS ? 1 : 0;
       add(kept.depositor(), kept.steps(), kept.room());
-      kept.value().forEachStack(stack -> add(stack.home(), stack.count(), 0));
+      kept.value().forEachStack(this::count);
+    }
+  }
+
+  private void count(Stack stack) {
+    if (stack.isTokens()) {
+      add(stack.home(), stack.count(), 0);
+    } else {
+      assets.countHeld(stack.asset(), stack.home(), stack.count());
     }
   }
 

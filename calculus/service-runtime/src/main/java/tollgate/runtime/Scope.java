@@ -3,6 +3,7 @@ package tollgate.runtime;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -140,8 +141,16 @@ final class Scope {
     return fit;
   }
 
+  /** The ids of the service's own assets. */
+  List<Hash> issued() {
+    return state().deployed.charter().assets();
+  }
+
   private Hash asset(int name) {
     int parameter = name - Type.FIRST_NAMED_ASSET;
+    if (parameter >= direct.parameters().size()) {
+      return issued().get(parameter - direct.parameters().size());
+    }
     return parameter < 0
         ? Stack.TOKEN
         : Objects.requireNonNull(addressOf(bindings.inputs().get(parameter)));

@@ -17,11 +17,14 @@ import tollgate.codec.Invariant;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Prices;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
+import tollgate.machine.Progress;
 import tollgate.machine.state.Cost;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Weight;
+import tollgate.runtime.asset.AssetCut;
 import tollgate.runtime.storage.Family;
 
 /** The services' part of one cut. */
@@ -44,7 +47,11 @@ public final class ServiceCut {
   /** A change in what is held, which may reach a record of its own. */
   private static final int HOLD_TICKS = 250;
 
+  /** Reading and writing an asset's record, an account, or a purse's list of accounts. */
+  private static final int ASSET_RECORD_TICKS = 600;
+
   final Services services;
+  final AssetCut assets;
   final long height;
   final long timeMs;
   private final World world;
@@ -64,12 +71,14 @@ public final class ServiceCut {
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
   private long ticks;
+  private long assetRecordTicks = ASSET_RECORD_TICKS;
 
   /** Whether some follow-up might have no room for what one more timer collects. */
   private boolean hasFullReceipt;
 
   ServiceCut(Services services, long height, long timeMs, World world) {
     this.services = services;
+    this.assets = new AssetCut(services.assets);
     this.height = height;
     this.timeMs = timeMs;
     this.world = world;
@@ -99,14 +108,31 @@ public final class ServiceCut {
     return Launch.run(call, this);
   }
 
+  /** After the last call: writes assets' accounts, and sends home the deposits of those that go. */
+  public List<Result> closeAccounts() {
+    Map<Hash, Transaction> refunds = new LinkedHashMap<>();
+    for (AssetCut.Closed closed : assets.finish()) {
+      refunds
+          .computeIfAbsent(
+              closed.deployment(),
+              id -> new Transaction(this, id, Hash.ZERO, tollgate.kernel.service.Cost.ZERO))
+          .accounts
+          .refund(closed.depositor(), 0, Prices.HOME_ROOM, closed.issuer());
+    }
+    return refunds.values().stream().map(it -> it.finish(Progress.Phase.LATER)).toList();
+  }
+
   /** The work so far, with that of storing its results. */
   public long ticks() {
-    return ticks + (long) COLD_NODE_TICKS * coldNodes.size();
+    return ticks
+        + (long) COLD_NODE_TICKS * coldNodes.size()
+        + assetRecordTicks * assets.recordCount();
   }
 
   /** From now on, counts the rows of large tables as if they lay on a disk. */
   public void countDisk() {
     services.records.listNodesIn(coldNodes);
+    assetRecordTicks += COLD_NODE_TICKS;
   }
 
   /** What was paid to a purse so far, less what was taken from it. */

@@ -137,7 +137,9 @@ final class ServiceState {
       if (cell != null && cell.hasChanged()) {
         Encoder out = new Encoder((int) cell.value.size() + Long.BYTES);
         map.put(Layout.cellKey(i), ValueCodec.write(cell.value, out).toArray());
-        accounts.hold(cell.storedHome, -cell.storedTokens, deployed.id());
+        if (cell.value instanceof Stack stack) {
+          accounts.hold(stack.asset(), cell.storedHome, -cell.storedTokens, deployed.id());
+        }
         accounts.store(cell.value, deployed.id());
         transaction.cut.count(cell.value.size());
       }

@@ -21,6 +21,7 @@ import tollgate.machine.state.Cost;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
+import tollgate.runtime.asset.AssetRecords;
 import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.Records;
 
@@ -54,6 +55,7 @@ public final class Services {
   final Catalog catalog;
   final Agenda agenda;
   final Holdings holdings;
+  final AssetRecords assets;
   private final RecordSource source;
 
   /** Goes on from some records, or from none, and reads them as it needs them. */
@@ -63,6 +65,7 @@ public final class Services {
     this.records = new Records(source);
     this.catalog = new Catalog(records);
     this.agenda = new Agenda(records);
+    this.assets = new AssetRecords(records);
     this.holdings = new Holdings(records, source);
   }
 
@@ -168,6 +171,11 @@ public final class Services {
   /** Where they are, in the order of the services' ids. */
   public List<Holding> holdings(Hash purse, int countMax) {
     return holdings.list(purse, countMax);
+  }
+
+  /** Others may only read them, and only between cuts. */
+  public AssetRecords assets() {
+    return assets;
   }
 
   /** Adds a recount of the services to the machine's, in time linear in the state. */

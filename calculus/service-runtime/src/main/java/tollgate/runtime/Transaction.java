@@ -100,18 +100,40 @@ final class Transaction {
     accounts.holdDeposit(payer, units, service);
   }
 
-  /** Makes sure of a purse for so many tokens, so that going there never needs room. */
-  void prepareHome(Hash address, long tokens) {
-    if (tokens > 0 && accounts.open(address)) {
+  /**
+   * Makes sure of a purse for a stack of tokens, so that going there never needs room. Other
+   * assets' accounts are opened at the end, so a home that a stack only passes through needs none.
+   */
+  void prepareHome(Hash address, Stack stack) {
+    if (stack.count() > 0 && stack.isTokens() && accounts.open(address)) {
       takeRoom(Prices.HOME_ROOM);
     }
   }
 
+  /** The frozen address that keeps a stack from going to another, if there is one. */
+  @Nullable Hash frozenOnWay(Stack stack, Hash to) {
+    if (stack.isTokens() || stack.count() == 0 || stack.home().equals(to)) {
+      return null;
+    }
+    if (cut.assets.isFrozen(stack.asset(), stack.home())) {
+      return stack.home();
+    }
+    return cut.assets.isFrozen(stack.asset(), to) ? to : null;
+  }
+
   /** Empties a stack into a balance. */
   void pay(Stack stack, Hash payee) {
-    long tokens = stack.takeAll();
-    prepareHome(payee, tokens);
-    accounts.credit(payee, tokens);
+    prepareHome(payee, stack);
+    accounts.credit(payee, stack);
+  }
+
+  /** Pays an heir what earlier cuts paid to a service, unless either is frozen. */
+  boolean payHeir(Hash asset, Hash address, Hash heir) {
+    boolean mayPay = frozenOnWay(new Stack(asset, 1, address), heir) == null;
+    if (mayPay) {
+      pay(accounts.collect(asset, address), heir);
+    }
+    return mayPay;
   }
 
   long steps() {
@@ -172,6 +194,7 @@ final class Transaction {
       for (Scope scope : visited) {
         scope.state().commit();
       }
+      sendHome();
       if (accounts.growthUnits() > growthUnitsMax) {
         throw new Fault(
             Fault.Reason.NO_ROOM, "the ledger is too full for what this call would keep");
@@ -201,6 +224,7 @@ final class Transaction {
 
   /** Gives the payer back what was not used. */
   Result finish(Progress.Phase phase) {
+    sendHome();
     long fuelLeft = limit.steps() - steps - stepsSetAside;
     accounts.credit(payer, fuelLeft + cut.services.tariff.tokensFor(limit.room() - room));
     accounts.settle(steps);
@@ -221,7 +245,15 @@ final class Transaction {
             events,
             notices),
         accounts.collected(),
+        accounts.assetMoves(),
         new Cost(steps + stepsSetAside, room, work));
+  }
+
+  /** An account's deposit is listed among what its asset's issuer holds. */
+  private void sendHome() {
+    for (Hash asset : accounts.sendHome()) {
+      setAside(0, Prices.HOME_ROOM, cut.services.assets.issue(asset).orElseThrow().issuer());
+    }
   }
 
   private long receiptBytes() {

@@ -1,15 +1,20 @@
 package tollgate.runtime;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Routine;
+import tollgate.kernel.service.Type;
 import tollgate.machine.Progress;
 import tollgate.runtime.storage.OrderedMap;
+import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
 
 /**
@@ -46,7 +51,7 @@ final class Turn {
       agenda.file(service, cut.timeMs);
       return Optional.of(result);
     }
-    if (cut.hasTouched(charter.address()) && !Arrays.equals(windingUp, HAS_WAITED)) {
+    if (isBeingPaid() && !Arrays.equals(windingUp, HAS_WAITED)) {
       // What this cut has paid there can be taken only in a later one. It waits only once, since
       // anyone can pay it in every cut.
       state.put(Layout.WINDING_UP_KEY, HAS_WAITED);
@@ -55,6 +60,20 @@ final class Turn {
       return Optional.empty();
     }
     return Optional.of(leave());
+  }
+
+  private boolean isBeingPaid() {
+    return cut.hasTouched(charter.address())
+        || namedAssets().anyMatch(asset -> cut.assets.hasPaid(asset, charter.address()));
+  }
+
+  /** Those among its arguments. Any other that has come to its address is part of its estate. */
+  private Stream<Hash> namedAssets() {
+    List<Type> parameters = Scope.directOf(service.program()).parameters();
+    return IntStream.range(0, parameters.size())
+        .filter(i -> parameters.get(i).kind() == Type.Kind.ASSET)
+        .mapToObj(i -> Objects.requireNonNull(Scope.addressOf(charter.bindings().inputs().get(i))))
+        .filter(asset -> !asset.equals(Stack.TOKEN));
   }
 
   private Result runCode() {
@@ -117,11 +136,12 @@ final class Turn {
     return transaction.finish(Progress.Phase.LATER);
   }
 
-  /** The service's own deposit opens the heir's purse, if it must. */
+  /** The service's own deposit opens the heir's purse and accounts, if it must. */
   private Result leave() {
     Transaction transaction =
         prepaid(service.id(), charter.payer(), new Cost(0, charter.units(), 0));
-    transaction.pay(transaction.accounts.collect(charter.address()), charter.heir());
+    transaction.payHeir(Stack.TOKEN, charter.address(), charter.heir());
+    namedAssets().forEach(asset -> transaction.payHeir(asset, charter.address(), charter.heir()));
     new Upgrades(transaction, service).refundLast();
     state.remove(Layout.END_KEY);
     state.remove(Layout.WINDING_UP_KEY);

@@ -21,6 +21,7 @@ public final class Call {
   private final VerifiedProgram program;
   private final boolean isDirect;
   private final boolean publishes;
+  private final boolean drawsAssets;
   private final Hash caller;
   private final Hash payer;
   private final long untilMs;
@@ -37,6 +38,7 @@ public final class Call {
     Direct direct = program.program().direct();
     this.isDirect = direct != null;
     this.publishes = !instance.labels().isEmpty();
+    this.drawsAssets = !instance.assetDemand().isEmpty();
     this.caller = parties.caller();
     this.payer = parties.payer();
     this.untilMs = intent.window().untilMs();
@@ -103,6 +105,11 @@ public final class Call {
     return publishes;
   }
 
+  /** Whether it draws any other asset than the token. */
+  public boolean drawsAssets() {
+    return drawsAssets;
+  }
+
   public Hash caller() {
     return caller;
   }
@@ -130,7 +137,7 @@ public final class Call {
     return instance.bound();
   }
 
-  /** Fuel and draws together, each purse once, the payer first. */
+  /** Fuel and draws of tokens together, each purse once, the payer first. */
   public List<Amount> demand() {
     List<Amount> demand = new ArrayList<>(2);
     for (Instance.Claim claim : instance.demand()) {

@@ -38,6 +38,7 @@ import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.Services;
 import tollgate.runtime.Upgrade;
+import tollgate.runtime.asset.AssetRecords;
 import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
@@ -229,6 +230,11 @@ record Books(
   @Override
   public Optional<Contents> contents(Name name, Contents.Query query) {
     return machine.contents(name.publisher(), name.label(), query);
+  }
+
+  @Override
+  public Optional<AssetRecords> assets() {
+    return Optional.of(services.assets());
   }
 
   @Override

@@ -13,6 +13,7 @@ import tollgate.machine.Need;
 import tollgate.machine.Publication;
 import tollgate.merge.Claim;
 import tollgate.merge.Demand;
+import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
@@ -24,7 +25,7 @@ import tollgate.runtime.DirectCall;
  * A deployment before the merge.
  *
  * @param need absent for a direct call, whose proof tells its room
- * @param demand the proved demand, with the deposit
+ * @param demand the proved demand, with the deposit. Its {@link AssetDraws} come last
  * @param sinceMs the time of the cut that brought it
  * @param origin absent if that was an earlier cut
  */
@@ -61,6 +62,14 @@ record Candidate(
     List<Hash> pins = new ArrayList<>(call.intent().imports().size());
     call.intent().imports().forEach(wanted -> pins.add(wanted.pin()));
     return new DirectCall(id, call.instance(), call.caller(), pins, keptIntent(call));
+  }
+
+  /** The part of its demand that is tokens. */
+  List<Amount> debits() {
+    List<Amount> all = demand.amounts();
+    return call.drawsAssets()
+        ? all.subList(0, all.size() - call.instance().assetDemand().size())
+        : all;
   }
 
   Surcharge surcharge() {

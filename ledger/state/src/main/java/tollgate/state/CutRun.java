@@ -62,7 +62,7 @@ final class CutRun {
     this.workers = workers;
     this.pricing = new Pricing(books, new Balances(books.store(), workers, entries), cut.timeMs());
     this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
-    this.writer = new Receipts(cut.height(), cut.timeMs(), direct::collectedBy);
+    this.writer = new Receipts(cut.height(), cut.timeMs(), direct);
     this.started = HashMap.newHashMap(entries);
   }
 
@@ -81,8 +81,10 @@ final class CutRun {
                 cut.height()),
             delayed.size());
     List<Candidate> order = Intake.heavyCallsLast(fair, delayed.size(), cut.height());
+    AssetDraws draws = new AssetDraws(books.services().assets(), order);
     List<Ruling> rulings =
-        Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, cut.timeMs()));
+        draws.explained(
+            Merge.judge(order, cut.timeMs(), new CutStanding(books, pricing, draws, cut.timeMs())));
     Outcome outcome = run(order, rulings);
 
     EncodedReceipts receipts =

@@ -24,11 +24,13 @@ final class CutStanding implements LedgerView<Candidate> {
 
   private final Books books;
   private final Pricing pricing;
+  private final AssetDraws draws;
   private final long timeMs;
   private final OpenNames openNames;
   private int vacancies;
 
-  CutStanding(Books books, Pricing pricing, long timeMs) {
+  CutStanding(Books books, Pricing pricing, AssetDraws draws, long timeMs) {
+    this.draws = draws;
     this.pricing = pricing;
     this.books = books;
     this.timeMs = timeMs;
@@ -48,16 +50,20 @@ final class CutStanding implements LedgerView<Candidate> {
 
   @Override
   public long[] balances(List<Hash> purses) {
-    return pricing.balances().of(purses);
+    return draws.balances(purses, pricing.balances());
   }
 
   @Override
   public long reservedByRunning(Hash purse) {
-    return books.machine().heldByRunning(purse);
+    return draws.has(purse) ? 0 : books.machine().heldByRunning(purse);
   }
 
   @Override
   public Ruling examine(Candidate candidate) {
+    Refusal frozen = draws.refusalOf(candidate);
+    if (frozen != null) {
+      return refuse(frozen);
+    }
     if (!pricing.imports().mayLoadFor(candidate.id())) {
       return DELAY;
     }

@@ -20,11 +20,13 @@ import tollgate.machine.state.Directory;
 import tollgate.machine.value.Fault;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
+import tollgate.protocol.AssetFlow;
 import tollgate.runtime.DirectCall;
 import tollgate.runtime.Letter;
 import tollgate.runtime.Result;
 import tollgate.runtime.ServiceCut;
 import tollgate.runtime.World;
+import tollgate.runtime.asset.AssetMove;
 
 /**
  * The services' part of one cut: what is due, and then the direct calls in merge order. It is over
@@ -52,6 +54,7 @@ final class DirectCalls implements Elsewhere {
   private final List<Result> due = new ArrayList<>();
   private final List<Result> calls = new ArrayList<>();
   private final Map<Hash, List<Amount>> collected = new HashMap<>();
+  private final Map<Hash, List<AssetMove>> assetMoves = new HashMap<>();
 
   DirectCalls(Books books, Pricing pricing, long height, long timeMs) {
     boolean pauses = height % CUTS_PER_PAUSE == 0 && books.carried().size() > 0;
@@ -122,6 +125,7 @@ final class DirectCalls implements Elsewhere {
   Progress dryRun(DirectCall call, long height, long timeMs) {
     try {
       calls.add(noted(cut.run(call)));
+      closeAccounts();
       return progressWith(books.machine().dryRun(height, timeMs, purses())).getFirst();
     } finally {
       cut.abandon();
@@ -138,6 +142,7 @@ final class DirectCalls implements Elsewhere {
   }
 
   void store(Workers workers) {
+    closeAccounts();
     Books.serviceRecords(books.store()).write(cut.finish(), workers);
   }
 
@@ -176,6 +181,11 @@ final class DirectCalls implements Elsewhere {
   /** What a deployment's work took from the balances of services. */
   List<Amount> collectedBy(Hash deployment) {
     return collected.getOrDefault(deployment, List.of());
+  }
+
+  List<AssetFlow> assetFlowsOf(Hash deployment) {
+    List<AssetMove> moves = assetMoves.get(deployment);
+    return moves == null ? List.of() : AssetFlows.of(moves);
   }
 
   @Override
@@ -221,7 +231,16 @@ final class DirectCalls implements Elsewhere {
     return cut.openedPurses();
   }
 
+  private void closeAccounts() {
+    calls.addAll(cut.closeAccounts());
+  }
+
   private Result noted(Result result) {
+    if (!result.assets().isEmpty()) {
+      assetMoves
+          .computeIfAbsent(result.progress().deployment(), _ -> new ArrayList<>())
+          .addAll(result.assets());
+    }
     for (Instance.Claim taken : result.collected()) {
       collected
           .computeIfAbsent(result.progress().deployment(), _ -> new ArrayList<>(1))

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
@@ -26,7 +27,7 @@ final class DryRun {
     this.timeMs = last.timeMs();
     this.pricing = new Pricing(books, new Balances(books.store(), Workers.NONE, 1), timeMs);
     this.direct = new DirectCalls(books, pricing, last.height() + 1, timeMs);
-    this.writer = new Receipts(last.height() + 1, timeMs, direct::collectedBy);
+    this.writer = new Receipts(last.height() + 1, timeMs, direct);
   }
 
   Receipt of(Call call) {
@@ -34,16 +35,19 @@ final class DryRun {
     Candidate impatient =
         pricing.candidate(
             call, pricing.needOf(call), 0, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
-    CutStanding standing = new CutStanding(books, pricing, timeMs);
+    AssetDraws draws = new AssetDraws(books.services().assets(), List.of(impatient));
+    CutStanding standing = new CutStanding(books, pricing, draws, timeMs);
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
       return writer.refused(impatient, refuse.refusal());
     }
     for (Amount part : impatient.demand().amounts()) {
-      long balance = pricing.balances().balance(part.purse());
+      long balance = standing.balances(List.of(part.purse()))[0];
       if (part.tokens() > balance) {
-        long outstanding = books.machine().heldByRunning(part.purse());
+        long outstanding = standing.reservedByRunning(part.purse());
         return writer.refused(
-            impatient, new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding));
+            impatient,
+            draws.explain(
+                new Refusal.ShortOfFunds(part.purse(), part.tokens(), balance, outstanding)));
       }
     }
     if (call.isDirect()) {

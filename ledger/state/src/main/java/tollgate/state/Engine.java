@@ -20,6 +20,7 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
+import tollgate.runtime.asset.AssetRecords;
 
 /** One version of the {@link Rules} at work on a state. {@link Ledger} describes each method. */
 public interface Engine {
@@ -77,6 +78,11 @@ public interface Engine {
   /** Rules 3 have no services. */
   default Reply read(Checkpoint last, Name name, Query query) {
     return Reply.Failure.NO_SERVICE;
+  }
+
+  /** Rules 3 have none. */
+  default Optional<AssetRecords> assets() {
+    return Optional.empty();
   }
 
   /** Rules 3 had no one price. */

@@ -13,6 +13,7 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Shape;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.AssetAccount;
 import tollgate.machine.Census;
 import tollgate.machine.Contents;
 import tollgate.machine.Holding;
@@ -30,6 +31,7 @@ import tollgate.protocol.Supply;
 import tollgate.protocol.Window;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
+import tollgate.runtime.asset.Issue;
 import tollgate.state.store.DamagedStateException;
 import tollgate.state.store.KeptTree;
 import tollgate.state.store.SavedRoot;
@@ -174,6 +176,27 @@ public final class Ledger {
 
   public long balance(Hash address) {
     return commons.store().balance(address);
+  }
+
+  /** An asset other than the token, by its id. */
+  public Optional<Issue> asset(Hash id) {
+    return engine().assets().flatMap(it -> it.issue(id));
+  }
+
+  /** What a purse has of such an asset. */
+  public AssetAccount account(Hash asset, Hash purse) {
+    return engine()
+        .assets()
+        .map(it -> it.account(asset, purse))
+        .orElse(AssetAccount.absent(asset, purse));
+  }
+
+  /** A page of a purse's accounts, in the order of their assets' ids. The first is after zeros. */
+  public List<AssetAccount> accounts(Hash purse, Hash afterAsset, int countMax) {
+    return engine()
+        .assets()
+        .map(it -> it.accountsOf(purse, afterAsset, countMax))
+        .orElse(List.of());
   }
 
   public BalanceProof prove(Hash address) {

@@ -2,6 +2,7 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Deposit;
@@ -72,6 +73,10 @@ final class Pricing {
     if (deposit.tokens() > 0) {
       demand = new ArrayList<>(demand);
       demand.add(new Amount(call.parties().payer(), deposit.tokens()));
+    }
+    if (call.drawsAssets()) {
+      Stream<Amount> parts = call.instance().assetDemand().stream().map(AssetDraws::partOf);
+      demand = Stream.concat(demand.stream(), parts).toList();
     }
     return new Candidate(call, need, deposit, Demand.of(demand), cutsWaited, sinceMs, origin);
   }

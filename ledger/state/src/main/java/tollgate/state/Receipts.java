@@ -27,9 +27,9 @@ import tollgate.protocol.Surcharge;
 /**
  * Writes the receipts of one cut from what the merge, the services and the machine report.
  *
- * @param collected what each deployment's work took from the balances of services
+ * @param direct knows what each deployment's work collected, and did with assets
  */
-record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected) {
+record Receipts(long height, long timeMs, DirectCalls direct) {
   /** It moves nothing, but for the deposit for an id that must be kept for long. */
   Receipt refused(Candidate candidate, Refusal refusal) {
     KeptId kept = candidate.deposit().keptId();
@@ -67,7 +67,7 @@ record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected
         progress.reductions(),
         candidate.surcharge(),
         charge(progress, kept == null ? 0 : kept.tokens()),
-        movements(candidate.demand().amounts(), progress),
+        movements(candidate.debits(), progress),
         effects,
         null);
   }
@@ -142,11 +142,12 @@ record Receipts(long height, long timeMs, Function<Hash, List<Amount>> collected
   }
 
   private Movements movements(List<Amount> demand, Progress progress) {
-    List<Amount> more = collected.apply(progress.deployment());
+    List<Amount> more = direct.collectedBy(progress.deployment());
     return new Movements(
         more.isEmpty() ? demand : Stream.concat(demand.stream(), more.stream()).toList(),
         map(progress.credits(), credit -> new Amount(credit.purse(), credit.amount())),
-        progress.reductions());
+        progress.reductions(),
+        direct.assetFlowsOf(progress.deployment()));
   }
 
   private Effects effects(Progress progress, List<Name> names) {

@@ -112,7 +112,7 @@ class ServiceEndTest {
     story.call(1, "bank.open(draw(wallet, 7)); deposit(draw(wallet, 40), address(bank))", bank);
     Hash publisher = bank.name().publisher();
     long before = exchange.ledger.balance(publisher);
-    story.call(2, "bank.payPublisher(); bank.payPublisher()", bank);
+    story.call(2, "bank.payPublisher(token); bank.payPublisher(token)", bank);
     story.call(1, "bank.withdraw()", bank);
 
     assertThat(exchange.ledger.balance(publisher)).isEqualTo(before + 40);

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
@@ -36,8 +39,16 @@ final class ServiceStory {
   private final Map<String, String> sources = new HashMap<>();
   private final Map<String, VerifiedProgram> proved = new HashMap<>();
 
+  private final Map<String, Data> assets = new LinkedHashMap<>();
+
   ServiceStory(Exchange exchange) {
     this.exchange = exchange;
+  }
+
+  /** Makes an asset a parameter of every later service and block. */
+  Hash name(String parameter, Hash asset) {
+    assets.put(parameter, new Data.Blob(Bytes.wrap(asset.toBytes())));
+    return asset;
   }
 
   /** The service {@code label rest}, whose {@code owner} is user 0's wallet. */
@@ -45,7 +56,7 @@ final class ServiceStory {
     String source = sourceOf(label, rest, imports);
     sources.put(label + ".rho", source);
     proved.clear();
-    return new Published(label, entry(0, source, imports));
+    return new Published(label, entry(0, source, List.copyOf(assets.values()), imports));
   }
 
   Published deploy(String label, String rest, Published... imports) {
@@ -92,7 +103,7 @@ final class ServiceStory {
   /** A block that speaks for a user's {@code wallet}. */
   CheckedCut.Entry block(int user, String body, Published... imports) {
     String source = "purse wallet\n%satomic as wallet { %s }".formatted(importing(imports), body);
-    return entry(user, source, imports);
+    return entry(user, parameters() + source, List.copyOf(assets.values()), imports);
   }
 
   Receipt call(int user, String body, Published... imports) {
@@ -137,7 +148,14 @@ final class ServiceStory {
   }
 
   String sourceOf(String label, String rest, Published... imports) {
-    return "purse owner\n%sservice \"%s\" %s".formatted(importing(imports), label, rest);
+    return parameters()
+        + "purse owner\n%sservice \"%s\" %s".formatted(importing(imports), label, rest);
+  }
+
+  private String parameters() {
+    return assets.keySet().stream()
+        .map("param %s: Asset\n"::formatted)
+        .collect(Collectors.joining());
   }
 
   private Options options() {

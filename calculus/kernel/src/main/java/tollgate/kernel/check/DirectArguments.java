@@ -1,8 +1,6 @@
 package tollgate.kernel.check;
 
 import java.util.List;
-import tollgate.codec.Bytes;
-import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Refusal.Cause;
 import tollgate.kernel.service.Direct;
@@ -13,8 +11,6 @@ import tollgate.kernel.service.Type;
 
 /** What a service or a block asks of its arguments, beyond their sorts. */
 final class DirectArguments {
-  private static final Data TOKEN = new Data.Blob(Bytes.wrap(new byte[Hash.BYTES]));
-
   private DirectArguments() {}
 
   static void check(Instance instance, Direct direct) {
@@ -22,12 +18,6 @@ final class DirectArguments {
     for (int i = 0; i < arguments.size(); i++) {
       if (!direct.parameters().get(i).admits(arguments.get(i))) {
         throw instance.bad(i, "must be of type " + direct.parameters().get(i));
-      }
-    }
-    for (Type draw : direct.draws()) {
-      int asset = draw.bound() - Type.FIRST_NAMED_ASSET;
-      if (asset >= 0 && !arguments.get(asset).equals(TOKEN)) {
-        throw instance.bad(asset, "must be the token, since this release has no other asset");
       }
     }
     Service.Ending ending = direct.service() == null ? null : direct.service().ending();

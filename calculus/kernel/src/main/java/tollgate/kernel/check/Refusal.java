@@ -31,9 +31,7 @@ public record Refusal(Cause cause, String message, int at) implements Verdict, I
     /** A value in a service or a block has not the shape that its use needs. */
     TYPE,
     /** A view changes something, or code speaks for someone whom it may not. */
-    EFFECT,
-    /** This release does not run a construct. */
-    UNSUPPORTED
+    EFFECT
   }
 
   /** The stable name of the cause, such as {@code unknown_size}. */

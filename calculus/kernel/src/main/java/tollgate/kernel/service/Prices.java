@@ -51,6 +51,9 @@ public final class Prices {
   /** What a row, a timer or a service weighs besides its values. */
   private static final int RECORD_BYTES = 96;
 
+  /** The record of an asset, with its name and its issuer's label. */
+  private static final int ISSUE_BYTES = 2 * RECORD_BYTES + 2 * Limits.LABEL_BYTES_MAX;
+
   private static final int FREE_OUTPUT_BYTES = 256;
 
   /** About what a small call adds to the history for each of its steps. */
@@ -161,7 +164,7 @@ public final class Prices {
     return new Cost(UPGRADE_ENTRY.steps(), UPGRADE_ENTRY.room() + units, 0);
   }
 
-  /** The deposit for a service's own record, with its arguments and its cells. */
+  /** The deposit for a service's own record, with its arguments, its cells and its assets. */
   public static long serviceRoom(List<Type> parameters, Service service) {
     return Tariff.units(recordBytes(parameters, service));
   }
@@ -185,9 +188,12 @@ public final class Prices {
   }
 
   private static long recordBytes(List<Type> parameters, Service service) {
-    long bytes = 2 * RECORD_BYTES + bytesMax(service.cells());
+    long bytes =
+        2 * RECORD_BYTES + bytesMax(service.cells()) + (long) ISSUE_BYTES * service.assets().size();
     for (Type type : parameters) {
-      bytes += type.bytesMax();
+      // The end may open its heir's account of each asset that it was given.
+      boolean isInherited = service.ending() != null && type.kind() == Type.Kind.ASSET;
+      bytes += type.bytesMax() + (isInherited ? HOME_ROOM * Tariff.UNIT_BYTES : 0);
     }
     return bytes;
   }

@@ -2,8 +2,9 @@ package tollgate.kernel.service;
 
 /**
  * What a {@link Term.Apply} can do. No operand holds a stack, but for the {@link #places} and a
- * tuple's fields. One that takes an address or an asset fails unless it gets 32 bytes. Constants
- * may only be appended, since their order is their encoding.
+ * tuple's fields. One that takes an address or an asset fails unless it gets 32 bytes. One that
+ * would take a stack from a frozen home, or bring one to a frozen address, fails too. Constants may
+ * only be appended, since their order is their encoding.
  */
 public enum Primitive {
   /** Exact. They fail if the result needs over {@link ServiceLimits#NUMBER_BITS}. */
@@ -93,12 +94,12 @@ public enum Primitive {
   FREEZE(3),
 
   /**
-   * Pays the heir of a service that has gone all that earlier cuts paid to its address, and gives
-   * that address. It takes what that address is the hash of, so anyone may: the service's id, the
-   * height of its birth, and its heir. It fails unless that height is past and no service has that
-   * id.
+   * Pays the heir of a service that has gone all of an asset that earlier cuts paid to its address,
+   * and gives that address. After the asset it takes what that address is the hash of, so anyone
+   * may: the service's id, the height of its birth, and its heir. It fails unless that height is
+   * past, no service has that id, and neither address is frozen.
    */
-  ESTATE(3),
+  ESTATE(4),
   /** The address under which the service is published. */
   PUBLISHER(0),
   /**

@@ -30,13 +30,13 @@ public final class Succession {
         || !isKept(was.ending(), service.ending())) {
       return "its terms of ending or upgrading differ";
     }
+    if (!was.assets().equals(service.assets())) {
+      return "its assets differ";
+    }
     if (!Prices.UPGRADE_ENTRY.covers(code.entry().cost()) || !code.loops().isEmpty()) {
       return "its new cells' first values cost too much";
     }
     String members = lost("cell", was.cells(), service.cells(), Field::name);
-    if (members == null) {
-      members = lost("asset", was.assets(), service.assets(), Service.Asset::name);
-    }
     if (members == null) {
       members = lost("table", was.tables(), service.tables(), Service.Table::name);
     }

@@ -121,7 +121,8 @@ class ServiceRulesTest {
         .hasToString("the argument for amounts must be of type List<Nat, 4000>");
     assertThat(instantiate(inBlock(), nCopies(4001, new Data.Int(1)), 0))
         .isInstanceOf(Refusal.class);
-    assertThat(instantiate(inBlock(), List.of(), 1)).asString().contains("must be the token");
+    assertThat(((Instance) instantiate(inBlock(), List.of(), 0)).assetDemand()).isEmpty();
+    assertThat(((Instance) instantiate(inBlock(), List.of(), 1)).assetDemand()).hasSize(1);
   }
 
   @Test
@@ -199,7 +200,11 @@ class ServiceRulesTest {
   }
 
   private static Term estate(Term heir, Term otherwise) {
-    return new Term.Apply(AT, Primitive.ESTATE, List.of(new Term.Purse(1), ONE, heir), otherwise);
+    return new Term.Apply(
+        AT,
+        Primitive.ESTATE,
+        List.of(new Term.Blank(Type.ASSET), new Term.Purse(1), ONE, heir),
+        otherwise);
   }
 
   private static Program speakingFor(Term estate) {

@@ -26,7 +26,9 @@ public final class Fault extends RuntimeException {
     /** No activation has this. It stands in a receipt for the faults that it has no place for. */
     MORE_FAULTS,
     /** A service or an {@code atomic} block gave up, with a text of its own. */
-    ABORTED;
+    ABORTED,
+    /** An asset would go to or from an address that its issuer has frozen. */
+    FROZEN;
 
     private final String code = name().toLowerCase(Locale.ROOT).replace('_', '-');
 

@@ -24,7 +24,12 @@ public enum Family {
   /** The root of the map of what each service holds for a purse. */
   HOLDINGS,
   /** One cut's changes to those maps that have yet to be made there. */
-  HOLD_JOURNAL;
+  HOLD_JOURNAL,
+  /** Clients prove these, so {@link tollgate.kernel.service.AssetAccount} fixes their keys. */
+  ASSET_ACCOUNT,
+  ISSUE,
+  /** The root of the set of the assets in which a purse has an account. */
+  ASSETS_OF_PURSE;
 
   private static final int SHIFT = Long.SIZE - Byte.SIZE;
 

@@ -30,6 +30,10 @@ public final class Stack implements Value {
     return asset;
   }
 
+  public boolean isTokens() {
+    return asset.equals(TOKEN);
+  }
+
   public long count() {
     return count;
   }

@@ -190,7 +190,7 @@ final class Activation {
         yield isHeard ? Values.UNIT : Failure.FAILED;
       }
       case COLLECT -> collect(party.address);
-      case ESTATE -> estate(hash(values.get(0)), (BigInteger) values.get(1), hash(values.get(2)));
+      case ESTATE -> estate(hash(values.get(1)), (BigInteger) values.get(2), hash(values.get(3)));
       default -> Values.apply(op, values);
     };
   }

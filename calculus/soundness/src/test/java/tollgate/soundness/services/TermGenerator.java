@@ -272,7 +272,8 @@ final class TermGenerator {
   private Term estate(int purse) {
     Term heir = oneIn(4) ? estate(purse) : service == null ? new Term.Purse(purse) : apply(SELF);
     Term birth = oneIn(8) ? value(Type.INT) : literal(BigInteger.ZERO);
-    return apply(Primitive.ESTATE, literal(Values.of(Hash.ZERO)), birth, heir);
+    return apply(
+        Primitive.ESTATE, new Term.Blank(Type.ASSET), literal(Values.of(Hash.ZERO)), birth, heir);
   }
 
   private Term schedule() {

@@ -43,11 +43,6 @@ public final class DirectChecker {
           Cause.UNDERFUNDED,
           "a loop over a parameter needs more for each item than the program states");
     }
-    // The ledger has no balances of other assets, so no issuer may reach it.
-    Refuse.unless(
-        checker.declared.members().assets().isEmpty(),
-        Cause.UNSUPPORTED,
-        "this release does not run assets");
   }
 
   /**

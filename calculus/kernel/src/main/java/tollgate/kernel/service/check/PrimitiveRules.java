@@ -164,8 +164,9 @@ final class PrimitiveRules {
       case DEPOSIT, BURN -> gives(Type.UNIT, of, 1, Kind.BYTES);
       case ESTATE -> {
         Types.expect(Kind.BYTES, of[0]);
-        Types.expect(Kind.WIDE, of[1]);
-        yield gives(Type.ADDRESS, of, 2, Kind.BYTES);
+        Types.expect(Kind.BYTES, of[1]);
+        Types.expect(Kind.WIDE, of[2]);
+        yield gives(Type.ADDRESS, of, 3, Kind.BYTES);
       }
       case MINT -> {
         Types.expect(Kind.BYTES, of[0]);

@@ -1,0 +1,155 @@
+package tollgate.runtime.asset;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.kernel.service.AssetAccount;
+
+/** The accounts that one cut has looked at. Each is read once, and written once at the end. */
+public final class AssetCut {
+  /** One account as it was before the cut, and what committed transactions have done to it. */
+  private static final class Entry {
+    final AssetAccount before;
+    long debited;
+    long credited;
+    long held;
+    boolean isFrozen;
+
+    /** Null until it is open. */
+    @Nullable Hash depositor;
+
+    Hash lastDeployment = Hash.ZERO;
+    boolean changesList;
+
+    Entry(AssetAccount before) {
+      this.before = before;
+      this.held = before.held();
+      this.isFrozen = before.isFrozen();
+      this.depositor = before.isEmpty() ? null : before.depositor();
+    }
+
+    AssetAccount after() {
+      long balance = before.balance() - debited + credited;
+      Hash payer = depositor == null ? Hash.ZERO : depositor;
+      return new AssetAccount(before.asset(), before.purse(), balance, held, isFrozen, payer);
+    }
+  }
+
+  private static final class Sums {
+    long balances;
+    long held;
+  }
+
+  /**
+   * An account that has gone, whose deposit is to go home.
+   *
+   * @param deployment the last whose work changed it
+   */
+  public record Closed(Hash deployment, Hash depositor, Hash issuer) {}
+
+  private final AssetRecords records;
+  private final Map<Hash, Entry> entries = new LinkedHashMap<>();
+  private final Map<Hash, Sums> touched = new LinkedHashMap<>();
+  private int changedLists;
+
+  public AssetCut(AssetRecords records) {
+    this.records = records;
+  }
+
+  public boolean isFrozen(Hash asset, Hash purse) {
+    return entry(asset, purse).before.isFrozen();
+  }
+
+  /** What earlier cuts left in a balance, and this one has not taken. */
+  public long available(Hash asset, Hash purse) {
+    Entry entry = entry(asset, purse);
+    return entry.before.balance() - entry.debited;
+  }
+
+  /** Whether this cut has paid a balance, which can be taken only in a later one. */
+  public boolean hasPaid(Hash asset, Hash purse) {
+    return entry(asset, purse).credited > 0;
+  }
+
+  public boolean isOpen(Hash asset, Hash purse) {
+    return entry(asset, purse).depositor != null;
+  }
+
+  public void open(Hash asset, Hash purse, Hash depositor) {
+    entry(asset, purse).depositor = depositor;
+  }
+
+  /** The records that it has read or will write, by which its work is counted. */
+  public int recordCount() {
+    return entries.size() + touched.size() + changedLists;
+  }
+
+  /** Enters one of a finished transaction's moves. */
+  public void enter(AssetMove move, Hash deployment) {
+    touched.computeIfAbsent(move.asset(), _ -> new Sums());
+    Entry entry = entry(move.asset(), move.purse());
+    entry.lastDeployment = deployment;
+    switch (move.kind()) {
+      case DEBIT -> entry.debited += move.amount();
+      case CREDIT -> entry.credited += move.amount();
+      case HOLD -> entry.held += move.amount();
+      case FREEZE -> entry.isFrozen = move.amount() > 0;
+      case ISSUE -> {}
+    }
+    Invariant.check(entry.debited <= entry.before.balance(), "no account is overdrawn");
+    if (!entry.changesList && entry.before.isEmpty() != entry.after().isEmpty()) {
+      entry.changesList = true;
+      changedLists++;
+    }
+  }
+
+  /** Writes the accounts, checks each touched asset's supply, and returns those that closed. */
+  public List<Closed> finish() {
+    if (touched.isEmpty()) {
+      return List.of();
+    }
+    records.prefetchLists(
+        entries.values().stream()
+            .filter(it -> it.changesList)
+            .map(it -> it.before.purse())
+            .toList());
+    List<Closed> closed = new ArrayList<>();
+    entries.forEach((key, entry) -> write(key, entry, closed));
+    touched.forEach(
+        (asset, sums) -> {
+          Issue issue = records.issue(asset).orElseThrow().plus(0, sums.balances, sums.held);
+          Invariant.check(
+              issue.supply() == issue.balances() + issue.held(),
+              "an asset's supply = its balances + what is held");
+          records.put(issue);
+        });
+    return closed;
+  }
+
+  private void write(Hash key, Entry entry, List<Closed> closed) {
+    AssetAccount after = entry.after();
+    Hash depositor = entry.depositor;
+    Invariant.check(after.held() >= 0, "a service gives back only what it holds");
+    Invariant.check(depositor != null || after.isEmpty(), "an account has a deposit");
+    if (depositor == null || after.equals(entry.before)) {
+      return;
+    }
+    records.replace(key, entry.before, after);
+    Sums sums = touched.computeIfAbsent(after.asset(), _ -> new Sums());
+    sums.balances += after.balance() - entry.before.balance();
+    sums.held += after.held() - entry.before.held();
+    if (after.isEmpty()) {
+      Hash issuer = records.issue(after.asset()).orElseThrow().issuer();
+      closed.add(new Closed(entry.lastDeployment, depositor, issuer));
+    }
+  }
+
+  private Entry entry(Hash asset, Hash purse) {
+    return entries.computeIfAbsent(
+        AssetAccount.recordKey(asset, purse), key -> new Entry(records.account(key, asset, purse)));
+  }
+}

@@ -1,0 +1,77 @@
+package tollgate.runtime.asset;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.AssetAccount;
+import tollgate.runtime.asset.AssetMove.Kind;
+
+/** What one transaction does to accounts. It reaches the cut only when the transaction is over. */
+public final class AssetMoves {
+  private final AssetCut cut;
+  private final List<AssetMove> moves = new ArrayList<>();
+
+  // By each account's key.
+  private final Set<Hash> collected = new HashSet<>();
+  private final Map<Hash, AssetMove> opening = new LinkedHashMap<>();
+
+  private int movesAtSavepoint;
+  private int movesWithAccounts;
+
+  public AssetMoves(AssetCut cut) {
+    this.cut = cut;
+  }
+
+  public void add(Kind kind, Hash asset, Hash purse, long amount) {
+    if (amount != 0) {
+      moves.add(new AssetMove(kind, asset, purse, amount));
+    }
+  }
+
+  /** Takes what earlier cuts paid to a service, and returns how much that is. */
+  public long collect(Hash asset, Hash address) {
+    boolean isFirst = collected.add(AssetAccount.recordKey(asset, address));
+    long amount = isFirst ? cut.available(asset, address) : 0;
+    add(Kind.DEBIT, asset, address, amount);
+    return amount;
+  }
+
+  /** Opens the accounts that the moves so far need, and returns each new one's asset. */
+  public List<Hash> open() {
+    List<Hash> opened = new ArrayList<>();
+    for (; movesWithAccounts < moves.size(); movesWithAccounts++) {
+      AssetMove move = moves.get(movesWithAccounts);
+      if (move.kind() != Kind.ISSUE
+          && move.amount() > 0
+          && !cut.isOpen(move.asset(), move.purse())
+          && opening.put(AssetAccount.recordKey(move.asset(), move.purse()), move) == null) {
+        opened.add(move.asset());
+      }
+    }
+    return opened;
+  }
+
+  public void savepoint() {
+    movesAtSavepoint = moves.size();
+  }
+
+  public void rollBack() {
+    moves.subList(movesAtSavepoint, moves.size()).clear();
+    opening.clear();
+    movesWithAccounts = movesAtSavepoint;
+  }
+
+  /** Enters everything in the cut. */
+  public void settle(Hash deployment, Hash payer) {
+    opening.values().forEach(move -> cut.open(move.asset(), move.purse(), payer));
+    moves.forEach(move -> cut.enter(move, deployment));
+  }
+
+  public List<AssetMove> all() {
+    return moves;
+  }
+}
