@@ -1,6 +1,6 @@
 # One rule for admission
 
-It replaces the reputation system of [door.md](door.md). The rule itself is in [the manual](../docs/validator.md#shares).
+It replaces the reputation system of [door.md](door.md). The rule itself is in [the manual](../network/validator/README.md#shares).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **The problem.** Five of the six worst known bugs of 0.5.0 read "the prover refuses a new one, unless…". Five passes of finer analysis had grown `flow` from 4,143 lines to 12,181, and model testers got past each pass.
 Every hole was in a part that excused a construct: by what an `else` does, who tests a mark, where a bad value came from, or when tokens can leave.
 
-**The choice.** Delete the excuses, and refuse the construct. [The manual](../docs/checks.md) has the rules.
+**The choice.** Delete the excuses, and refuse the construct. [The manual](../calculus/prover/README.md) has the rules.
 
 | Bug | No longer asked | Deleted |
 |---|---|---|

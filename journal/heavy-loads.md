@@ -53,7 +53,7 @@ It grows by 3.5 MB a second at 10,000, and its last hour had no budget. [A ceili
 | Only meter receipts' bytes | Done in the ledger, but it bounds the hour only at 18 GB for each core's worth of output |
 | **A ceiling of 16 GiB, which never prunes the last 20 minutes** | Chosen. The hour holds to 13,000 a second, and no flood reaches inside twice a usual window |
 
-Past 40,000 a second, 20 minutes are more than the ceiling, and [the ration](../docs/validator.md#a-small-disk) still guards the disk.
+Past 40,000 a second, 20 minutes are more than the ceiling, and [the ration](../network/validator/README.md#a-small-disk) still guards the disk.
 
 Writing history took 7.1 µs a deployment at 8,000 a second in one of the runs above and 5.4 in the other, against a budget of 4. Encoding takes 1.0, indexing 1.3, writing 0.6, catalogs 0.6 and clients' look-ups 0.6. Most of it is cache misses on receipts that were made on another thread.
 Keeping each receipt's bytes from when it is hashed would save the first. That was not built.

@@ -40,7 +40,7 @@ refused and so are their bids. Refusals are cheap, so those answers flatter the 
 is diluted, and the rate is higher still, since the door then doubts no one.
 
 The violations' text was not kept, but five more runs at 21,000 gave 86, 46, 0, 50 and 0. All that were listed were `queue-full` refusals on a single purse,
-at one or two heights, of deployments that the purse could afford. The likely cause is in [the merge rule](../docs/ledger.md#the-merge-rule): a
+at one or two heights, of deployments that the purse could afford. The likely cause is in [the merge rule](../ledger/README.md#the-merge-rule): a
 deployment that waits for funds holds its place, all behind it on that purse wait too, and past 256 they are refused for good. It was seen only
 with the room full. Since `c4ec2db` the merge accepts what a purse can pay when there is no room to wait. The three seeds that had failed were then clean, with
 none unserved and a p99 of 500, 644 and 336 ms. Two of them were first run while other work filled the machine, which left 29,223 and 87,006 unserved, also with clean audits. A seed fixes the workload

@@ -12,7 +12,7 @@ Amortized analysis has the answer. In Das, Hoffmann and Pfenning's resource-awar
 processes carry potential, so components are analysed apart. Nomos (`ankushdas/Nomos`) infers that potential with an LP solver, but its
 users write the session types. Carbonneaux, Hoffmann and Shao (*Compositional Certified Resource Bounds*) pair LP inference
 with certificates that are checked separately. Of the first and last we read the abstracts, and of Nomos the README. Rholang has no
-session types, so our potential sits on something that it does have: a name and an arity. [The rules](../docs/proofs.md) follow from that.
+session types, so our potential sits on something that it does have: a name and an arity. [The rules](../calculus/kernel/README.md) follow from that.
 
 ## Choices
 

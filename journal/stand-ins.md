@@ -5,7 +5,7 @@
 The order of leaders is fixed, and a skip passed one term. That had three costs, each seen in a run:
 
 - Silent leaders in a row cost a round of votes each: [6 s for 33 of 100](bugs/leaders-in-a-row.md), and 12.7 s for 60 of 300.
-- A declined term cost a skip. On twelve real validators, [the slowest 2%](../docs/workload.md#stages-of-a-wait) put the worst second there: a p99 of 836 ms against 540, and 162 ms of it in the wait for a cut.
+- A declined term cost a skip. On twelve real validators, [the slowest 2%](../tools/load/README.md#stages-of-a-wait) put the worst second there: a p99 of 836 ms against 540, and 162 ms of it in the wait for a cut.
 - A slow leader kept its 50 s, and set everyone's pace.
 
 ## Options

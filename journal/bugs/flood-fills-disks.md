@@ -9,7 +9,7 @@
 
 **A wrong fix.** The first pruned inside the hour on a nearly full disk. That lost confirmed receipts, and weakened a promise of 0.4.0.
 
-**Fix.** Nothing is pruned early. Once the disk is nearly full, history may grow by its spare space in an hour, and growth past that pace is a debt ([the steps](../../docs/validator.md#a-small-disk)).
+**Fix.** Nothing is pruned early. Once the disk is nearly full, history may grow by its spare space in an hour, and growth past that pace is a debt ([the steps](../../network/validator/README.md#a-small-disk)).
 As the debt grows the door turns dear deployments away. Other doors, liars, long runs and timers get past a closed door, so at last the validator stops hearing consensus.
 That is a partition, which the protocol already survives: a few fall behind, and over a third slow the cuts to what their disks can bear. The debt drains with time, so it needs no operator.
 

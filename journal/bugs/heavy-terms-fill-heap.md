@@ -26,7 +26,7 @@ And while many were delayed, the door loaded the imports of every submission, on
 - A state page and a search for holdings stop after a million ticks, decoding included.
 
 **Fix, under rules 5.** Decoding and building count as work. A batch stops serving once the cut has overrun. An open name's type is [filed in its index](open-names-queue-stalls.md).
-The merge's loads for open names and for delayed imports have [limits](../../docs/running.md#limits).
+The merge's loads for open names and for delayed imports have [limits](../../calculus/machine/README.md#limits).
 
 | History of `HeavyTerms`, under rules 4 | Most that a cut allocates in 0.4.0 | Now |
 |---|---|---|

@@ -9,7 +9,7 @@
 
 **Cause.** It took over a third of the votes to end a term, and a voter minded only its own lane.
 
-**Fix.** A validator whose own payloads wait 2 s under a leader that finalizes signs an [objection](../../docs/protocol.md#leaders), and all vote to skip. It goes by the harm, so it does not matter how the leader did it.
+**Fix.** A validator whose own payloads wait 2 s under a leader that finalizes signs an [objection](../../network/consensus/README.md#leaders), and all vote to skip. It goes by the harm, so it does not matter how the leader did it.
 The longest simulated wait is now about 3 s. The voting rules are as they were: a skip may be cast at any time.
 
 No one can check an objection, so it is rationed. A member's first in a round of leaders counts at once, and later ones when the term is 20 s old. Whoever acts on one passes it to all. Without that, a liar could use its ration

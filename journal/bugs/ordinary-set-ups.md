@@ -15,4 +15,4 @@
 | Called a validator with an expired certificate unreachable | `status` and both clients name the cause |
 | Loaded machine code made for another processor | The command's start caches hold none |
 | Sent no events through nginx | Streams have `X-Accel-Buffering: no` |
-| Found no name once nginx had decoded `%2F` | A label may span segments. [A few labels](../../docs/clients.md#proxies) stay ambiguous behind such a proxy |
+| Found no name once nginx had decoded `%2F` | A label may span segments. [A few labels](../../clients/README.md#proxies) stay ambiguous behind such a proxy |

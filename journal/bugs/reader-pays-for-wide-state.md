@@ -13,6 +13,6 @@
 A cut still reads only 32 and those that it uses.
 A model tester then showed that such a reader waited for room, since those deposits did not count as its run's. An activation that would lack room now recalls those of the channels that it sends on.
 
-**Cost.** A run that clears many entries refunds them as it ends, and no longer as it goes. Each is a task until then. Rows that do not differ in a first field of a kind that [has a key](../../docs/running.md#pairing) still count as alike.
+**Cost.** A run that clears many entries refunds them as it ends, and no longer as it goes. Each is a task until then. Rows that do not differ in a first field of a kind that [has a key](../../calculus/machine/README.md#pairing) still count as alike.
 
 **Rejected.** Merging the deposits of one depositor would have passed the first test, and mended no book with many.

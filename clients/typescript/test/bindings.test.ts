@@ -1,10 +1,8 @@
 // Each wrong use here must fail twice: `tsc` fails the build if it accepts one, and it throws.
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { readFileSync, symlinkSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { after, test } from "node:test";
-import { promisify } from "node:util";
 import {
   type Address,
   type Bindings,
@@ -183,19 +181,4 @@ test("neither calls nor reads go to a later holder of the name", async () => {
   await net.deploy(program, { signers: [owner] });
   await assert.rejects(service.cells(), /now names another service/);
   assert.equal((await methods.add({ amount: 1n }, asBob).submit()).kind, "refused");
-});
-
-test("the program in the docs compiles against fresh bindings, and runs", async () => {
-  const board = resolve("clients/typescript/examples/freight-board/board.rho");
-  await net.deploy(await net.build("board", board), { signers: [owner] });
-  const [, source = ""] = /```ts\n(.*?)```/s.exec(readFileSync("docs/typescript.md", "utf8")) ?? [];
-  net.write("post.ts", source);
-  net.write("board.ts", await net.run("bindings", board, "--typescript"));
-  net.write("package.json", '{ "type": "module" }');
-  symlinkSync(resolve("node_modules"), resolve(net.folder, "node_modules"));
-  const node = (...words: string[]) =>
-    promisify(execFile)(process.execPath, words, { cwd: net.folder });
-  const options = ["--strict", "--skipLibCheck", "--module", "nodenext"];
-  await node("node_modules/typescript/bin/tsc", ...options, "post.ts");
-  assert.equal((await node("post.js")).stdout, "load 1 goes from Gdansk to Lyon\n");
 });

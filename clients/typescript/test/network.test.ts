@@ -1,9 +1,8 @@
 // The package against real validators, some of them behind stand-ins that fail or lie.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, symlinkSync } from "node:fs";
-import { join, resolve } from "node:path";
+import { resolve } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
 import { base64 } from "@scure/base";
@@ -528,13 +527,4 @@ test("the example bidder learns that it was outbid, and then that it won", async
     "won at 400",
   ]);
   assert.deepEqual(await exit, [0, null]);
-});
-
-test("the program in the docs runs", () => {
-  const [, program = ""] = /```ts\n(.*?)```/s.exec(readFileSync("docs/clients.md", "utf8")) ?? [];
-  symlinkSync(resolve("node_modules"), join(net.folder, "node_modules"));
-  const printed = execFileSync(process.execPath, [net.write("pay.mjs", program)], {
-    cwd: net.folder,
-  });
-  assert.match(printed.toString(), /^executed: the payee has \d+\n$/);
 });

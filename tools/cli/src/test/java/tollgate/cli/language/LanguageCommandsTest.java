@@ -194,13 +194,13 @@ class LanguageCommandsTest {
   @Test
   void theAuctionInTheManualRunsAsItSays() throws IOException {
     String manual =
-        Files.readString(Path.of(System.getProperty("tollgate.root"), "docs/language.md"));
+        Files.readString(Path.of(System.getProperty("tollgate.root"), "docs/rholang.md"));
     Pattern program = Pattern.compile("```rholang\n(// (\\S+)\n.*?)```", Pattern.DOTALL);
     for (MatchResult found : program.matcher(manual).results().toList()) {
       file(found.group(2), found.group(1));
     }
     String command =
-        Pattern.compile("\\./tollgate (run .*)")
+        Pattern.compile("tollgate (run auction.*)")
             .matcher(manual)
             .results()
             .findFirst()

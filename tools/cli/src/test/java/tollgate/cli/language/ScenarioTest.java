@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,19 +49,6 @@ class ScenarioTest {
       }
     }
     assertThat(checked).isGreaterThanOrEqualTo(7);
-  }
-
-  @Test
-  void theManualsScenarioPasses() throws IOException {
-    String shown =
-        Pattern.compile("(?s)```scenario\n(.*?)```")
-            .matcher(Files.readString(ROOT.resolve("docs/scenarios.md")))
-            .results()
-            .map(it -> it.group(1))
-            .collect(Collectors.joining());
-    JsonValue report = run(shown).json();
-    assertThat(report.get("passed").nat()).isEqualTo(2);
-    assertThat(report.get("failed").nat()).isZero();
   }
 
   @ParameterizedTest

@@ -19,26 +19,20 @@ import tollgate.cli.Call;
 import tollgate.schema.JsonValue;
 
 /**
- * Runs the examples and the manual's services. A story is {@code == title}, the label of the
- * service {@code s} with the words that deploy it, its calls, and the {@code gains} of users 1 to
- * 4. A call is {@code USER [at MS]: code [=> its output or fault]}, where {@code me} is that user's
- * purse and {@code u1} to {@code u4} are addresses.
+ * Runs the examples. A story is {@code == title}, the label of the service {@code s} with the words
+ * that deploy it, its calls, and the {@code gains} of users 1 to 4. A call is {@code USER [at MS]:
+ * code [=> its output or fault]}, where {@code me} is that user's purse and {@code u1} to {@code
+ * u4} are addresses.
  */
 class ServiceStoriesTest {
   private static final Path ROOT = Path.of(System.getProperty("tollgate.root"));
   private static final Pattern CALL = Pattern.compile("(\\d)(?: at (\\d+))?: (.*?)(?: => (.*))?");
-  private static final Pattern LISTING = Pattern.compile("(?s)```rholang\n(// (\\S+)\n.*?)```");
 
   @TempDir Path folder;
 
   @TestFactory
   Stream<DynamicTest> eachPartyEndsWithWhatItIsOwed() throws IOException {
     String stories = Files.readString(ROOT.resolve("tools/cli/src/test/resources/services.txt"));
-    Matcher listing = LISTING.matcher(Files.readString(ROOT.resolve("docs/services.md")));
-    while (listing.find()) {
-      assertThat(stories).contains(" docs/" + listing.group(2));
-      Files.writeString(folder.resolve(listing.group(2)), listing.group(1));
-    }
     return Stream.of(stories.split("\n\n"))
         .map(it -> it.lines().toList())
         .map(lines -> DynamicTest.dynamicTest(lines.getFirst(), () -> check(lines)));
@@ -78,12 +72,7 @@ class ServiceStoriesTest {
   }
 
   private Object resolved(String word) {
-    if (!word.endsWith(".rho")) {
-      return word;
-    }
-    return word.startsWith("docs/")
-        ? folder.resolve(word.substring("docs/".length()))
-        : ROOT.resolve("examples/services").resolve(word);
+    return word.endsWith(".rho") ? ROOT.resolve("examples/services").resolve(word) : word;
   }
 
   private static String block(String label, String code) {

@@ -21,17 +21,51 @@ import tollgate.schema.NetworkFile;
 record Desk(Path folder) {
   static final Path ROOT = Path.of(System.getProperty("tollgate.root"));
 
-  private static final Pattern OWN_FILE = Pattern.compile("(\\w+\\.(key|purse|json|rho)|^net)$");
+  private static final Pattern OWN_FILE =
+      Pattern.compile("(\\w+\\.(key|purse|json|rho|scenario|csv)|^net)$");
+  private static final Pattern LISTING = Pattern.compile("(?ms)^```\\w+\n// (\\S+)\n(.*?)^```$");
+  private static final Pattern SESSION = Pattern.compile("(?ms)^```console\n(.*?)^```$");
+  private static final Pattern READ = Pattern.compile("(balance|view|state|history) .*");
   private static final Set<String> TAKES_NO_NETWORK =
-      Set.of("key", "purse", "sign", "prove", "run", "devnet");
+      Set.of("key", "purse", "sign", "prove", "run", "scenario", "devnet");
 
-  /** The fenced blocks of one language in a page under docs/. */
-  static List<String> blocks(String page, String language) throws IOException {
-    return Pattern.compile("(?ms)^```" + language + "\n(.*?)^```$")
-        .matcher(Files.readString(ROOT.resolve("docs").resolve(page)))
-        .results()
-        .map((MatchResult block) -> block.group(1))
-        .toList();
+  /** Saves each listing of a page under the name in its first line, and returns those names. */
+  List<String> saveListings(String page) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (MatchResult listing : LISTING.matcher(text(page)).results().toList()) {
+      String name = listing.group(1);
+      if (name.startsWith("examples/")) {
+        assertThat(Files.readString(ROOT.resolve(name))).contains(listing.group(2));
+      } else {
+        Files.writeString(folder.resolve(name), listing.group(2));
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  /** Types a page's console blocks. Each line shown must begin a line that is printed. */
+  void follow(String page) throws IOException {
+    saveListings(page);
+    List<List<String>> steps =
+        SESSION
+            .matcher(text(page))
+            .results()
+            .flatMap(block -> Pattern.compile("(?m)^\\$ ").splitAsStream(block.group(1)))
+            .filter(step -> step.startsWith("tollgate "))
+            .map(step -> step.lines().toList())
+            .toList();
+    assertThat(steps).as(page).isNotEmpty();
+    for (List<String> step : steps) {
+      List<String> shown = step.subList(1, step.size());
+      boolean isBad = shown.stream().anyMatch(line -> line.matches("(refused|faulted) .*"));
+      String printed = type(step.getFirst(), isBad);
+      shown.forEach(line -> assertThat("\n" + printed).as(step.getFirst()).contains("\n" + line));
+    }
+  }
+
+  private static String text(String page) throws IOException {
+    return Files.readString(ROOT.resolve("docs").resolve(page));
   }
 
   Path net() {
@@ -41,7 +75,7 @@ record Desk(Path folder) {
   /** Runs a whole line, which must work unless it is to be refused, and returns what it shows. */
   String type(String line, boolean isRefused) throws IOException {
     String[] parts = line.substring("tollgate ".length()).split(" > ", 2);
-    if (parts[0].startsWith("balance ")) {
+    if (READ.matcher(parts[0]).matches()) {
       awaitLaggards();
     }
     Call call = run(parts[0]);

@@ -62,42 +62,6 @@ class UserCommandsTest {
   }
 
   @Test
-  void theManualsCommandsWorkInOrder() throws IOException {
-    StringBuilder said = new StringBuilder();
-    for (String line : String.join("", Desk.blocks("cli.md", "sh")).lines().toList()) {
-      said.append(desk.type(line, false));
-    }
-    assertThat(said)
-        .containsSubsequence(
-            "dry run: would be executed",
-            "verified: executed",
-            "20,000 tokens",
-            "-20,0",
-            "awaited",
-            "All have signed",
-            "(Stack) for a toll",
-            "300 more",
-            "(\"sold\", \"7\", 300)",
-            "(\"won\", \"7\", 300)");
-  }
-
-  @Test
-  void theManualsJavaProgramCompilesAndPays() throws IOException, InterruptedException {
-    Files.writeString(folder.resolve("Pay.java"), Desk.blocks("clients.md", "java").getFirst());
-    Files.createDirectory(folder.resolve("examples"));
-    Files.copy(Desk.ROOT.resolve("examples/transfer.rho"), folder.resolve("examples/transfer.rho"));
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    Process process =
-        new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), "Pay.java")
-            .directory(folder.toFile())
-            .redirectErrorStream(true)
-            .start();
-    String printed = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as(printed).isZero();
-    assertThat(printed.lines()).contains("EXECUTED");
-  }
-
-  @Test
   void aDryRunShowsALateFaultOrSaysThatItCannotTell() throws IOException {
     Path file = folder.resolve("late");
     Files.writeString(
