@@ -1,4 +1,4 @@
-"""Who leads which view, as docs/protocol.md tells it."""
+"""Who leads which view, as network/consensus/README.md tells it."""
 
 from dataclasses import dataclass
 from math import gcd

@@ -1,4 +1,4 @@
-"""Reads the binary formats of docs/ledger.md and docs/api.md, and follows their hashes.
+"""Reads the binary formats of ledger/README.md and network/api/README.md, and follows their hashes.
 
 A certificate's voters are counted here. Its signature is slow to verify, and is left to `bls`.
 """

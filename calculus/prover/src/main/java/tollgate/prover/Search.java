@@ -372,7 +372,7 @@ final class Search {
               "too-large",
               refusal.at(),
               "the program is past a limit on size or nesting: " + refusal.message(),
-              "docs/language.md lists the limits.");
+              "calculus/syntax/README.md lists the limits.");
       default ->
           new Objection(
               "checker-refused",

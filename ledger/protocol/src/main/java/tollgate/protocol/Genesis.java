@@ -16,7 +16,7 @@ import tollgate.codec.Hash;
 public record Genesis(Collection<Amount> balances, @Nullable DevelopmentPurses development) {
   public static final int VERSION = 1;
 
-  /** Leaves room to add any two amounts without overflow. */
+  /** A network's tokens. This leaves room to add any two amounts without overflow. */
   public static final long SUPPLY_MAX = (1L << 62) - 1;
 
   private static final int HASH_TAG = 'G';

@@ -29,8 +29,14 @@ public record Intent(
     List<Purse> purses,
     List<Import> imports) {
   public static final int VERSION = 1;
+
+  /** The signers of a deployment. */
   public static final int SIGNERS_MAX = 16;
+
+  /** The purses of a deployment. */
   public static final int PURSES_MAX = 32;
+
+  /** The imports of a deployment. */
   public static final int IMPORTS_MAX = 32;
 
   static final int HASH_TAG = 'D';

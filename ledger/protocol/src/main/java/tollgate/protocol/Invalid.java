@@ -9,20 +9,28 @@ import tollgate.crypto.PublicKey;
  * judgement of the id: a copy with better signatures or the right program may still run.
  */
 public sealed interface Invalid {
+  /** The deployment is past the limit on its size. */
   record TooLarge(int bytes) implements Invalid {}
 
+  /** The bytes are not a deployment. */
   record Malformed(String detail) implements Invalid {}
 
+  /** It was signed for another network. */
   record WrongNetwork(Domain found, Domain expected) implements Invalid {}
 
+  /** A signer that it lists has not signed. */
   record MissingSignature(PublicKey signer) implements Invalid {}
 
+  /** A signature does not hold. */
   record BadSignature(PublicKey signer) implements Invalid {}
 
+  /** Too few of a purse's owners are among the signers. */
   record TooFewSigners(Hash purse, int missing) implements Invalid {}
 
+  /** Only another program may spend one of its purses. */
   record ProgramForbidden(Hash purse, Hash allowedProgram) implements Invalid {}
 
+  /** The attached program is not the one that was signed. */
   record ProgramMismatch(Hash named, Hash attached) implements Invalid {}
 
   /** The checker refused the program or its proof. */

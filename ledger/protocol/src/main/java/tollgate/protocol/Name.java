@@ -6,6 +6,7 @@ import tollgate.codec.Hash;
 
 /** A published name: a label under the address of the publishing deployment's first signer. */
 public record Name(Hash publisher, String label) implements Comparable<Name> {
+  /** The label of a published name, in UTF-8. */
   public static final int LABEL_BYTES_MAX = 128;
 
   public Name {

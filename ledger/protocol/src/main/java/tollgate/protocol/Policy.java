@@ -15,6 +15,7 @@ import tollgate.crypto.PublicKey;
  * @param program if present, the only program that may spend the purse
  */
 public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program) {
+  /** The owners of a purse. */
   public static final int KEYS_MAX = 32;
 
   private static final int HASH_TAG = 'P';

@@ -11,6 +11,7 @@ import tollgate.crypto.PublicKey;
  * ledger. A purse needs no opening: every address has a balance, 0 until someone pays in.
  */
 public record Purse(Policy policy, String label) {
+  /** The label of a purse, in UTF-8. */
   public static final int LABEL_BYTES_MAX = 64;
 
   private static final int HASH_TAG = 'A';

@@ -9,6 +9,7 @@ import tollgate.codec.Encoder;
  * against a refundable deposit.
  */
 public record Window(long fromMs, long untilMs) {
+  /** How long a deployment stays valid: 30 days. */
   public static final long LENGTH_MS_MAX = 30 * 24 * 60 * 60_000L;
 
   /** How long an id is remembered with no deposit. Rules 3 take no longer window. */

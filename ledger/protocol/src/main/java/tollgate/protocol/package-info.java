@@ -10,6 +10,6 @@
  * validator reaches the same verdict on the same bytes.
  *
  * <p>Each format starts with a version, has exactly one encoding, and is pinned by {@code
- * vectors/ledger.json}. {@code docs/ledger.md} gives the layouts.
+ * vectors/ledger.json}. {@code ledger/README.md} gives the layouts.
  */
 package tollgate.protocol;

@@ -12,6 +12,7 @@ import tollgate.protocol.CertifiedCheckpoint;
 
 /** Several purses' balances, all at one height, in the order asked. */
 public record Balances(List<BalanceProof> proofs, CertifiedCheckpoint certified) {
+  /** The balances in one request. */
   public static final int PURSES_MAX = 1000;
 
   private static final int VERSION = 1;

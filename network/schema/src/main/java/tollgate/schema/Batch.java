@@ -22,6 +22,7 @@ import tollgate.protocol.ReceiptPath;
  * in the short form of their cut.
  */
 public final class Batch {
+  /** The deployments in one batch. */
   public static final int DEPLOYMENTS_MAX = 256;
 
   private static final int VERSION = 1;

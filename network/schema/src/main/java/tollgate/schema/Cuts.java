@@ -19,6 +19,7 @@ import tollgate.protocol.ReceiptTree;
  * @param certified a chain that starts one below the first of those heights
  */
 public record Cuts(List<List<Receipt>> receipts, CertifiedCheckpoint certified) {
+  /** The heights in one page of cuts. */
   public static final int HEIGHTS_MAX = 1000;
 
   private static final int VERSION = 1;

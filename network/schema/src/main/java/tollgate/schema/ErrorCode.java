@@ -2,9 +2,13 @@ package tollgate.schema;
 
 /** Every error that the API answers. Names and order are stable: constants are only appended. */
 public enum ErrorCode {
+  /** A parameter or the body is wrong, or a query of a service failed. */
   BAD_REQUEST(400),
+  /** No route has this path. */
   NO_SUCH_PATH(404),
+  /** The route takes another HTTP method. */
   WRONG_METHOD(405),
+  /** The request is past the limit on its size. */
   TOO_LARGE(413),
   /** These bytes can never be accepted, anywhere. */
   INVALID(400),
@@ -24,6 +28,7 @@ public enum ErrorCode {
   BEHIND(404),
   /** This validator has too many reads waiting. */
   BUSY(429),
+  /** A bug, which the validator's log shows. */
   INTERNAL(500),
   /** Only a client says this: no usable answer came. */
   UNREACHABLE(502),

@@ -1,6 +1,7 @@
 /**
  * The trusted kernel: it turns bytes into a {@link tollgate.kernel.check.VerifiedProgram} or a
- * {@link tollgate.kernel.check.Refusal}. {@code docs/proofs.md} gives the rules and why they hold.
+ * {@link tollgate.kernel.check.Refusal}. {@code calculus/kernel/README.md} gives the rules and why
+ * they hold.
  *
  * <p>Each body of a program is checked once, on its own, against the hand that it will start with.
  * There is no search and no state. Each node costs a bounded amount of work, every walk keeps its

@@ -27,6 +27,7 @@ public final class ServiceLimits {
   /** The nodes of a type, written or inferred. */
   public static final int TYPE_NODES_MAX = 48;
 
+  /** The key of a row. */
   public static final int KEY_BYTES_MAX = 512;
 
   /** The value of a row. */

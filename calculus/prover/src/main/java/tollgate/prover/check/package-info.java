@@ -1,6 +1,6 @@
 /**
  * Refuses the constructs by which a plain contract is known to lose tokens or answer wrongly.
- * {@link tollgate.prover.check.Checks} has the list, and docs/checks.md the rules.
+ * {@link tollgate.prover.check.Checks} has the list, and calculus/prover/README.md the rules.
  *
  * <p>No proof depends on them and validators do not run them, but users' money does: what they miss
  * is deployed.

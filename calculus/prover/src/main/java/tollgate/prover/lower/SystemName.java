@@ -50,7 +50,7 @@ final class SystemName implements Binding {
       throw Lowering.unsupported(
           at,
           "there is no system channel `" + uri + "`",
-          "docs/language.md lists them. Tollgate has purses and stacks in place of vaults.");
+          "calculus/syntax/README.md lists them. Tollgate has purses and stacks in place of vaults.");
     }
     return new SystemName(variables, variables.add(name, at), uri);
   }

@@ -4,12 +4,17 @@ import static tollgate.cli.ReceiptText.count;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import tollgate.cli.Console;
 import tollgate.cli.ReceiptText;
 import tollgate.client.Client;
 import tollgate.client.Draft;
+import tollgate.client.ServiceMethod;
+import tollgate.client.Subject;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Service;
 import tollgate.load.workload.Example;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
@@ -20,6 +25,7 @@ import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Supply;
+import tollgate.prover.Prover;
 import tollgate.schema.Json;
 import tollgate.schema.Shapes;
 
@@ -27,6 +33,7 @@ import tollgate.schema.Shapes;
 final class Demo {
   private static final String LOT = "Rotterdam-Duisburg";
   private static final long AUCTION_MS = 600_000;
+  private static final long POLL_MS = 5_000;
   private static final long OVERDRAFT = 70_000;
   private static final int SELLER = 10;
   private static final int HERON = 11;
@@ -72,17 +79,23 @@ final class Demo {
 
   private void auction() {
     console.say("\n1. A freight auction. Each step goes to another validator.");
+    VerifiedProgram auction =
+        Prover.prove(Example.read("services/auction.rho")).orThrow().program();
     Draft opening =
-        draft(Example.AUCTION, SELLER)
+        draft(auction, SELLER)
             .argument("lot", LOT)
-            .argument("proceeds", wallet(SELLER))
+            .purse("seller", wallet(SELLER))
             .argument("reserve", 400)
             .argument("closeAt", System.currentTimeMillis() + AUCTION_MS);
-    Hash auction = show("A carrier auctions space on " + LOT + ".", send(opening, 0)).id();
-    show("Heron bids 500, which is held in escrow.", send(bid(HERON, 500, auction), 1));
-    show("Osprey bids 650, and Heron's 500 go home.", send(bid(OSPREY, 650, auction), 2));
-    Draft closing = caller(Example.CLOSE, SELLER, "close", auction);
-    long height = show("The carrier closes the auction, and is paid.", send(closing, 3)).height();
+    Receipt opened = show("A carrier auctions space on " + LOT + ".", send(opening, 0));
+    ServiceMethod bid = method(auction, opened, "bid");
+    Draft low = call(bid, HERON).argument("offer", 500);
+    show("Heron bids 500, which the auction holds.", send(low, 1));
+    Draft high = call(bid, OSPREY).argument("offer", 650);
+    show("Osprey bids 650, and Heron's 500 go home.", send(high, 2));
+    Draft closing = call(method(auction, opened, "close"), SELLER);
+    show("The carrier closes the auction.", send(closing, 3));
+    long height = show("The auction ends, and pays the carrier.", endOf(opened)).height();
 
     console.say("");
     claim("the carrier has 650 more", gain(SELLER, height) == 650);
@@ -133,26 +146,38 @@ final class Demo {
         supply != null && supply.spent() == reductions);
   }
 
-  private Draft draft(Example example, int user) {
-    return new Draft(client.network().domain(), example.program())
-        .signedBy(DevelopmentPurses.key(user));
+  private Draft draft(VerifiedProgram program, int user) {
+    return new Draft(client.network().domain(), program).signedBy(DevelopmentPurses.key(user));
   }
 
-  private Draft caller(Example example, int user, String name, Hash auction) {
+  private static ServiceMethod method(VerifiedProgram auction, Receipt opened, String name) {
+    Service service = Objects.requireNonNull(auction.program().service());
     Hash seller = DevelopmentPurses.purse(SELLER, 0).address();
-    return draft(example, user)
-        .argument("lot", LOT)
-        .importing(name, new Import(seller, name + "/" + LOT, auction));
+    return new ServiceMethod(
+        new Import(seller, "lot/" + LOT, opened.id()),
+        service.methods().get(service.indexOf(name)).signature());
   }
 
-  private Draft bid(int user, long amount, Hash auction) {
-    return caller(Example.BID, user, "bid", auction)
-        .argument("amount", amount)
-        .purse("wallet", wallet(user));
+  private Draft call(ServiceMethod method, int user) {
+    return method
+        .draft(client.network().domain())
+        .signedBy(DevelopmentPurses.key(user))
+        .purse(ServiceMethod.WALLET, wallet(user));
+  }
+
+  /** A service's end is the next receipt of the deployment that opened it. */
+  private CompletableFuture<CertifiedReceipt> endOf(Receipt opened) {
+    return client
+        .news(Subject.deployment(opened.id()), Long.toString(opened.height()), POLL_MS)
+        .thenCompose(
+            news ->
+                news.items().isEmpty()
+                    ? endOf(opened)
+                    : CompletableFuture.completedFuture(news.items().getFirst().receipt()));
   }
 
   private Draft payment(Purse company, int clerk) {
-    return draft(Example.TRANSFER, clerk)
+    return draft(Example.TRANSFER.program(), clerk)
         .argument("to", wallet(clerk))
         .argument("amount", OVERDRAFT)
         .purse("wallet", company);

@@ -99,7 +99,8 @@ public enum Example {
         .program();
   }
 
-  private static String read(String fileName) {
+  /** Any source under {@code examples/}. */
+  public static String read(String fileName) {
     try (InputStream in = Example.class.getResourceAsStream("/tollgate/examples/" + fileName)) {
       return new String(
           Objects.requireNonNull(in, fileName).readAllBytes(), StandardCharsets.UTF_8);

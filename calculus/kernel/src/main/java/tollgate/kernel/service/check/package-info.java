@@ -1,6 +1,6 @@
 /**
- * The trusted rules of services and {@code atomic} blocks. {@code docs/proofs.md} says why they
- * hold.
+ * The trusted rules of services and {@code atomic} blocks. {@code calculus/kernel/README.md} says
+ * why they hold.
  *
  * <p>Each routine is walked once, after those that it calls. The walk gives each term a type, and
  * adds up what it costs. Nothing is known of a path but the types of its locals.
