@@ -3,9 +3,12 @@ package tollgate.validator.feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
+import tollgate.consensus.WholeCut;
 import tollgate.host.Disk;
 import tollgate.host.Network;
 import tollgate.validator.files.Deflation;
@@ -53,10 +56,7 @@ final class CutFile implements AutoCloseable {
   static CutFile openSealed(Disk disk, long firstHeight) {
     CutFile sealed = new CutFile(disk, firstHeight, "");
     try {
-      sealed.places.addAll(
-          Decoder.whole(
-              sealed.file.directory(),
-              in -> in.list(CHUNKS_MAX, it -> new Place(it.nat(), it.nat()))));
+      sealed.places.addAll(placesIn(sealed.file));
       return sealed;
     } catch (MalformedException damage) {
       sealed.close();
@@ -64,8 +64,11 @@ final class CutFile implements AutoCloseable {
     }
   }
 
-  /** Seals what a crash left unsealed, as far as it is whole. */
-  static void salvage(Disk disk, long firstHeight) {
+  /**
+   * Seals what a crash left unsealed, as far as it is whole. Returns false, and leaves it, if it is
+   * {@code precious} and whole chunks may lie beyond that.
+   */
+  static boolean salvage(Disk disk, long firstHeight, boolean precious) {
     CutFile torn = create(disk, firstHeight);
     torn.file.settle();
     long offset = 0;
@@ -76,11 +79,31 @@ final class CutFile implements AutoCloseable {
     } catch (MalformedException _) {
       // The rest is torn, or is a directory.
     }
+    long tornAt = offset;
+    boolean hasMore =
+        offsetsIn(torn.file).stream()
+            .anyMatch(it -> it > tornAt && chunkAt(torn.file, it).isPresent());
+    if (precious && (hasMore || torn.file.hasFailedRead())) {
+      torn.close();
+      return false;
+    }
     torn.file.truncate(offset);
     if (torn.places.isEmpty()) {
       torn.file.delete();
     } else {
       torn.seal();
+    }
+    return true;
+  }
+
+  /** Offers each whole chunk of a damaged file. Returns whether all were whole, and were taken. */
+  static boolean rescue(Disk disk, String name, Predicate<Chunk> take) {
+    try (FramedFile file = FramedFile.replaceable(disk, name)) {
+      boolean isAllTaken = true;
+      for (long offset : offsetsIn(file)) {
+        isAllTaken &= chunkAt(file, offset).filter(take).isPresent();
+      }
+      return isAllTaken && !file.hasFailedRead();
     }
   }
 
@@ -129,10 +152,38 @@ final class CutFile implements AutoCloseable {
   }
 
   private Chunk read(long offset, long fromHeight) {
-    return new Chunk(
-        fromHeight,
-        Decoder.whole(
-            Deflation.unpack(file.read(offset), 0),
-            all -> all.list(CHUNK_CUTS_MAX, it -> it.bytes(Network.FRAME_BYTES_MAX))));
+    return new Chunk(fromHeight, cutsAt(file, offset));
+  }
+
+  /** By the directory, or else by the frames' lengths: never by bytes that users chose. */
+  private static List<Long> offsetsIn(FramedFile file) {
+    try {
+      return placesIn(file).stream().map(Place::offset).toList();
+    } catch (MalformedException _) {
+      return Stream.iterate(0L, it -> it < file.size(), file::endOf).toList();
+    }
+  }
+
+  /** A whole one, at the height that its first cut names. */
+  private static Optional<Chunk> chunkAt(FramedFile file, long offset) {
+    try {
+      List<byte[]> cuts = cutsAt(file, offset);
+      return cuts.stream()
+          .findFirst()
+          .map(first -> new Chunk(WholeCut.fromBytes(first).cut().height(), cuts));
+    } catch (MalformedException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static List<Place> placesIn(FramedFile file) {
+    return Decoder.whole(
+        file.directory(), in -> in.list(CHUNKS_MAX, it -> new Place(it.nat(), it.nat())));
+  }
+
+  private static List<byte[]> cutsAt(FramedFile file, long offset) {
+    return Decoder.whole(
+        Deflation.unpack(file.read(offset), 0),
+        all -> all.list(CHUNK_CUTS_MAX, it -> it.bytes(Network.FRAME_BYTES_MAX)));
   }
 }

@@ -19,11 +19,15 @@ import tollgate.codec.MalformedException;
 import tollgate.consensus.WholeCut;
 import tollgate.host.Disk;
 import tollgate.validator.feed.CutFile.Chunk;
+import tollgate.validator.files.FramedFile;
 import tollgate.validator.history.Gap;
 
 /**
  * A follower's certified cuts with their deployments, for those who follow it. Only the bulk worker
  * uses it. It opens at its first use, and memory holds one number for each file.
+ *
+ * <p>An archive sets a file aside once it shows damage. Its heights are then a gap, which is filled
+ * from what is whole in it, and the rest from sources.
  */
 final class CutLog {
   private static final System.Logger LOG = System.getLogger(CutLog.class.getName());
@@ -35,6 +39,7 @@ final class CutLog {
   private final Disk disk;
   private final boolean isArchive;
   private final NavigableSet<Long> firstHeights = new TreeSet<>();
+  private final DamagedFiles damaged;
   private final Writer top = new Writer();
   private final Writer filling = new Writer();
 
@@ -51,6 +56,7 @@ final class CutLog {
   CutLog(Disk disk, boolean isArchive) {
     this.disk = disk;
     this.isArchive = isArchive;
+    this.damaged = new DamagedFiles(disk);
   }
 
   /** Adds those of the cuts that lie above all that it has. */
@@ -63,21 +69,31 @@ final class CutLog {
     cuts.stream().skip(top.endHeight() - fromHeight).forEach(top::add);
   }
 
-  /** Adds those of the cuts that lie in the first one's gap, and returns the gaps that are left. */
+  /** Adds those of the cuts that lie in gaps, and returns the gaps that are left. */
   List<Gap> fill(long fromHeight, List<byte[]> cuts) {
-    Map.Entry<Long, Gap> below = gaps.floorEntry(fromHeight);
-    if (below != null && fromHeight <= below.getValue().toHeight()) {
-      Gap gap = below.getValue();
-      filling.moveTo(fromHeight);
-      cuts.stream().limit(gap.toHeight() + 1 - fromHeight).forEach(filling::add);
-      gaps.remove(gap.fromHeight());
-      keepGap(gap.fromHeight(), fromHeight - 1);
-      if (!keepGap(filling.endHeight(), gap.toHeight())) {
-        filling.seal();
-        LOG.log(INFO, "filled the cuts that were missing up to height " + gap.toHeight());
+    fill(new Chunk(fromHeight, cuts));
+    return gaps();
+  }
+
+  /** Returns whether all of it was lacking. */
+  private boolean fill(Chunk chunk) {
+    int taken = 0;
+    for (long height = chunk.fromHeight(); height < chunk.endHeight(); height++) {
+      Map.Entry<Long, Gap> below = gaps.floorEntry(height);
+      if (below != null && height <= below.getValue().toHeight()) {
+        Gap gap = below.getValue();
+        filling.moveTo(height);
+        filling.add(chunk.at(height).orElseThrow());
+        taken++;
+        gaps.remove(gap.fromHeight());
+        keepGap(gap.fromHeight(), height - 1);
+        if (!keepGap(height + 1, gap.toHeight())) {
+          filling.seal();
+          LOG.log(INFO, "filled the cuts that were missing up to height " + height);
+        }
       }
     }
-    return gaps();
+    return taken == chunk.cuts().size();
   }
 
   /** Those that are known so far, rising. Each call looks at some more files. */
@@ -86,10 +102,26 @@ final class CutLog {
     for (int i = 0; i < SURVEY_FILES && surveyedHeight < newestFirstHeight; i++) {
       long from = surveyedHeight;
       long end = firstHeights.contains(from) ? endOf(from) : from;
-      surveyedHeight = Objects.requireNonNull(firstHeights.higher(from));
+      surveyedHeight = Math.min(keptAbove(from), newestFirstHeight);
       noteGap(end, surveyedHeight - 1);
     }
+    if (!gaps.isEmpty()) {
+      damaged.step(this::fill, filling::seal);
+    }
     return List.copyOf(gaps.values());
+  }
+
+  /** Of its files. */
+  List<Long> firstHeights() {
+    open();
+    return List.copyOf(firstHeights);
+  }
+
+  /** Reads the chunk with a height from the disk, and returns where that file's next one begins. */
+  Optional<Long> verify(long height) {
+    return inFileWith(
+        height,
+        file -> file.chunkWith(height).map(Chunk::endHeight).filter(it -> it < file.endHeight()));
   }
 
   void sync() {
@@ -127,7 +159,12 @@ final class CutLog {
   private void open() {
     if (!isOpen) {
       isOpen = true;
-      CutFile.NAMES.unsealed(disk).forEach(first -> CutFile.salvage(disk, first));
+      damaged.open();
+      for (long first : CutFile.NAMES.unsealed(disk)) {
+        if (!CutFile.salvage(disk, first, isArchive)) {
+          setAside(CutFile.NAMES.of(first) + FramedFile.UNSEALED);
+        }
+      }
       firstHeights.addAll(CutFile.NAMES.sealed(disk));
       newestFirstHeight = firstHeights.isEmpty() ? 0 : firstHeights.last();
       top.moveTo(firstHeights.isEmpty() ? 1 : endOf(newestFirstHeight));
@@ -136,6 +173,7 @@ final class CutLog {
 
   private void noteGap(long fromHeight, long toHeight) {
     if (isArchive && keepGap(fromHeight, toHeight)) {
+      damaged.onNewGap();
       LOG.log(
           WARNING,
           "this archive lacks the cuts at heights %d to %d, and asks its sources for them"
@@ -157,14 +195,15 @@ final class CutLog {
   }
 
   private Optional<byte[]> load(long height) {
-    Optional<Chunk> found =
-        Optional.ofNullable(firstHeights.floor(height))
-            .flatMap(first -> inFile(first, file -> file.chunkWith(height)));
-    lastRead = found.orElse(lastRead);
+    lastRead = inFileWith(height, file -> file.chunkWith(height)).orElse(lastRead);
     return lastRead.at(height);
   }
 
-  /** Damage costs only its own cuts, which a follower then asks another source for. */
+  private <T> Optional<T> inFileWith(long height, Function<CutFile, Optional<T>> read) {
+    return Optional.ofNullable(firstHeights.floor(height)).flatMap(first -> inFile(first, read));
+  }
+
+  /** Gives nothing if the file shows damage. */
   private <T> Optional<T> inFile(long first, Function<CutFile, Optional<T>> read) {
     try {
       for (Writer writer : List.of(top, filling)) {
@@ -177,8 +216,31 @@ final class CutLog {
       }
     } catch (MalformedException damage) {
       LOG.log(WARNING, "some cuts cannot be served: " + damage.getMessage());
+      if (isArchive) {
+        turnIntoGap(first);
+      }
       return Optional.empty();
     }
+  }
+
+  private void turnIntoGap(long first) {
+    top.seal();
+    filling.seal();
+    setAside(CutFile.NAMES.of(first));
+    firstHeights.remove(first);
+    // What the survey has yet to reach is left to it.
+    long end =
+        first < newestFirstHeight && surveyedHeight < newestFirstHeight
+            ? Math.min(keptAbove(first), surveyedHeight)
+            : keptAbove(first);
+    if (first < end) {
+      gaps.subMap(first, end).clear();
+      noteGap(first, end - 1);
+    }
+  }
+
+  private void setAside(String name) {
+    LOG.log(WARNING, name + " is set aside as " + damaged.add(name));
   }
 
   /** Puts consecutive cuts into files. */

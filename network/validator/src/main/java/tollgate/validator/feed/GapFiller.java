@@ -32,6 +32,7 @@ final class GapFiller {
   private final Committee committee;
   private final Sources sources;
   private final CutLog log;
+  private final CutScrub scrub;
   private final BiConsumer<Integer, MalformedException> onLie;
 
   /** Each source has been asked for all that is lacking below its height. */
@@ -55,6 +56,7 @@ final class GapFiller {
     this.committee = committee;
     this.sources = sources;
     this.log = log;
+    this.scrub = new CutScrub(log);
     this.onLie = onLie;
     this.askedBelow = new long[sources.count()];
     this.restedMicros = new long[sources.count()];
@@ -74,7 +76,11 @@ final class GapFiller {
       asked = null;
     }
     if (asked == null && !isBusy && now >= lookMicros) {
-      goOnAfter(log::gaps);
+      goOnAfter(
+          () -> {
+            scrub.step(now);
+            return log.gaps();
+          });
     }
   }
 
