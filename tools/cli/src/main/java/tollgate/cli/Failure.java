@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -73,7 +74,7 @@ public final class Failure extends RuntimeException {
     return first;
   }
 
-  static Failure from(Throwable thrown) {
+  public static Failure from(Throwable thrown) {
     return switch (thrown) {
       case Failure failure -> failure;
       case UncheckedIOException _, CompletionException _, ExecutionException _
@@ -82,6 +83,7 @@ public final class Failure extends RuntimeException {
       case SetupException e -> of(e.code(), String.valueOf(e.getMessage()));
       case MalformedException e -> of("malformed", String.valueOf(e.getMessage()));
       case NoSuchFileException e -> of("no-such-file", missingPartOf(e) + " does not exist");
+      case InvalidPathException e -> of("no-such-file", "that is no file's name: " + e.getReason());
       case AccessDeniedException e -> of("io", "no permission to use " + e.getFile());
       case FileAlreadyExistsException e -> of("exists", e.getFile() + " already exists");
       case IOException e -> of("io", e.getMessage() == null ? e.toString() : e.getMessage());
@@ -107,7 +109,8 @@ public final class Failure extends RuntimeException {
     return fields;
   }
 
-  String text() {
+  /** As a person is shown it. */
+  public String text() {
     return text;
   }
 }

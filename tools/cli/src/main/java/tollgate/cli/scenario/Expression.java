@@ -119,7 +119,7 @@ final class Expression {
     Call call = Call.of(intent.build(), proof.program()).orThrow();
     Outcome outcome = new Outcome(List.of(stage.sandbox.ledger().dryRun(call)));
     if (outcome.ending() != Step.Ending.RETURNS) {
-      throw Unmet.of("a value", outcome.describe(stage));
+      throw Unmet.of("a value", outcome.describe(stage, Type.UNIT));
     }
     Type result =
         Objects.requireNonNull(proof.program().program().direct()).entry().signature().result();

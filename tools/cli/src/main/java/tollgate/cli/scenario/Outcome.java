@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tollgate.kernel.Data;
+import tollgate.kernel.service.Type;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -54,7 +55,7 @@ record Outcome(List<Receipt> own, List<Receipt> later) {
         .toList();
   }
 
-  String describe(Stage stage) {
+  String describe(Stage stage, Type type) {
     return refusal()
         .map(it -> "refused " + it.code() + ": " + it.message())
         .or(
@@ -65,7 +66,12 @@ record Outcome(List<Receipt> own, List<Receipt> later) {
                             (ending() == Step.Ending.FAULTS ? "faults " : "aborts ")
                                 + stage.show(new Data.Text(it.message()))
                                 + (it.line() == 0 ? "" : ", at the contract's line " + it.line())))
-        .orElseGet(() -> "returns " + stage.show(result()));
+        .orElseGet(
+            () ->
+                "returns "
+                    + (type.admits(result())
+                        ? stage.show(new Value(result(), type))
+                        : stage.show(result())));
   }
 
   private Optional<Refusal> refusal() {

@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.codec.MalformedException;
 import tollgate.schema.Json;
 import tollgate.schema.TextFile;
 
@@ -35,19 +36,17 @@ final class ScenarioCommand implements Action {
   private int passed;
 
   @Override
-  public int run(Console console) throws IOException {
+  public int run(Console console) {
     for (Path file : files) {
-      String text = TextFile.read(file);
-      Map<List<?>, Object> made = new HashMap<>();
-      for (Script script : read(file, text)) {
-        if (script.name.contains(only)) {
-          Search search = new Search(script, file, made);
-          Optional<Search.Finding> found = search.run(seed);
-          String title = file + (script.name.isEmpty() ? "" : ": " + script.name);
-          console.say(found.isEmpty() ? "ok     " + title + search.summary() : "FAILED " + title);
-          passed += found.isEmpty() ? 1 : 0;
-          found.ifPresent(it -> console.say(record(file, text, script, it)));
-        }
+      try {
+        runAll(console, file, TextFile.read(file));
+      } catch (IOException | MalformedException unreadable) {
+        fail(
+            console,
+            file,
+            "",
+            "",
+            new Search.Finding(new Unmet(Failure.from(unreadable).text()), List.of()));
       }
     }
     if (passed == 0 && failures.isEmpty()) {
@@ -59,31 +58,52 @@ final class ScenarioCommand implements Action {
     return failures.isEmpty() ? OK : BAD_RESULT;
   }
 
-  private static List<Script> read(Path file, String text) {
-    try {
-      return Script.allIn(text);
-    } catch (Unmet unmet) {
-      throw Failure.of("bad-scenario", unmet.why()).at(file, unmet.line(), 1);
+  private void runAll(Console console, Path file, String text) {
+    Map<List<?>, Object> made = new HashMap<>();
+    for (Script script : read(console, file, text)) {
+      if (script.name.contains(only)) {
+        Search search = new Search(script, file, made);
+        Optional<Search.Finding> found = search.run(seed);
+        if (found.isPresent()) {
+          fail(console, file, text, script.name, found.get());
+        } else {
+          passed++;
+          console.say("ok     " + title(file, script.name) + search.summary());
+        }
+      }
     }
   }
 
-  private String record(Path file, String text, Script script, Search.Finding found) {
+  /** A file with a wrong line counts as one failure, and has no test. */
+  private List<Script> read(Console console, Path file, String text) {
+    try {
+      return Script.allIn(text);
+    } catch (Unmet unmet) {
+      fail(console, file, text, "", new Search.Finding(unmet, List.of()));
+      return List.of();
+    }
+  }
+
+  private static String title(Path file, String test) {
+    return file + (test.isEmpty() ? "" : ": " + test);
+  }
+
+  private void fail(Console console, Path file, String text, String test, Search.Finding found) {
     int line = found.unmet().line();
     String why = found.unmet().why();
     List<String> steps = found.steps().stream().map(it -> it.line().phrase().text()).toList();
     failures.add(
         Json.object(
-            "file",
-            file.toString(),
-            "test",
-            script.name,
-            "line",
-            line,
-            "message",
-            why,
-            "steps",
-            steps));
-    String written = text.lines().toList().get(line - 1).strip();
+            "file", file.toString(), "test", test, "line", line, "message", why, "steps", steps));
+    String place =
+        line == 0
+            ? ""
+            : file
+                + ":"
+                + line
+                + ": "
+                + text.lines().skip(line - 1).findFirst().orElse("").strip()
+                + "\n";
     String after =
         steps.isEmpty()
             ? ""
@@ -91,6 +111,7 @@ final class ScenarioCommand implements Action {
                 + seed
                 + ":\n"
                 + String.join("\n", steps).indent(2);
-    return (file + ":" + line + ": " + written + "\n" + why + after).indent(2).stripTrailing();
+    console.say("FAILED " + title(file, test));
+    console.say((place + why + after).indent(2).stripTrailing());
   }
 }

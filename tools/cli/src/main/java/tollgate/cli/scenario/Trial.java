@@ -1,10 +1,13 @@
 package tollgate.cli.scenario;
 
+import java.io.UncheckedIOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import tollgate.cli.Failure;
 import tollgate.cli.language.Sandbox;
 import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
@@ -80,12 +83,12 @@ final class Trial {
         last.ending() == act.ending()
             && (detail.isEmpty()
                 || switch (act.ending()) {
-                  case RETURNS -> dataOf(detail).equals(last.result());
+                  case RETURNS -> resultIn(detail, actor.result()).data().equals(last.result());
                   case ABORTS, FAULTS -> dataOf(detail).equals(new Data.Text(last.reason()));
                   case REFUSED -> detail.text().equals(last.reason());
                 });
     if (!isMet) {
-      throw Unmet.of(expected(act), last.describe(stage));
+      throw Unmet.of(expected(act, actor.result()), last.describe(stage, actor.result()));
     }
     if (act.name().isEmpty()) {
       return;
@@ -100,10 +103,11 @@ final class Trial {
     }
   }
 
-  private String expected(Step.Act act) {
+  private String expected(Step.Act act, Type result) {
     Phrase detail = act.detail();
     return switch (act.ending()) {
-      case RETURNS -> detail.isEmpty() ? "success" : "returns " + stage.show(dataOf(detail));
+      case RETURNS ->
+          detail.isEmpty() ? "success" : "returns " + stage.show(resultIn(detail, result));
       case ABORTS -> detail.isEmpty() ? "an abort" : "aborts " + stage.show(dataOf(detail));
       case FAULTS -> detail.isEmpty() ? "a later fault" : "faults " + stage.show(dataOf(detail));
       case REFUSED -> ("refused " + detail).strip();
@@ -151,6 +155,18 @@ final class Trial {
     return "emit(" + topic.map(it -> stage.show(it) + ", ").orElse("") + stage.show(value) + ")";
   }
 
+  /** The result's type gives one to {@code []}. A value of another type is only unequal. */
+  private Value resultIn(Phrase phrase, Type type) {
+    if (phrase.text().equals("()")) {
+      return new Value(new Data.Tuple(List.of()), Type.UNIT);
+    }
+    try {
+      return Expression.valueOf(stage, phrase, type);
+    } catch (Unmet _) {
+      return Expression.valueOf(stage, phrase, null);
+    }
+  }
+
   private Data dataOf(Phrase phrase) {
     return Expression.valueOf(stage, phrase, null).data();
   }
@@ -164,6 +180,8 @@ final class Trial {
       throw Unmet.of("a value", "none: " + ended.getMessage()).at(line.number());
     } catch (MalformedException malformed) {
       throw new Unmet(String.valueOf(malformed.getMessage())).at(line.number());
+    } catch (Failure | UncheckedIOException | InvalidPathException badProgram) {
+      throw new Unmet(Failure.from(badProgram).text()).at(line.number());
     }
   }
 }

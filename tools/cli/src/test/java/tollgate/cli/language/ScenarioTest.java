@@ -96,7 +96,10 @@ class ScenarioTest {
           random 5 steps                    # write `random 50 steps, 20 times`
           """)
   void aWrongLineIsNamedBeforeAnythingRuns(String line, String message) throws IOException {
-    JsonValue error = run(OPENING + line).json().get("error");
+    Call call = run(OPENING + line);
+    JsonValue error = failureOf(call);
+    assertThat(call.exitCode()).isOne();
+    assertThat(call.json().get("passed").nat()).isZero();
     assertThat(error.get("line").nat()).isEqualTo(4);
     assertThat(error.get("message").text()).startsWith(message);
   }
@@ -207,6 +210,53 @@ class ScenarioTest {
   void aFileAsWindowsSavesItWorks() throws IOException {
     Call call = run("\uFEFF" + (OPENING + "\texpect gain(ann) == -50  \n").replace("\n", "\r\n"));
     assertThat(call.json().get("passed").nat()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          ann: deploy "bad.rho"  # bad.rho:1:39: error: there is no variable `nope`
+          ann: deploy "none.rho" # none.rho does not exist
+          ann: deploy "a\0.rho"  # is no file's name
+          ann deploys            # a line begins with
+          """)
+  void aFileThatCannotRunFailsAndTheOthersGoOn(String line, String message) throws IOException {
+    Files.writeString(
+        folder.resolve("bad.rho"), "service \"b\" ends never { method x() { nope } }");
+    Path bad = Files.writeString(folder.resolve("bad.scenario"), "party ann\n" + line);
+    Path good = Files.writeString(folder.resolve("good.scenario"), OPENING);
+
+    Call call = Call.of("scenario", bad, folder.resolve("none.scenario"), good, "--json");
+
+    assertThat(call.exitCode()).isOne();
+    assertThat(call.json().get("passed").nat()).isOne();
+    assertThat(call.json().get("failed").nat()).isEqualTo(2);
+    assertThat(failureOf(call).get("line").nat()).isEqualTo(2);
+    assertThat(failureOf(call).get("message").text()).contains(message);
+  }
+
+  @Test
+  void aResultIsWrittenAndShownByItsType() throws IOException {
+    Files.writeString(
+        folder.resolve("echo.rho"),
+        """
+        service "echo" ends never {
+          method list(all: List<Nat, 2>): List<Nat, 2> { return all }
+          method wide(n: Wide): Wide { return n }
+          method nothing() { emit(1) }
+        }
+        """);
+    String opening = "party ann\nlet echo = ann: deploy \"echo.rho\"\nann: echo.";
+
+    assertThat(run(opening + "list([]) returns []").exitCode()).isZero();
+    assertThat(run(opening + "list([1]) returns []").exitCode()).isOne();
+    assertThat(run(opening + "nothing() returns ()").exitCode()).isZero();
+    assertThat(run(opening + "wide(1) returns ()").exitCode()).isOne();
+    assertThat(
+            failureOf(run(opening + "wide(18446744073709551617) returns 1")).get("message").text())
+        .endsWith("got returns 18446744073709551617");
   }
 
   private static JsonValue failureOf(Call call) {
