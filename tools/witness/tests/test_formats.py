@@ -47,6 +47,7 @@ class FormatsTest(unittest.TestCase):
         receipt, chain = wire.read_certified_receipt(wire.Reader(data), sizes)
         true = [data, b'{"value": ""}']
         false = [data.replace(receipt.id, wire.ZERO, 1), data[:-1], b'{"value": "x"}', b"{}"]
+        false.append(b"\1" + wire.ZERO + wire.many([]) + wire.many([wire.ZERO + wire.nat(1 << 64)]))
         counts = reads.judge(true + false, {chain[-1].hash}, sizes, "")
         self.assertEqual(counts, {"receipts": 1, "views": 1, "wrong": len(false)})
         self.assertEqual(reads.judge([data], set(), sizes, ""), {"wrong": 1})

@@ -9,6 +9,7 @@ import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from witness import bls, wire
@@ -54,6 +55,7 @@ def judge(answers: Iterable[bytes], chain: set[bytes], sizes: Sizes, value: obje
         "receipts": lambda r, sizes: wire.read_certified_receipt(r, sizes)[1],
     }
 
+    @cache
     def kind_of(answer: bytes) -> str:
         if answer.startswith(b"{"):
             return "views" if json.loads(answer).get("value", answer) == value else "wrong"

@@ -379,6 +379,7 @@ def read_balance_proof(r: Reader) -> tuple[bytes, int, bytes]:
     address = r.hash()
     branches = r.many(lambda: (r.tag(), [r.hash(), r.hash(), r.hash()]))
     leaf = r.many(r.amount)
+    require(all(tokens < 1 << 63 for _, tokens in leaf), "a balance of over 63 bits")
     key = digest(address)
     entries = b"".join(each + tokens.to_bytes(8) for each, tokens in leaf)
     node = digest(b"\0" + entries) if leaf else ZERO
