@@ -171,6 +171,16 @@ public final class Devnet {
   }
 
   /**
+   * Has validators that start from now on reserve a budget for its followers, if it has or wants
+   * any.
+   */
+  public void listFollowers(int wanted) throws IOException {
+    try (FileChannel _ = lock(folder)) {
+      followers().listAt(fleet, wanted);
+    }
+  }
+
+  /**
    * Makes sure of so many followers, starts all that are not running, and does not wait.
    *
    * @param coresEach how many cores of its own to give each that has none. With 0 they share those
@@ -194,7 +204,7 @@ public final class Devnet {
         }
       }
       allot(free, unpinned, coresEach);
-      return followers().start(coresEach() > 0 ? free : Cores.NONE);
+      return followers().start(coresEach() > 0 ? free : Cores.NONE, fleet);
     }
   }
 

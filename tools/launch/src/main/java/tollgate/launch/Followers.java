@@ -48,6 +48,13 @@ public final class Followers {
     }
   }
 
+  /** Comes before the validators start. Lists them there, if there are any or some are wanted. */
+  void listAt(Fleet validators, int wanted) throws IOException {
+    if (wanted > 0 || !fleet().members().isEmpty()) {
+      Listing.admitAt(validators);
+    }
+  }
+
   /** Leaves out any that has joined the committee, and so is a validator. */
   public Fleet fleet() throws IOException {
     List<ValidatorProcess> all = new ArrayList<>();
@@ -67,9 +74,10 @@ public final class Followers {
   }
 
   /** Starts those that are not running, on their own cores or else on these, and does not wait. */
-  public Fleet start(Cores shared) throws IOException {
+  public Fleet start(Cores shared, Fleet validators) throws IOException {
     Fleet fleet = fleet();
     for (ValidatorProcess follower : fleet.members()) {
+      Listing.direct(follower, validators);
       fleet.start(
           follower, NodeMain.class, follower.cores().count() > 0 ? follower.cores() : shared);
     }

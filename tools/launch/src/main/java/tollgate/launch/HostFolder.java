@@ -48,7 +48,8 @@ public final class HostFolder {
       int coresEach,
       boolean archive,
       boolean pruneArchive,
-      boolean regionDelays) {}
+      boolean regionDelays,
+      int followers) {}
 
   private static final String KEY_ENDING = ".key";
 
@@ -121,6 +122,7 @@ public final class HostFolder {
       TextFile.replace(own.resolve(NodeConfig.NAME), named.getValue().toText());
     }
     Fleet fleet = new Fleet(withConfigs(logs));
+    followers(logs).listAt(fleet, options.followers());
     for (int i = 0; i < fleet.members().size(); i++) {
       fleet.start(fleet.members().get(i), main, cores.get(i));
     }
@@ -159,13 +161,12 @@ public final class HostFolder {
     return new Followers(logs.toRealPath(), network);
   }
 
-  /** Makes sure of so many followers, whose APIs take the ports from one up. */
-  public void createFollowers(Path logs, Options options, int count, int firstPort)
-      throws IOException {
+  /** Makes sure of the followers that are wanted, whose APIs take the ports from one up. */
+  public void createFollowers(Path logs, Options options, int firstPort) throws IOException {
     String host = Addresses.checkHost(options.listen().orElse(EVERY_ADDRESS));
     followers(logs)
         .create(
-            count,
+            options.followers(),
             index ->
                 NodeConfig.beside(folder.resolve(NetworkFile.NAME), NodeConfig.Development.OFF)
                     .withData(options.data().toAbsolutePath().resolve(Followers.PREFIX + index))

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
@@ -108,28 +109,35 @@ public record NodeConfig(
   public static NodeConfig read(Path file) throws IOException {
     Path absolute = file.toAbsolutePath();
     return JsonValue.read(
-        file, json -> fromJson(json, path -> path.textAs(absolute::resolveSibling).normalize()));
+        file, json -> fromJson(json, path -> absolute.resolveSibling(readPath(path)).normalize()));
   }
 
   /** With its paths as the file has them, so that it can be changed and written back. */
   public static NodeConfig readAsWritten(Path file) throws IOException {
-    return JsonValue.read(file, json -> fromJson(json, path -> path.textAs(Path::of)));
+    return JsonValue.read(file, json -> fromJson(json, NodeConfig::readPath));
   }
 
   public NodeConfig following(Follow whom, InetSocketAddress api) {
     Listen at = new Listen(listen.host(), listen.peers(), Optional.of(api), listen.apiTls());
-    return with(network, data, at, Optional.of(whom));
+    return with(network, data, at, Optional.of(whom), listedFollowers);
   }
 
   public NodeConfig withNetwork(Path other) {
-    return with(other, data, listen, follow);
+    return with(other, data, listen, follow, listedFollowers);
   }
 
   public NodeConfig withData(Path other) {
-    return with(network, other, listen, follow);
+    return with(network, other, listen, follow, listedFollowers);
   }
 
-  private NodeConfig with(Path file, Path folder, Listen at, Optional<Follow> whom) {
+  /** With one more of the {@link #listedFollowers}. */
+  public NodeConfig listing(String login) {
+    List<String> all = Stream.concat(listedFollowers.stream(), Stream.of(login)).toList();
+    return with(network, data, listen, follow, all);
+  }
+
+  private NodeConfig with(
+      Path file, Path folder, Listen at, Optional<Follow> whom, List<String> listed) {
     return new NodeConfig(
         file,
         key,
@@ -141,7 +149,7 @@ public record NodeConfig(
         outwaitsSilence,
         development,
         whom,
-        listedFollowers);
+        listed);
   }
 
   public NodeConfig asArchive() {
@@ -225,6 +233,14 @@ public record NodeConfig(
         json.find("development").map(part -> readDevelopment(part, path)).orElse(Development.OFF),
         json.find("follow").map(part -> readFollow(part, listen)),
         json.find("listedFollowers").map(all -> all.list(NodeConfig::readLogin)).orElse(List.of()));
+  }
+
+  /** An unset variable in a template gives an empty one, which would name the config's folder. */
+  private static Path readPath(JsonValue json) {
+    if (json.text().isBlank()) {
+      throw json.complaint("must not be empty");
+    }
+    return json.textAs(Path::of);
   }
 
   private static String readLogin(JsonValue json) {

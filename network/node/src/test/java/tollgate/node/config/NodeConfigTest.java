@@ -44,6 +44,8 @@ class NodeConfigTest {
       textBlock =
           """
           apiTls       | apiTLS       | apiTLS is not a setting
+          "/srv/data"  | ""           | data must not be empty
+          "key.pem"    | " "          | key must not be empty
           "version": 1 | "version": 2 | version 2
           [::]:7400    | 7400         | peerListen is not valid
           [::]:7400    | host:65536   | peerListen is not valid

@@ -88,6 +88,7 @@ final class DevnetCommand {
       if (cores != null) {
         devnet.pin(cores);
       }
+      devnet.listFollowers(followers);
       devnet.startMissing(lies.main());
       Duration timeout =
           timeoutSeconds == null ? devnet.patience() : Duration.ofSeconds(timeoutSeconds);

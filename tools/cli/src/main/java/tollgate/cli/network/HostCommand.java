@@ -115,10 +115,11 @@ final class HostCommand {
       Failure.checkRange("--follower-port", followerPort, 1, Addresses.PORT_MAX - followers);
       HostFolder host = new HostFolder(dir);
       var options =
-          new HostFolder.Options(data, listen, cores, archive, pruneArchive, regionDelays);
+          new HostFolder.Options(
+              data, listen, cores, archive, pruneArchive, regionDelays, followers);
       Fleet fleet = host.start(logs, options, lies.main());
-      host.createFollowers(logs, options, followers, followerPort);
-      Fleet following = host.followers(logs).start(Cores.NONE);
+      host.createFollowers(logs, options, followerPort);
+      Fleet following = host.followers(logs).start(Cores.NONE, fleet);
       Duration timeout = Duration.ofSeconds(timeoutSeconds);
       for (Fleet each : List.of(fleet, following)) {
         if (ready) {

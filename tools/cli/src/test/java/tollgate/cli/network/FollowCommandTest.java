@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -23,7 +28,7 @@ import tollgate.node.genesis.Card;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 
-@Timeout(300)
+@Timeout(1200)
 class FollowCommandTest {
   @TempDir Path dir;
 
@@ -44,6 +49,7 @@ class FollowCommandTest {
             .asArchive());
     assertThat(followersAfter("up")).containsExactly("ready");
     pay(api);
+    assertIsListed(api, devnet.network(), dir);
 
     Path change = dir.resolve("change.json");
     Path card = dir.resolve("card.json");
@@ -64,6 +70,35 @@ class FollowCommandTest {
     assertThat(replayed.get("height").nat()).isEqualTo(height);
     assertThat(replayed.get("receipts").nat()).isEqualTo(2);
     assertThat(followersAfter("down")).containsExactly("stopped");
+  }
+
+  @Test
+  void aHostListsItsFollowers() throws IOException {
+    int port = FoundingCommandsTest.freePortPair();
+    Path hosts = Files.writeString(dir.resolve("hosts.csv"), "host,region\nlocalhost,here\n");
+    Path net = dir.resolve("net");
+    ok("inventory", hosts, "--out", net, "--purses=8", "--base-port", port, "--per-host=1");
+    Path host = net.resolve("hosts/localhost");
+    String data = "--data=" + dir.resolve("data");
+    Path logs = dir.resolve("logs");
+    ok("host", "format", "--dir", host, data);
+    int own = FoundingCommandsTest.freePortPair();
+    try {
+      ok(
+          "host",
+          "start",
+          "--dir=" + host,
+          data,
+          "--logs=" + logs,
+          "--listen=127.0.0.1",
+          "--followers=1",
+          "--follower-port=" + own,
+          "--ready",
+          "--timeout=900");
+      assertIsListed("http://127.0.0.1:" + own, NetworkFile.read(host), logs);
+    } finally {
+      ok("host", "stop", "--dir", host, "--logs", logs);
+    }
   }
 
   @Test
@@ -93,6 +128,27 @@ class FollowCommandTest {
 
     assertThat(own.resolve(NodeConfig.NAME)).hasContent(config);
     assertThat(dir.resolve("new")).doesNotExist();
+  }
+
+  private static void assertIsListed(String api, NetworkFile network, Path folders)
+      throws IOException {
+    assertThat(textAt(network.validators().getFirst().api() + "/metrics"))
+        .containsPattern("\ntollgate_listed_requests_total [1-9]");
+    NodeConfig source = NodeConfig.read(folders.resolve("validator-0").resolve(NodeConfig.NAME));
+    assertThat(textAt(api + "/v1/status")).doesNotContain(source.listedFollowers());
+    for (String own : List.of("validator-0", "follower-0")) {
+      assertThat(Files.getPosixFilePermissions(folders.resolve(own).resolve(NodeConfig.NAME)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  private static String textAt(String url) {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.sendAsync(
+              HttpRequest.newBuilder(URI.create(url)).build(), BodyHandlers.ofString())
+          .join()
+          .body();
+    }
   }
 
   private List<String> followersAfter(String verb) {
