@@ -93,7 +93,8 @@ public record CommitteeChange(Lineup next, List<Approval> approvals) {
     present.scheme().checkKeys(next.members());
   }
 
-  private void checkEpoch(Committee present) {
+  /** Throws unless it would end the present epoch, and no other. */
+  public void checkEpoch(Committee present) {
     long epoch = present.domain().epoch();
     Require.that(
         next.epoch() == epoch + 1,

@@ -33,7 +33,6 @@ import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
 import tollgate.runtime.asset.Issue;
 import tollgate.state.store.DamagedStateException;
-import tollgate.state.store.KeptTree;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
 import tollgate.state.store.Store;
@@ -83,13 +82,7 @@ public final class Ledger {
   /** Goes on from a height that was saved. */
   public static Ledger open(
       Storage storage, SavedRoot saved, Checkpoint checkpoint, Rulebook rulebook) {
-    return open(storage, saved, checkpoint, rulebook, KeptTree.NONE);
-  }
-
-  /** The same, sooner if it is the height at which a ledger's tree was kept. */
-  public static Ledger open(
-      Storage storage, SavedRoot saved, Checkpoint checkpoint, Rulebook rulebook, KeptTree kept) {
-    Store store = Store.open(storage, saved, checkpoint.supply().purses(), kept);
+    Store store = Store.open(storage, saved, checkpoint.supply().purses());
     if (!store.commit().equals(checkpoint.stateRoot())) {
       throw new DamagedStateException(saved.endOffset() - 1);
     }
@@ -167,11 +160,6 @@ public final class Ledger {
   /** See {@link Store#wasReadWhole}. */
   public boolean wasReadWhole() {
     return commons.store().wasReadWhole();
-  }
-
-  /** Ends this ledger's use. See {@link KeptTree}. */
-  public KeptTree keepTree() {
-    return commons.store().keepTree();
   }
 
   public long balance(Hash address) {

@@ -21,9 +21,11 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tollgate.api.http.HttpServer;
 import tollgate.api.http.Limits;
 import tollgate.api.http.Router;
+import tollgate.crypto.Member;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Phase;
 import tollgate.validator.Validator;
@@ -53,12 +55,22 @@ public final class ApiServer implements AutoCloseable {
       Transport transport,
       Optional<Tls> tls,
       Limits limits,
-      List<URI> sources,
       List<String> listedFollowers) {
-    /** For a validator, which has no sources, and lists no followers. */
+    /** For one that lists no followers. */
     public Options(
         InetSocketAddress listen, Transport transport, Optional<Tls> tls, Limits limits) {
-      this(listen, transport, tls, limits, List.of(), List.of());
+      this(listen, transport, tls, limits, List.of());
+    }
+  }
+
+  /**
+   * What a node has around it in its present epoch.
+   *
+   * @param sources a follower's, in their order
+   */
+  public record Setting(NetworkFile network, List<URI> sources, List<String> regions) {
+    public Setting(NetworkFile network, List<URI> sources) {
+      this(network, sources, network.members().stream().map(Member::region).toList());
     }
   }
 
@@ -72,9 +84,12 @@ public final class ApiServer implements AutoCloseable {
     this.validator = validator;
   }
 
-  /** Starts the API's own thread. Call this from another than the validator's loop. */
+  /**
+   * Starts the API's own thread. Call this from another than the validator's loop, which is where
+   * {@code setting} is asked.
+   */
   public static ApiServer start(
-      Options options, NetworkFile network, Validator validator, EventLoop validatorLoop)
+      Options options, Supplier<Setting> setting, Validator validator, EventLoop validatorLoop)
       throws IOException {
     Optional<SslContext> tls =
         options.tls().isEmpty()
@@ -85,8 +100,8 @@ public final class ApiServer implements AutoCloseable {
                 1, new DefaultThreadFactory("api", /* daemon= */ true), options.transport().io())
             .next();
     ValidatorProxy proxy =
-        runOn(validatorLoop, () -> new ValidatorProxy(validator, validatorLoop, loop));
-    HttpServer http = runOn(loop, () -> serve(loop, options, network, proxy));
+        runOn(validatorLoop, () -> new ValidatorProxy(validator, setting, validatorLoop, loop));
+    HttpServer http = runOn(loop, () -> serve(loop, options, proxy));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
@@ -134,8 +149,7 @@ public final class ApiServer implements AutoCloseable {
     return loop.submit(task).syncUninterruptibly().getNow();
   }
 
-  private static HttpServer serve(
-      EventLoop loop, Options options, NetworkFile network, ValidatorProxy validator) {
+  private static HttpServer serve(EventLoop loop, Options options, ValidatorProxy validator) {
     Router router = new Router();
     HttpServer http = new HttpServer(router, options.limits(), loop);
     Watchers watchers = new Watchers(validator);
@@ -145,11 +159,11 @@ public final class ApiServer implements AutoCloseable {
     new LedgerRoutes(reads).addTo(router);
     new TermsRoutes(reads, validator).addTo(router);
     new ServiceRoute(reads).addTo(router);
-    new DryRunRoute(reads, network.domain()).addTo(router);
+    new DryRunRoute(reads, validator.network().domain()).addTo(router);
     new HistoryRoutes(validator, watchers).addTo(router);
-    new StatusRoutes(validator, network, options.sources(), watchers).addTo(router);
+    new StatusRoutes(validator, watchers).addTo(router);
     new MetricsRoute(validator, router, http.crowd()).add();
-    new CommitteeRoutes(validator, network).addTo(router);
+    new CommitteeRoutes(validator).addTo(router);
     FeedRoute.addTo(router, validator, options.listedFollowers());
     new FileRoutes().addTo(router);
     return http;

@@ -2,14 +2,12 @@ package tollgate.api;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
 import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
-import tollgate.crypto.Committee;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
 import tollgate.schema.ErrorCode;
@@ -28,13 +26,9 @@ final class CommitteeRoutes {
   private static final long CHECK_MICROS_PER_BYTE = 1;
 
   private final ValidatorProxy validator;
-  private final NetworkFile network;
-  private final Committee committee;
 
-  CommitteeRoutes(ValidatorProxy validator, NetworkFile network) {
+  CommitteeRoutes(ValidatorProxy validator) {
     this.validator = validator;
-    this.network = network;
-    this.committee = validator.committee();
   }
 
   void addTo(Router router) {
@@ -43,13 +37,13 @@ final class CommitteeRoutes {
 
   private void handovers(Request request, Exchange exchange) {
     long after = request.number("afterEpoch", 0, Long.MAX_VALUE);
-    validator.<Optional<Handover>>ask(
+    validator.<List<Handover>>ask(
         exchange,
-        (it, reply) -> reply.accept(it.succession().handover()),
+        (it, reply) -> reply.accept(it.handovers()),
         exchange.guard(
-            newest -> {
+            all -> {
               List<Handover> page =
-                  Stream.concat(network.handovers().stream(), newest.stream())
+                  all.stream()
                       .filter(handover -> handover.next().epoch() > after)
                       .limit(PAGE_HANDOVERS_MAX)
                       .toList();
@@ -71,9 +65,9 @@ final class CommitteeRoutes {
   private void checkAndOffer(Request request, Exchange exchange) {
     CommitteeChange change =
         Decoder.whole(Replies.bytesIn(request, exchange, "change"), CommitteeChange::decode);
-    change.check(committee);
+    change.check(validator.committee());
     NetworkFile.seatsOf(change.next());
-    network.checkRoomFor(change.next());
+    validator.network().checkRoomFor(change.next());
     validator.<Optional<Problem>>ask(
         exchange,
         (it, reply) -> reply.accept(offer(change, it)),

@@ -10,7 +10,6 @@ import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
 import tollgate.consensus.Warnings;
-import tollgate.crypto.Member;
 import tollgate.crypto.Votes;
 import tollgate.kernel.Tariff;
 import tollgate.protocol.Checkpoint;
@@ -30,17 +29,10 @@ final class StatusRoutes {
   private static final int OK = 200;
 
   private final ValidatorProxy validator;
-  private final NetworkFile network;
-  private final List<String> regions;
-  private final List<URI> sources;
   private final LiveCuts live;
 
-  StatusRoutes(
-      ValidatorProxy validator, NetworkFile network, List<URI> sources, Watchers watchers) {
-    this.sources = sources;
+  StatusRoutes(ValidatorProxy validator, Watchers watchers) {
     this.validator = validator;
-    this.network = network;
-    this.regions = network.members().stream().map(Member::region).toList();
     this.live = new LiveCuts(validator, watchers);
   }
 
@@ -54,6 +46,7 @@ final class StatusRoutes {
   }
 
   private void describe(Exchange exchange) {
+    NetworkFile network = validator.network();
     long bytes =
         CommitteeRoutes.SEAT_BYTES * network.validators().size() * (1 + network.handovers().size());
     exchange.reply(Replies.json(Weight.of(network, bytes, bytes), network::toJson));
@@ -75,21 +68,25 @@ final class StatusRoutes {
   private void status(Request request, Exchange exchange) {
     boolean listsRegions = request.number("regions", 0, 1) == 1;
     Phase phase = validator.phase();
-    ValidatorStatus status = validator.status();
+    ValidatorProxy.Copy copy = validator.copy();
+    ValidatorStatus status = copy.status();
     boolean hasCaughtUp =
         phase == Phase.READY || (phase == Phase.STALE && status.checkpoint() != null);
     int code = hasCaughtUp ? OK : ErrorCode.NOT_READY.httpStatus();
-    Status summary = summarize(status, status.forOperators(phase), listsRegions);
+    Status summary = summarize(status, copy.setting(), status.forOperators(phase), listsRegions);
     exchange.reply(code, MediaType.JSON, Json.toBytes(summary));
   }
 
-  private Status summarize(ValidatorStatus status, Phase phase, boolean listsRegions) {
+  private Status summarize(
+      ValidatorStatus status, ApiServer.Setting setting, Phase phase, boolean listsRegions) {
+    NetworkFile network = setting.network();
+    List<String> regions = setting.regions();
     Optional<Checkpoint> checkpoint = Optional.ofNullable(status.checkpoint());
     return new Status(
         network.networkId(),
         status.index(),
         status.isFollower() ? "" : regions.get(status.index()),
-        Optional.of(sourcesOf(status)).filter(_ -> status.isFollower()),
+        Optional.of(sourcesOf(status, setting.sources())).filter(_ -> status.isFollower()),
         Json.word(phase),
         phase == Phase.READY,
         status.height(),
@@ -114,7 +111,7 @@ final class StatusRoutes {
     return gaps.stream().map(gap -> new Status.Gap(gap.fromHeight(), gap.toHeight())).toList();
   }
 
-  private List<Status.Source> sourcesOf(ValidatorStatus status) {
+  private static List<Status.Source> sourcesOf(ValidatorStatus status, List<URI> sources) {
     return IntStream.range(0, status.sources().size())
         .mapToObj(
             i -> new Status.Source(BaseUrl.of(sources.get(i)), Json.word(status.sources().get(i))))

@@ -17,10 +17,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import tollgate.api.http.Exchange;
 import tollgate.codec.Hash;
 import tollgate.crypto.Committee;
 import tollgate.protocol.ReceiptForm;
+import tollgate.schema.NetworkFile;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
 import tollgate.validator.Receipts;
@@ -52,10 +54,15 @@ final class ValidatorProxy {
 
   private static final int UNSHOWN_CUTS_MAX = 256;
 
-  private record Copy(
-      ValidatorStatus status, Optional<Unavailable> whyNoRetries, long takenNanos) {}
+  /** Its parts are of one epoch. */
+  record Copy(
+      ValidatorStatus status,
+      ApiServer.Setting setting,
+      Optional<Unavailable> whyNoRetries,
+      long takenNanos) {}
 
   private final Validator validator;
+  private final Supplier<ApiServer.Setting> setting;
   private final EventLoop validatorLoop;
   private final Executor apiLoop;
   private final AtomicLong crossingBytes = new AtomicLong();
@@ -73,12 +80,17 @@ final class ValidatorProxy {
   private Subscription cuts = () -> {};
 
   /** Call this on the validator's loop. */
-  ValidatorProxy(Validator validator, EventLoop validatorLoop, Executor apiLoop) {
+  ValidatorProxy(
+      Validator validator,
+      Supplier<ApiServer.Setting> setting,
+      EventLoop validatorLoop,
+      Executor apiLoop) {
     this.validator = validator;
+    this.setting = setting;
     this.validatorLoop = validatorLoop;
     this.apiLoop = apiLoop;
     this.crossing = new Crossing(validatorLoop);
-    this.copy = new Copy(validator.status(), validator.whyNoRetries(), nowNanos());
+    this.copy = new Copy(validator.status(), setting.get(), validator.whyNoRetries(), nowNanos());
     this.refresher =
         validatorLoop.scheduleWithFixedDelay(
             this::refresh, REFRESH_MS, REFRESH_MS, TimeUnit.MILLISECONDS);
@@ -86,6 +98,14 @@ final class ValidatorProxy {
 
   Committee committee() {
     return validator.committee();
+  }
+
+  Copy copy() {
+    return copy;
+  }
+
+  NetworkFile network() {
+    return copy.setting().network();
   }
 
   ValidatorStatus status() {
@@ -248,7 +268,7 @@ final class ValidatorProxy {
 
   private void refresh() {
     isRefreshDue = false;
-    copy = new Copy(validator.status(), validator.whyNoRetries(), nowNanos());
+    copy = new Copy(validator.status(), setting.get(), validator.whyNoRetries(), nowNanos());
   }
 
   private long nowNanos() {

@@ -84,7 +84,8 @@ final class LoneValidator implements AutoCloseable {
             new ApiServer.Transport(NioIoHandler.newFactory(), NioServerSocketChannel.class),
             tls,
             limits);
-    server = ApiServer.start(options, network, validator, loop);
+    var setting = new ApiServer.Setting(network, List.of());
+    server = ApiServer.start(options, () -> setting, validator, loop);
   }
 
   void start() throws InterruptedException {

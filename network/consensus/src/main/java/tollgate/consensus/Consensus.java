@@ -56,6 +56,11 @@ public final class Consensus implements Ordering {
     VoteLog.format(disk);
   }
 
+  /** Whether a disk was formatted, and has not been found lost since. It reads no vote. */
+  public static boolean isFormatted(Disk disk) {
+    return VoteLog.isIntact(disk);
+  }
+
   /**
    * Whether a stopped validator's disk has never been lost or damaged, or has caught up since, and
    * reaches a view in which its key is known to have voted.
@@ -111,6 +116,7 @@ public final class Consensus implements Ordering {
    * Before the start: says that this very process was ready in the epoch before, and ran its last
    * cut. So its key has cast no vote in this one, and it needs no fence.
    */
+  @Override
   public void carryOn() {
     isUnbroken = true;
   }
@@ -139,6 +145,18 @@ public final class Consensus implements Ordering {
     context.peers().mute();
     if (run != null) {
       run.onFork();
+    }
+  }
+
+  @Override
+  public void sayLastWords(Votes last) {
+    context.peers().sendToAll(new Message.Vote(last));
+  }
+
+  @Override
+  public void close() {
+    if (run != null) {
+      run.close();
     }
   }
 

@@ -23,6 +23,11 @@ public final class EpochDisk implements Disk {
     return committee.isFounding() ? disk : new EpochDisk(disk, committee.domain().epoch());
   }
 
+  /** The same for the committee that follows this one. */
+  public static Disk after(Disk disk, Committee committee) {
+    return new EpochDisk(disk, committee.domain().epoch() + 1);
+  }
+
   /** Deletes the votes and cuts of earlier epochs. This one's state must be durable here. */
   public static void clearBefore(Disk disk, Committee committee) {
     for (String name : committee.isFounding() ? List.<String>of() : disk.names()) {

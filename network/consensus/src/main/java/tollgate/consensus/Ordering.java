@@ -24,6 +24,19 @@ public interface Ordering {
   /** Stops for good. Nothing more is sent or delivered. */
   void stop();
 
+  /**
+   * Before the start: says that this very process was ready in the epoch before, and ran its end.
+   */
+  void carryOn();
+
+  /**
+   * Shows peers the certificate of the epoch's last checkpoint, as they can ask us nothing more.
+   */
+  default void sayLastWords(Votes last) {}
+
+  /** For the bulk worker, once nothing else of this runs: syncs its files, and lets go of them. */
+  void close();
+
   boolean isStarted();
 
   /** Whether it has reached the network's present since it started. */

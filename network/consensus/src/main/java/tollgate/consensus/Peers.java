@@ -180,6 +180,10 @@ final class Peers {
     return older.stream().noneMatch(this::isLinked);
   }
 
+  boolean reads(int peer, int tag) {
+    return host.network().isLinked(peer) && host.network().understands(peer, tag);
+  }
+
   boolean isHeardSince(int peer, long momentMicros) {
     return peer == self || heardMicros[peer] >= momentMicros;
   }

@@ -256,10 +256,16 @@ final class Recovery {
     }
   }
 
-  /** Only so that our first votes are not sent to those who are still moving on. */
+  /**
+   * Only so that our first votes are not lost on those who are still moving on. Their links hold
+   * frames for them, except in release 0.5.0, which is also the last that reads no nomination.
+   */
   private void joinTheEpoch() {
     context.peers().send(takePeersToAsk(0), new Ask(nonce, true));
-    IntPredicate isHeard = peer -> context.peers().isHeardSince(peer, startMicros);
+    IntPredicate isHeard =
+        peer ->
+            context.peers().isHeardSince(peer, startMicros)
+                || context.peers().reads(peer, Message.Nomination.TAG);
     long heard = IntStream.range(0, context.committee().size()).filter(isHeard).count();
     if (heard < context.committee().quorum()) {
       quorumMicros = context.nowMicros();

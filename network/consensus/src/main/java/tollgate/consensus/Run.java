@@ -189,6 +189,11 @@ final class Run implements Recovery.Progress {
     delivery.sync(done);
   }
 
+  void close() {
+    voteLog.close();
+    archive.close();
+  }
+
   void onFork() {
     recovery.onFork();
   }

@@ -142,6 +142,10 @@ final class VoteLog {
     mark(entry, log.append(encode(entry)));
   }
 
+  void close() {
+    log.close();
+  }
+
   /** It waits for the disk, since the loop has nothing else left to do. */
   void markForked() {
     append(new Entry.Forked());

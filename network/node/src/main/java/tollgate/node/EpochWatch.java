@@ -5,13 +5,12 @@ import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
-import tollgate.host.Loop;
+import tollgate.crypto.Committee;
+import tollgate.host.ScopedLoop;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.protocol.Handover;
@@ -32,16 +31,7 @@ final class EpochWatch {
   private static final Duration ANSWER_TIME_MAX = Duration.ofSeconds(10);
   private static final int ASKING_MAX = 4;
 
-  /** The network in its later epoch, and whether to {@link Succession#carryOn} there. */
-  record Move(
-      Lineage later,
-      boolean isUnbroken,
-      boolean hasServed,
-      boolean isStateChecked,
-      LongSupplier passedMs,
-      Map<Long, byte[]> lastCuts) {}
-
-  private final Loop loop;
+  private final ScopedLoop loop;
   private final Validator validator;
   private final Succession succession;
   private final NodeFiles files;
@@ -49,7 +39,8 @@ final class EpochWatch {
   /** A follower's, which it asks in the place of the validators. */
   private final List<URI> sources;
 
-  private final Consumer<Move> moveOn;
+  private final BiConsumer<NodeFiles, Committee> moveOn;
+  private volatile NetworkFile file;
   private Lineage newest;
   private long height = -1;
   private long askMicros;
@@ -57,41 +48,52 @@ final class EpochWatch {
   private byte @Nullable [] tidings;
   private boolean hasSaidFarewell;
 
-  /** {@code moveOn} is called at most once, on the loop, with the later epoch prepared. */
+  /** {@code moveOn} is called at most once, and must end this {@code loop}. */
   EpochWatch(
-      Loop loop, Validator validator, NodeFiles files, List<URI> sources, Consumer<Move> moveOn) {
+      ScopedLoop loop,
+      Validator validator,
+      NodeFiles files,
+      List<URI> sources,
+      BiConsumer<NodeFiles, Committee> moveOn) {
     this.sources = sources;
     this.loop = loop;
     this.validator = validator;
     this.succession = validator.succession();
     this.files = files;
+    this.file = files.file();
     this.moveOn = moveOn;
     this.newest = new Lineage(files.network(), validator.committee());
   }
 
-  void tick() {
+  void start() {
+    succession.whenEnded(this::moveOnIfDue);
+    loop.after(0, this::tick);
+  }
+
+  private void tick() {
+    loop.after(TICK_MICROS, this::tick);
+    askIfStill();
+    moveOnIfDue();
+  }
+
+  private void moveOnIfDue() {
     if (succession.handover().isPresent() && epochsAhead() == 0) {
       newest = newest.following(List.of(succession.handover().get()));
     }
-    if (succession.mayMoveOn() && !wouldSkipCuts()) {
-      Lineage next = nextEpoch();
-      if (next.network().indexOf(files.key().identity()).isPresent()
-          || files.config().follow().isPresent()) {
-        boolean isUnbroken = succession.prepareFor(next.committee());
-        moveOn.accept(
-            new Move(
-                next,
-                isUnbroken,
-                succession.hasServed(),
-                validator.status().isStateChecked(),
-                validator.isFollower() ? () -> 0 : validator.passedMs(),
-                validator.feeder().lastCuts()));
-        return;
-      }
+    if (loop.isClosed() || !succession.mayMoveOn() || wouldSkipCuts()) {
+      return;
+    }
+    Lineage next = nextEpoch();
+    boolean hasSeat = next.committee().indexOf(files.key().identity()).isPresent();
+    if (!hasSeat && !validator.isFollower()) {
       sayFarewell();
     }
-    askIfStill();
-    loop.after(succession.handover().isEmpty() ? TICK_MICROS : TICK_MICROS / 10, this::tick);
+    if (hasSeat
+        || validator.isFollower()
+        || files.config().follow().isPresent()
+        || hasRunLastCut()) {
+      moveOn.accept(files.after(next.network().handovers(), file), next.committee());
+    }
   }
 
   void onTidings(byte[] unverified) {
@@ -169,7 +171,11 @@ final class EpochWatch {
   /** The network with whatever true handovers our network file, or else one validator, adds. */
   private Lineage askAnyone(Lineage known) {
     try {
-      Lineage told = known.following(NetworkFile.read(files.config().network()).handovers());
+      NetworkFile read = NetworkFile.read(files.config().network());
+      Lineage told = known.following(read.handovers());
+      if (read.fingerprint().equals(files.file().fingerprint())) {
+        file = read;
+      }
       List<URI> apis =
           sources.isEmpty()
               ? told.network().validators().stream().map(NetworkFile.Seat::api).toList()

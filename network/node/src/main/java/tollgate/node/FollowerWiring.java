@@ -2,19 +2,17 @@ package tollgate.node;
 
 import java.lang.System.Logger.Level;
 import java.net.URI;
-import java.security.SecureRandom;
 import java.util.List;
-import java.util.function.Predicate;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
-import tollgate.crypto.PublicKey;
+import tollgate.crypto.Committee;
 import tollgate.host.Disk;
-import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.host.Network;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.CopyWatch;
-import tollgate.node.link.KeptLinks;
 import tollgate.schema.BaseUrl;
+import tollgate.validator.Post;
 import tollgate.validator.Validator;
 import tollgate.validator.feed.Following;
 
@@ -24,24 +22,23 @@ final class FollowerWiring implements Wiring {
 
   private final Parts parts;
   private final SourceLinks links;
-  private final Validator validator;
+  private final Following following;
 
-  FollowerWiring(Parts parts, Legacy before) {
+  FollowerWiring(Parts parts) {
     this.parts = parts;
-    NodeConfig.Follow follow = parts.files().config().follow().orElseThrow();
+    NodeConfig.Follow follow = parts.files().follow();
     links = new SourceLinks(parts.loop(), SourceLinks.apisFor(follow, parts.files().network()));
-    validator =
-        new Validator(
-            new Host(parts.loop(), links, parts.data().disk(), new SecureRandom()),
-            before.committee(),
-            new Following(links.apis().size(), links, follow.everyCut()),
-            parts.genesis(),
-            parts.settings());
+    following = new Following(links.apis().size(), links, follow.everyCut());
   }
 
   @Override
-  public Validator validator() {
-    return validator;
+  public Post post() {
+    return new Post.Follower(parts.committee(), parts.files().network().handovers(), following);
+  }
+
+  @Override
+  public Network network() {
+    return links;
   }
 
   @Override
@@ -55,7 +52,7 @@ final class FollowerWiring implements Wiring {
   }
 
   @Override
-  public void start(EpochWatch epochWatch) {
+  public void start(Validator validator, EpochWatch epochWatch) {
     Disk votes = EpochDisk.of(parts.data().disk(), validator.committee());
     if (!Consensus.remembersVotes(votes, 0)) {
       LOG.log(
@@ -72,7 +69,7 @@ final class FollowerWiring implements Wiring {
   }
 
   @Override
-  public KeptLinks leave(Predicate<PublicKey> stays) {
-    return KeptLinks.none();
+  public void leaveFor(Committee later) {
+    links.start((_, _) -> {});
   }
 }

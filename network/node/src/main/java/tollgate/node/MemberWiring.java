@@ -6,11 +6,10 @@ import java.net.URI;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import tollgate.codec.Hash;
 import tollgate.consensus.Status;
+import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
-import tollgate.crypto.PublicKey;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
@@ -25,7 +24,6 @@ import tollgate.node.host.DataFolder;
 import tollgate.node.host.LaunchToken;
 import tollgate.node.host.ReachMark;
 import tollgate.node.host.ThreadLoop;
-import tollgate.node.link.DelayedNetwork;
 import tollgate.node.link.KeptLinks;
 import tollgate.node.link.Mesh;
 import tollgate.node.link.PartitionedNetwork;
@@ -33,6 +31,7 @@ import tollgate.node.link.Roster;
 import tollgate.node.link.Tidings;
 import tollgate.protocol.CommitteeChange;
 import tollgate.schema.NetworkFile;
+import tollgate.validator.Post;
 import tollgate.validator.Validator;
 
 /** A member's links to the others, and the marks that keep it from forgetting a vote. */
@@ -42,36 +41,38 @@ final class MemberWiring implements Wiring {
   private final NodeFiles files;
   private final DataFolder data;
   private final ThreadLoop loop;
-  private final Legacy before;
+  private final Loop timers;
+  private final Committee committee;
   private final Optional<CommitteeChange> recovery;
   private final InetSocketAddress peerAddress;
   private final Mesh mesh;
   private final Optional<Detour> detour;
-  private final Validator validator;
+  private final Network outermost;
   private final LaunchToken launch;
   private final boolean isCopy;
   private final boolean isPresumedCurrent;
   private boolean hasVoted;
 
-  MemberWiring(Parts parts, Legacy before, Interposer interposer) throws IOException {
-    this.before = before;
+  MemberWiring(Parts parts, KeptLinks kept, Interposer interposer, Tuning tuning)
+      throws IOException {
+    committee = parts.committee();
+    timers = parts.timers();
     files = parts.files();
     data = parts.data();
     loop = parts.loop();
     launch = files.launchToken();
     NetworkFile network = files.network();
-    Committee committee = before.committee();
     List<InetSocketAddress> peers =
         network.validators().stream().map(seat -> Addresses.parse(seat.peer())).toList();
     recovery = RecoveryOrder.of(files, committee);
     // So a recovery involves only processes that were started for it, and hold no old votes.
     Hash fingerprint =
         recovery.map(it -> it.next().seal(network.fingerprint())).orElse(network.fingerprint());
-    mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key(), before.links());
+    mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key(), kept);
     peerAddress = files.config().listen().peersOf(files.seat());
-    mesh.bind(Addresses.resolve(peerAddress));
+    mesh.bind(peerAddress);
 
-    Network links = shaped(mesh, loop, files);
+    Network links = shaped(mesh, timers, files);
     detour =
         files
             .config()
@@ -80,16 +81,21 @@ final class MemberWiring implements Wiring {
             .filter(it -> !it.isEmpty())
             .map(sources -> new Detour(links, loop, new SourceLinks(loop, sources)));
     Host host =
-        new Host(loop, detour.isPresent() ? detour.get() : links, data.disk(), new SecureRandom());
-    host = interposer.around(host, files, committee, parts.settings().tuning());
-    validator = new Validator(host, committee, files.key(), parts.genesis(), parts.settings());
+        new Host(
+            timers, detour.isPresent() ? detour.get() : links, data.disk(), new SecureRandom());
+    outermost = interposer.around(host, files, committee, tuning);
     isCopy = data.copyWatch().isCopy();
-    isPresumedCurrent = before.hasServed() || launch.exists();
+    isPresumedCurrent = launch.exists();
   }
 
   @Override
-  public Validator validator() {
-    return validator;
+  public Post post() {
+    return new Post.Member(committee, files.network().handovers(), files.key());
+  }
+
+  @Override
+  public Network network() {
+    return outermost;
   }
 
   @Override
@@ -103,15 +109,11 @@ final class MemberWiring implements Wiring {
   }
 
   @Override
-  public void start(EpochWatch epochWatch) {
+  public void start(Validator validator, EpochWatch epochWatch) {
     VoteMark mark = files.voteMark();
-    ReachMark reach = data.reachMark(before.committee());
+    ReachMark reach = data.reachMark(committee);
     validator.expectVoteIn(Math.max(mark.read(), reach.read()));
     recovery.ifPresent(validator.succession()::recover);
-    validator.inheritTime(before.passedMs().getAsLong());
-    if (before.isUnbroken()) {
-      validator.succession().carryOn(files.network().handovers().getLast());
-    }
     if (isCopy) {
       validator.doubtDisk();
     }
@@ -120,36 +122,39 @@ final class MemberWiring implements Wiring {
     }
     detour.ifPresent(it -> it.start(validator));
     validator.start();
-    keepMarking(mark, reach);
+    keepMarking(validator, mark, reach);
     mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));
     mesh.start(validator);
-    new ConsentWatch(loop, validator, new ConsentSlip(files.config().data())).tick();
+    new ConsentWatch(timers, validator, new ConsentSlip(files.config().data())).tick();
   }
 
   @Override
-  public void beforeStopping() {
-    noteVotes();
+  public void beforeStopping(Validator validator) {
+    noteVotes(validator);
   }
 
   @Override
-  public KeptLinks leave(Predicate<PublicKey> stays) {
-    return mesh.leave(stays);
+  public void leaveFor(Committee later) {
+    detour.ifPresent(it -> it.start((_, _) -> {}));
+    mesh.leave(identity -> later.indexOf(identity).isPresent());
   }
 
-  private void keepMarking(VoteMark mark, ReachMark reach) {
-    long view = noteVotes();
-    loop.work(
+  private void keepMarking(Validator validator, VoteMark mark, ReachMark reach) {
+    long view = noteVotes(validator);
+    timers.work(
         Loop.Worker.BULK,
         () -> {
           mark.write(view);
           reach.write(view);
         },
         () ->
-            loop.after(view == 0 ? MARK_MICROS / 20 : MARK_MICROS, () -> keepMarking(mark, reach)));
+            timers.after(
+                view == 0 ? MARK_MICROS / 20 : MARK_MICROS,
+                () -> keepMarking(validator, mark, reach)));
   }
 
   /** Returns how far this run has voted. Its first vote ends any doubt of the disk. */
-  private long noteVotes() {
+  private long noteVotes(Validator validator) {
     long view =
         Optional.ofNullable(validator.status().consensus()).map(Status::votedView).orElse(0L);
     if (view > 0 && !hasVoted) {
@@ -163,19 +168,16 @@ final class MemberWiring implements Wiring {
   /** The links, under whatever faults the config asks for. */
   private static Network shaped(Mesh mesh, Loop loop, NodeFiles files) {
     NodeConfig.Development development = files.config().development();
-    Network network =
-        development
-            .partitionFile()
-            .<Network>map(file -> new PartitionedNetwork(mesh, loop, file, files.index()))
-            .orElse(mesh);
-    if (!development.regionDelays()) {
-      return network;
+    if (development.regionDelays()) {
+      String here = files.seat().member().region();
+      mesh.delayBy(
+          files.network().members().stream()
+              .map(member -> ReferenceRegions.oneWayMicros(here, member.region()))
+              .toList());
     }
-    String here = files.seat().member().region();
-    List<Long> delaysMicros =
-        files.network().members().stream()
-            .map(member -> ReferenceRegions.oneWayMicros(here, member.region()))
-            .toList();
-    return new DelayedNetwork(network, loop, delaysMicros);
+    return development
+        .partitionFile()
+        .<Network>map(file -> new PartitionedNetwork(mesh, loop, file, files.index()))
+        .orElse(mesh);
   }
 }

@@ -4,24 +4,24 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import tollgate.api.ApiServer;
 import tollgate.api.http.Limits;
 import tollgate.consensus.Tuning;
 import tollgate.crypto.Committee;
-import tollgate.crypto.Member;
-import tollgate.crypto.PublicKey;
+import tollgate.host.Host;
+import tollgate.host.ScopedLoop;
 import tollgate.kernel.Tariff;
-import tollgate.node.Wiring.Legacy;
 import tollgate.node.config.Addresses;
 import tollgate.node.config.EnteredEpoch;
 import tollgate.node.config.NodeConfig;
@@ -36,7 +36,6 @@ import tollgate.node.host.UnpackedLibraries;
 import tollgate.node.link.KeptLinks;
 import tollgate.schema.NetworkFile;
 import tollgate.state.Rulebook;
-import tollgate.state.store.KeptTree;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
@@ -59,24 +58,31 @@ final class Node {
 
   private final DataFolder data;
   private final ThreadLoop loop;
-  private final Wiring wiring;
   private final Validator validator;
-  private final ApiServer api;
   private final NodeConfig config;
+  private final Settings settings;
   private final Interposer interposer;
-  private final Optional<Consumer<CertifiedCut>> observer;
-  private final CompletableFuture<EpochWatch.Move> nextEpoch = new CompletableFuture<>();
+  private final KeptLinks links = new KeptLinks();
+
+  /** Opens and closes the API, which the loop must not wait for. */
+  private final ExecutorService porter =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().factory());
+
+  private volatile ApiServer api;
+
+  // These belong to the present epoch, and to the loop.
+  private NodeFiles files;
+  private ScopedLoop timers;
+  private Wiring wiring;
+  private ApiServer.Setting setting;
 
   private Node(
       NodeFiles files,
-      Legacy before,
-      KeptTree tree,
       Interposer interposer,
       Optional<Consumer<CertifiedCut>> observer,
       Consumer<Throwable> halt)
       throws IOException {
     this.interposer = interposer;
-    this.observer = observer;
     config = files.config();
     NetworkFile network = files.network();
     data = files.openData();
@@ -92,14 +98,14 @@ final class Node {
             .orElseGet(
                 () -> Founding.usualTariff(genesis.reader().get(), Tariff.CAPACITY_BYTES_DEFAULT));
     Rulebook rulebook = files.rulebook(tariff);
-    Committee committee = before.committee();
+    Committee committee = network.newCommittee();
     loop = new ThreadLoop(halt);
 
-    Settings settings =
+    settings =
         Settings.STANDARD
             .withTuning(
                 Tuning.STANDARD
-                    .withRemoteRegions(committee.isFounding() ? network.remoteRegions() : Set.of())
+                    .withRemoteRegions(network.remoteRegions())
                     .withOutwaitsSilence(config.outwaitsSilence() && data.copyWatch().canTell()))
             .withRetention(retention)
             .withState(StateSizes.forHeap(Runtime.getRuntime().maxMemory()))
@@ -109,47 +115,95 @@ final class Node {
                     .switchWait()
                     .map(Duration::toMillis)
                     .orElse(Settings.STANDARD.switchWaitMs()));
-    var parts = new Wiring.Parts(files, data, loop, genesis, settings);
-    wiring =
-        files.isFollower()
-            ? new FollowerWiring(parts, before)
-            : new MemberWiring(parts, before, interposer);
-    validator = wiring.validator();
-    validator.inheritTree(tree);
-    LOG.log(
-        Level.INFO,
-        "%s, network %s, epoch %d, data in %s"
-            .formatted(
-                files.isFollower()
-                    ? "follower"
-                    : "validator %d of %d in %s"
-                        .formatted(files.index(), committee.size(), files.seat().member().region()),
-                network.networkId(),
-                network.currentEpoch(),
-                config.data()));
-    boolean asksLeavers = !files.isFollower() || !config.follow().orElseThrow().onlySources();
+    wire(files, committee);
+    validator = new Validator(host(), wiring.post(), genesis, settings);
+    LOG.log(Level.INFO, describeEpoch());
+    api = listenForClients(files, wiring);
     loop.after(
         0,
         () -> {
-          validator.feeder().inherit(network.handovers(), before.lastCuts());
-          validator.inheritFrom(
-              LeaverApi.placesIn(network, retention.isArchive()).stream()
-                  .filter(_ -> asksLeavers)
-                  .<Leaver>map(it -> new LeaverApi(loop, it))
-                  .toList());
-          if (before.isStateChecked()) {
-            validator.trustState();
-          }
-          var epochWatch =
-              new EpochWatch(loop, validator, files, wiring.sources(), nextEpoch::complete);
           observer.ifPresent(validator::subscribe);
-          wiring.start(epochWatch);
+          startEpoch();
           new Pulse(loop, validator).start();
-          epochWatch.tick();
         });
-    api = listenForClients(files);
+  }
+
+  private void wire(NodeFiles those, Committee committee) throws IOException {
+    files = those;
+    timers = new ScopedLoop(loop);
+    var parts = new Wiring.Parts(files, committee, data, loop, timers);
+    wiring =
+        files.isFollower()
+            ? new FollowerWiring(parts)
+            : new MemberWiring(parts, links, interposer, settings.tuningIn(committee));
+    setting = new ApiServer.Setting(files.network(), wiring.sources());
+  }
+
+  private Host host() {
+    return new Host(loop, wiring.network(), data.disk(), new SecureRandom());
+  }
+
+  private void startEpoch() {
+    boolean asksLeavers = !files.isFollower() || !files.follow().onlySources();
+    validator.inheritFrom(
+        LeaverApi.placesIn(files.network(), settings.retention().isArchive()).stream()
+            .filter(
+                it -> asksLeavers && !it.seat().member().identity().equals(files.key().identity()))
+            .<Leaver>map(it -> new LeaverApi(loop, it))
+            .toList());
+    var epochWatch = new EpochWatch(timers, validator, files, wiring.sources(), this::moveOn);
+    wiring.start(validator, epochWatch);
+    epochWatch.start();
+  }
+
+  /** In one task of the loop, so that no frame and no client meets a validator between epochs. */
+  private void moveOn(NodeFiles later, Committee committee) {
+    long begunMicros = loop.nowMicros();
+    Wiring before = wiring;
+    // The API's limits are those of a member, or of a follower.
+    boolean keepsApi =
+        later.isFollower() == files.isFollower() && apiAddressOf(later).equals(apiAddressOf(files));
+    before.beforeStopping(validator);
+    timers.close();
+    try {
+      wire(later, committee);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    validator.moveOn(host(), wiring.post(), () -> record(later.network()));
+    before.leaveFor(committee);
+    startEpoch();
+    Wiring present = wiring;
+    if (!keepsApi) {
+      porter.execute(() -> loop.guard(() -> listenAnew(later, present)));
+    }
     LOG.log(
-        Level.INFO, wiring.description() + NodeMain.LISTENING + Addresses.toText(api.address()));
+        Level.INFO,
+        "moved on in %d ms: %s"
+            .formatted((loop.nowMicros() - begunMicros) / 1000, describeEpoch()));
+  }
+
+  private void record(NetworkFile network) {
+    try {
+      EnteredEpoch.write(config.data(), network);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String describeEpoch() {
+    return "%s, network %s, epoch %d, data in %s"
+        .formatted(
+            files.isFollower()
+                ? "follower"
+                : "validator %d of %d in %s"
+                    .formatted(
+                        files.index(),
+                        validator.committee().size(),
+                        files.seat().member().region()),
+            files.network().networkId(),
+            files.network().currentEpoch(),
+            config.data());
   }
 
   /** {@code observer} is shown each certified height, on the loop. */
@@ -164,16 +218,7 @@ final class Node {
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
       files.formatIfNewFollower();
-      var nothing =
-          new Legacy(
-              files.network().newCommittee(),
-              false,
-              false,
-              false,
-              () -> 0,
-              Map.of(),
-              KeptLinks.none());
-      return new Node(files, nothing, KeptTree.NONE, interposer, observer, halt);
+      return new Node(files, interposer, observer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
     }
@@ -189,79 +234,59 @@ final class Node {
     return api.status();
   }
 
-  boolean hasEndedEpoch() {
-    return nextEpoch.isDone();
-  }
-
-  /** Returns once the validator should move to a later epoch. */
-  void awaitEndOfEpoch() {
-    nextEpoch.join();
-  }
-
-  /** Stops, and starts again in that epoch. */
-  Node moveOn(Consumer<Throwable> halt) throws IOException, InterruptedException {
-    EpochWatch.Move move = nextEpoch.join();
-    LOG.log(Level.INFO, "moving on to epoch " + move.later().network().currentEpoch());
-    silence();
-    Set<PublicKey> staying =
-        move.later().network().members().stream().map(Member::identity).collect(Collectors.toSet());
-    Legacy legacy =
-        new Legacy(
-            move.later().committee(),
-            move.isUnbroken(),
-            move.hasServed(),
-            move.isStateChecked(),
-            move.passedMs(),
-            move.lastCuts(),
-            wiring.leave(staying::contains));
-    loop.close();
-    loop.awaitClosed();
-    EnteredEpoch.write(config.data(), move.later().network());
-    data.close();
-    return new Node(
-        NodeFiles.read(config), legacy, validator.keepTree(), interposer, observer, halt);
-  }
-
   /** For the end of the process: stops serving, and lets the validator put its files in order. */
   void stop() throws InterruptedException {
-    silence();
-    loop.close();
-  }
-
-  private void silence() throws InterruptedException {
+    loop.eventLoop().submit(() -> timers.close()).await(STOP_SECONDS_MAX, TimeUnit.SECONDS);
+    porter.close();
     api.close();
     CountDownLatch stopped = new CountDownLatch(1);
     loop.after(
         0,
         () -> {
-          wiring.beforeStopping();
+          wiring.beforeStopping(validator);
           validator.stop(stopped::countDown);
         });
     if (!stopped.await(STOP_SECONDS_MAX, TimeUnit.SECONDS)) {
       Logs.lastWords("WARNING", "the validator is still busy. Its next start will take longer");
     }
+    loop.close();
   }
 
-  private ApiServer listenForClients(NodeFiles files) throws IOException {
-    NodeConfig.Listen listen = files.config().listen();
-    ApiServer.Options options =
-        new ApiServer.Options(
-            Addresses.resolve(listen.apiOf(files.seat())),
-            new ApiServer.Transport(
-                EpollIoHandler.newFactory(),
-                EpollServerSocketChannel.class,
-                it -> it.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX)),
-            listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
-            OpenFiles.fit(
-                files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,
-                OpenFiles.limit(),
-                files.network().validators().size()),
-            wiring.sources(),
-            files.config().listedFollowers());
+  private InetSocketAddress apiAddressOf(NodeFiles those) {
+    return config.listen().apiOf(those.seat());
+  }
+
+  private void listenAnew(NodeFiles files, Wiring wiring) {
+    api.close();
+    api = listenForClients(files, wiring);
+  }
+
+  private ApiServer listenForClients(NodeFiles files, Wiring wiring) {
     try {
-      return ApiServer.start(options, files.network(), validator, loop.eventLoop());
+      ApiServer server =
+          ApiServer.start(optionsOf(files), () -> setting, validator, loop.eventLoop());
+      LOG.log(
+          Level.INFO,
+          wiring.description() + NodeMain.LISTENING + Addresses.toText(server.address()));
+      return server;
     } catch (IOException e) {
       throw new SetupException("cannot-listen", e.toString());
     }
+  }
+
+  private ApiServer.Options optionsOf(NodeFiles files) throws IOException {
+    NodeConfig.Listen listen = files.config().listen();
+    return new ApiServer.Options(
+        Addresses.resolve(apiAddressOf(files)),
+        new ApiServer.Transport(
+            EpollIoHandler.newFactory(),
+            EpollServerSocketChannel.class,
+            it -> it.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX)),
+        listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
+        OpenFiles.fit(
+            files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,
+            OpenFiles.limit(),
+            files.network().validators().size()),
+        files.config().listedFollowers());
   }
 }

@@ -3,10 +3,8 @@ package tollgate.node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CountDownLatch;
 import tollgate.codec.MalformedException;
 import tollgate.consensus.Warnings;
 import tollgate.node.config.NodeConfig;
@@ -50,29 +48,12 @@ public final class NodeMain {
     Logs.install();
     NodeConfig config = NodeConfig.read(configFile);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> halt(cause));
-    AtomicReference<Node> running =
-        new AtomicReference<>(Node.start(config, interposer, Optional.empty(), NodeMain::halt));
-    // A signal waits for a move to the next epoch, and no move begins after one.
-    Semaphore turn = new Semaphore(1);
-    Runnable onSignal =
-        () -> {
-          turn.acquireUninterruptibly();
-          stop(Objects.requireNonNull(running.get()));
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "shutdown"));
+    Node node = Node.start(config, interposer, Optional.empty(), NodeMain::halt);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     HeapSizer.start();
-    WarmUp.start(() -> Objects.requireNonNull(running.get()).phase());
-    while (true) {
-      Node node = Objects.requireNonNull(running.get());
-      node.awaitEndOfEpoch();
-      turn.acquire();
-      try {
-        running.set(node.moveOn(NodeMain::halt));
-      } catch (IOException | RuntimeException e) {
-        halt(e);
-      }
-      turn.release();
-    }
+    WarmUp.start(node::phase);
+    // The node's own threads would not keep the process alive.
+    new CountDownLatch(1).await();
   }
 
   private static void stop(Node node) {

@@ -84,9 +84,6 @@ public final class Replay {
               "replayed %,d of %,d heights (%d%%)"
                   .formatted(reached, height, 100 * reached / height));
         }
-        if (node.hasEndedEpoch()) {
-          node = node.moveOn(NodeMain::halt);
-        }
       }
       return matched.join();
     } finally {

@@ -51,23 +51,19 @@ final class ForkWatch {
   private boolean isStopped;
   private long roundDueMicros = Long.MIN_VALUE;
 
-  ForkWatch(Host host, Peers peers, History history, Consumer<Fork> onFork) {
+  ForkWatch(
+      Host host, Peers peers, History history, ServedCertificates served, Consumer<Fork> onFork) {
     this.host = host;
     this.peers = peers;
     this.history = history;
     this.onFork = onFork;
-    served = new ServedCertificates(host);
+    this.served = served;
     long now = host.loop().nowMicros();
     int rate = LOOKUPS_PER_PEER_PER_SECOND;
     allowances =
         Stream.generate(() -> new TokenBucket(rate, 2 * rate, now))
             .limit(peers.census().size())
             .toList();
-  }
-
-  void start() {
-    served.open();
-    crossCheck();
   }
 
   void stop() {
@@ -124,10 +120,6 @@ final class ForkWatch {
     while (recent.size() > RECENT_MAX) {
       recent.pollFirstEntry();
     }
-  }
-
-  void onServed(Votes shortCertificate) {
-    served.add(shortCertificate);
   }
 
   /** Takes a full certificate that consensus has verified. */

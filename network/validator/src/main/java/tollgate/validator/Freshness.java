@@ -51,11 +51,12 @@ final class Freshness {
     isAtHandover = false;
   }
 
-  /** Takes the last epoch's end, which this process has just seen to be the present. */
-  void carryOnFrom(CertifiedCheckpoint last) {
-    onCertified(last);
-    presentHeight = last.checkpoint().height();
-    isAtHandover = true;
+  /**
+   * Says that an epoch begins, and whether this process has just seen its start to be the present.
+   */
+  void onEpochBegun(boolean isUnbroken) {
+    presentHeight = isUnbroken ? 0 : Long.MAX_VALUE;
+    isAtHandover = isUnbroken;
   }
 
   boolean isAtHandover() {
@@ -64,6 +65,7 @@ final class Freshness {
 
   void forget() {
     latest = null;
+    isAtHandover = false;
     presentHeight = Long.MAX_VALUE;
   }
 

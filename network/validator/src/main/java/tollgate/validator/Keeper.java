@@ -12,6 +12,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Certificate;
 import tollgate.host.Host;
+import tollgate.host.Loop;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Checkpoint;
 import tollgate.validator.execution.Certified;
@@ -21,7 +22,6 @@ import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.History;
 import tollgate.validator.history.HistoryServer;
 import tollgate.validator.history.OldCertificates;
-import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
@@ -40,9 +40,11 @@ final class Keeper {
   final Backfill backfill;
   final Snapshots snapshots;
   final SnapshotWriter writer;
-  final OldCertificates oldCertificates;
-  private final HistoryServer server;
-  private final Peers peers;
+  OldCertificates oldCertificates;
+  private final Loop loop;
+  private final Consumer<Certificate> onOldCertificate;
+  private HistoryServer server;
+  private Peers peers;
 
   Keeper(
       Host host,
@@ -51,21 +53,31 @@ final class Keeper {
       Metrics metrics,
       Consumer<Certificate> onOldCertificate,
       Consumer<Runnable> syncCuts,
-      BooleanSupplier isServing) {
-    this.peers = peers;
+      BooleanSupplier isServing,
+      Runnable onSaved) {
+    this.loop = host.loop();
+    this.onOldCertificate = onOldCertificate;
     history = new History(host, settings.retention());
     backfill = new Backfill(host, history, peers, metrics);
-    server = new HistoryServer(history, peers, backfill::lackAt);
-    oldCertificates = new OldCertificates(host.loop(), history, peers, onOldCertificate);
-    var saved = new SavedSnapshots(host, peers.committee(), settings.rulebook(), settings.state());
+    var saved = new SavedSnapshots(host, settings.rulebook(), settings.state());
     snapshots = new Snapshots(host, peers, saved);
     writer =
         new SnapshotWriter(
             host.loop(),
             snapshots,
             next -> syncCuts.accept(() -> syncHistoryAheadOf(next)),
-            () -> metrics.count(Count.SNAPSHOTS_WRITTEN),
+            onSaved,
             () -> !isServing.getAsBoolean());
+    moveTo(peers);
+  }
+
+  /** Trades with those of a later epoch from now on. */
+  void moveTo(Peers others) {
+    peers = others;
+    backfill.moveTo(others);
+    snapshots.moveTo(others);
+    server = new HistoryServer(history, others, backfill::lackAt);
+    oldCertificates = new OldCertificates(loop, history, others, onOldCertificate);
   }
 
   /** The bulk worker keeps its order and halts at a failure, so what follows need not wait. */

@@ -4,15 +4,12 @@ import static java.lang.System.Logger.Level.INFO;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import tollgate.consensus.Ordering;
 import tollgate.host.Loop;
 import tollgate.protocol.Handover;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Executor;
-import tollgate.validator.snapshot.Recovery;
 
 /** Derives a validator's {@link Phase} from its parts, and logs each change. */
 final class Readiness {
@@ -23,36 +20,23 @@ final class Readiness {
       new Unavailable(Unavailable.Reason.STALE, "no quorum answers this validator; try another");
 
   private final List<DiskWatch> diskWatches;
-  private final Supplier<Ordering> ordering;
+  private final Supplier<Epoch> epoch;
   private final Executor executor;
-  private final Recovery recovery;
   private final Keeper keeper;
   private final Freshness freshness;
-  private final Succession succession;
-  private final BooleanSupplier hasLeft;
   private boolean isHalted;
   private Phase logged = Phase.STARTING;
 
   Readiness(
-      Loop loop,
-      Supplier<Ordering> ordering,
-      Executor executor,
-      Recovery recovery,
-      Keeper keeper,
-      Freshness freshness,
-      Succession succession,
-      BooleanSupplier hasLeft) {
+      Loop loop, Supplier<Epoch> epoch, Executor executor, Keeper keeper, Freshness freshness) {
     this.diskWatches =
         List.of(
             new DiskWatch(loop, Loop.Worker.SYNC, SYNC_PATIENCE_MICROS),
             new DiskWatch(loop, Loop.Worker.BULK, BULK_PATIENCE_MICROS));
-    this.ordering = ordering;
+    this.epoch = epoch;
     this.executor = executor;
-    this.recovery = recovery;
     this.keeper = keeper;
     this.freshness = freshness;
-    this.succession = succession;
-    this.hasLeft = hasLeft;
   }
 
   /** There is no way back from a fork. */
@@ -70,13 +54,14 @@ final class Readiness {
       return Phase.FORKED;
     }
     Phase phase = phaseInEpoch();
+    Succession succession = epoch.get().succession;
     Handover handover = succession.handover().orElse(null);
-    if (handover == null) {
+    if (handover == null || succession.isPassing()) {
       return phase;
     }
     long lastHeight = handover.last().height();
     boolean isAtEnd =
-        hasLeft.getAsBoolean()
+        epoch.get().hasLeft()
             || freshness.latest().filter(it -> it.checkpoint().height() >= lastHeight).isPresent();
     // A stale validator is believed about what it lacks, so it must have had everything.
     if (phase == Phase.READY
@@ -90,7 +75,7 @@ final class Readiness {
   Optional<Unavailable> whyDoorIsClosed() {
     return phase()
         .whyClosed()
-        .or(() -> Optional.of(CUT_OFF).filter(_ -> ordering.get().isCutOff()));
+        .or(() -> Optional.of(CUT_OFF).filter(_ -> epoch.get().ordering().isCutOff()));
   }
 
   /** The phase that a status shows, which also heeds the clock. */
@@ -109,15 +94,14 @@ final class Readiness {
 
   private Phase phaseInEpoch() {
     if (executor.ledger().isPresent()) {
-      // A cut past the ledger's start, unless the present is that very start, as after a handover.
-      long neededHeight = executor.startHeight() + (freshness.isAtHandover() ? 0 : 1);
-      return ordering.get().isReady() && diskWatches.stream().noneMatch(DiskWatch::isStuck)
-          ? keeper.qualify(freshness.phase(), neededHeight)
+      return (epoch.get().ordering().isReady() || freshness.isAtHandover())
+              && diskWatches.stream().noneMatch(DiskWatch::isStuck)
+          ? keeper.qualify(freshness.phase(), executor.startHeight() + 1)
           : Phase.CATCHING_UP;
     }
-    if (recovery.isRepairingDrift()) {
+    if (epoch.get().recovery.isRepairingDrift()) {
       return Phase.DRIFTED;
     }
-    return recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
+    return epoch.get().recovery.isFetching() ? Phase.RESTORING : Phase.STARTING;
   }
 }

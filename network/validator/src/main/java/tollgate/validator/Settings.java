@@ -1,7 +1,9 @@
 package tollgate.validator;
 
 import java.time.Duration;
+import java.util.Set;
 import tollgate.consensus.Tuning;
+import tollgate.crypto.Committee;
 import tollgate.state.Rulebook;
 import tollgate.validator.history.Retention;
 import tollgate.validator.snapshot.StateSizes;
@@ -35,6 +37,11 @@ public record Settings(
     if (snapshotIntervalMs <= 0) {
       throw new IllegalArgumentException("the interval between snapshots must be positive");
     }
+  }
+
+  /** Regions are remote only to the first committee. */
+  public Tuning tuningIn(Committee committee) {
+    return committee.isFounding() ? tuning : tuning.withRemoteRegions(Set.of());
   }
 
   public Settings withTuning(Tuning other) {

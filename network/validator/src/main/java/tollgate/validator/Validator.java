@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
@@ -16,13 +15,11 @@ import tollgate.consensus.Anchor;
 import tollgate.consensus.Application;
 import tollgate.consensus.Block;
 import tollgate.consensus.Consensus;
-import tollgate.consensus.EpochDisk;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.Fork;
 import tollgate.consensus.Ordering;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
-import tollgate.crypto.PublicKey;
 import tollgate.crypto.Signer;
 import tollgate.crypto.Votes;
 import tollgate.host.Disk;
@@ -30,9 +27,10 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Handover;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
-import tollgate.state.store.KeptTree;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Subscription;
@@ -55,7 +53,6 @@ import tollgate.validator.feed.FeedPage;
 import tollgate.validator.feed.FeedRequest;
 import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
-import tollgate.validator.feed.Forwarder;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.Leaver;
 import tollgate.validator.metrics.Count;
@@ -64,7 +61,6 @@ import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
 import tollgate.validator.peers.Peers;
 import tollgate.validator.rules.Announcement;
-import tollgate.validator.rules.Switcher;
 import tollgate.validator.snapshot.Recovery;
 import tollgate.validator.snapshot.SavedSnapshots;
 
@@ -76,20 +72,12 @@ public final class Validator implements Network.Receiver {
   private final Host host;
   private final Settings settings;
 
-  /** Its lane. No block is in a follower's. */
-  private final int self;
-
   private final Metrics metrics = new Metrics();
-  private final Role role;
   private final BlockChecks checks;
   private final Executor executor;
   private final Certifier certifier = new Certifier(this::onCertified, this::onDrift);
   private final Feeder feeder;
-  private final Succession succession;
-  private final Committee committee;
-  private final Peers peers;
   private final Keeper keeper;
-  private final Recovery recovery;
   private final Lane lane;
   private final Door door;
   private final Freshness freshness;
@@ -97,22 +85,19 @@ public final class Validator implements Network.Receiver {
   private final Receipts receipts;
   private final ShortReceipts shortReceipts;
   private final StateReads reads;
-  private final ForkWatch forkWatch;
-  private final ForkEvidence evidence;
   private final Readiness readiness;
-  private long prunedHeight;
+  private final Epoch.Lasting lasting;
+  private volatile Epoch epoch;
+
+  /** What starts the present epoch. */
+  private Runnable opening = this::openDisk;
+
   private boolean isOutOfNewest;
 
-  /** Touches neither disk nor network until {@link #start}. */
+  /** A member that feeds followers no earlier epoch. */
   public Validator(
       Host host, Committee committee, Signer signer, GenesisSource genesis, Settings settings) {
-    this(
-        host,
-        committee,
-        new Peers(host, committee, committee.indexOf(signer.identity()).orElseThrow()),
-        genesis,
-        settings,
-        it -> it.asVoter(signer));
+    this(host, new Post.Member(committee, List.of(), signer), genesis, settings);
   }
 
   /** The same for a follower. */
@@ -122,28 +107,16 @@ public final class Validator implements Network.Receiver {
       Following following,
       GenesisSource genesis,
       Settings settings) {
-    this(
-        host,
-        committee,
-        Peers.ofFollower(host, committee, following.sources()),
-        genesis,
-        settings,
-        it -> it.asFollower(following));
+    this(host, new Post.Follower(committee, List.of(), following), genesis, settings);
   }
 
-  private Validator(
-      Host host,
-      Committee committee,
-      Peers peers,
-      GenesisSource genesis,
-      Settings settings,
-      Function<Validator, Role> roleOf) {
+  /** Touches neither disk nor network until {@link #start}. */
+  public Validator(Host host, Post post, GenesisSource genesis, Settings settings) {
     Loop loop = host.loop();
     this.host = host;
     this.settings = settings;
-    this.committee = committee;
-    this.peers = peers;
-    self = peers.isMember() ? peers.self() : committee.size();
+    Committee committee = post.committee();
+    Peers peers = Epoch.peersOf(host, post);
     Verdicts verdicts = new Verdicts(committee.at(0).domain());
     checks =
         new BlockChecks(loop, committee, verdicts, metrics, this::executedTimeMs, this::onChecked);
@@ -156,76 +129,46 @@ public final class Validator implements Network.Receiver {
             settings,
             metrics,
             certifier::onCertificate,
-            done -> succession().syncCuts(done),
-            this::isReady);
-    forkWatch = new ForkWatch(host, peers, keeper.history, this::onFork);
-    evidence = new ForkEvidence(host, peers.census().size(), peers.self());
-    recovery =
-        new Recovery(host, peers, keeper.snapshots, metrics, genesis.reader(), new Recovering());
+            done -> epoch().syncCuts(done),
+            this::isReady,
+            this::onSaved);
     freshness = new Freshness(loop);
-    var incumbent =
-        new Incumbent(
-            this::ordering,
-            this::consensus,
-            executor,
-            certifier,
-            recovery,
-            keeper,
-            freshness,
-            forkWatch);
-    succession = new Succession(host, committee, incumbent);
-    var place = new Lane.Place(self, committee.size(), genesis.purses());
-    lane = new Lane(host, place, executor, metrics, new Proposing());
+    lane = new Lane(host, placeOf(peers, genesis), executor, metrics, new Proposing());
     door =
         new Door(
             loop, executor, verdicts, keeper.history, lane, certifier::hasUncertified, metrics);
-    readiness =
-        new Readiness(
-            loop, this::ordering, executor, recovery, keeper, freshness, succession, this::hasLeft);
+    readiness = new Readiness(loop, this::epoch, executor, keeper, freshness);
     var inquiries =
         new Inquiries(keeper.history, this::phase, freshness::isOldByClock, this::isRetired);
     receipts = new Receipts(loop, keeper.history, inquiries, lane::isPending, certifier);
+    var served = new ServedCertificates(host);
     shortReceipts =
-        new ShortReceipts(
-            certifier, receipts, it -> ordering().shortCertificate(it), forkWatch::onServed);
+        new ShortReceipts(certifier, receipts, it -> ordering().shortCertificate(it), served::add);
     reads = new StateReads(loop, executor, freshness, this::phase);
     publisher = new Publisher(loop, metrics);
     publisher.subscribe(receipts::onCertified);
     publisher.subscribe(cut -> reads.onCertified(cut.certified()));
-    feeder =
-        new Feeder(
-            loop,
-            peers,
-            keeper.history,
-            this::ordering,
-            this::keptAbove,
-            succession::handover,
-            metrics);
-    role = roleOf.apply(this);
+    feeder = new Feeder(loop, this::epoch, keeper.history, metrics);
+    lasting =
+        new Epoch.Lasting(
+            settings,
+            genesis,
+            metrics,
+            executor,
+            certifier,
+            keeper,
+            lane,
+            freshness,
+            served,
+            new Ordered(),
+            new Recovering());
+    epoch = new Epoch(host, post, peers, lasting);
   }
 
-  private Role asVoter(Signer signer) {
-    Disk disk = EpochDisk.of(host.disk(), committee);
-    Host voting = new Host(host.loop(), host.network(), disk, host.random());
-    var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
-    return new Role.Voter(
-        new Consensus(voting, committee.alone(), signer, settings.tuning(), new Ordered()),
-        new Switcher(host, committee, signer, policy));
-  }
-
-  private Role asFollower(Following following) {
-    boolean isArchive = settings.retention().isArchive();
-    if (following.isAuditor()) {
-      recovery.insistOnReplay();
-    } else if (isArchive) {
-      recovery.preferReplay();
-    }
-    if (isArchive) {
-      keeper.history.compress();
-    }
-    Feed feed = new Feed(host, committee, following, isArchive, metrics, new Ordered());
-    var forwarder = new Forwarder(host.loop(), following.upstream(), feed::usableSources, lane);
-    return new Role.Follower(feed, forwarder, lane, settings.rulebook().newestVersion());
+  /** No block is in a follower's lane. */
+  private static Lane.Place placeOf(Peers peers, GenesisSource genesis) {
+    int lanes = peers.committee().size();
+    return new Lane.Place(peers.isMember() ? peers.self() : lanes, lanes, genesis.purses());
   }
 
   /** Prepares a disk for a network that has never run, and on no other occasion. */
@@ -258,31 +201,6 @@ public final class Validator implements Network.Receiver {
     return consensus().vouchForDisk();
   }
 
-  /** See {@link Consensus#passedMs}. */
-  public LongSupplier passedMs() {
-    return consensus().passedMs();
-  }
-
-  /** Before the start: see {@link Consensus#inheritTime}. */
-  public void inheritTime(long passedMs) {
-    consensus().inheritTime(passedMs);
-  }
-
-  /** Before the start: see {@link Recovery#trustState}. */
-  public void trustState() {
-    recovery.trustState();
-  }
-
-  /** Once no thread of this validator runs any more: the state's tree, for the next epoch's. */
-  public KeptTree keepTree() {
-    return executor.ledger().map(Ledger::keepTree).orElse(KeptTree.NONE);
-  }
-
-  /** Before the start: takes that tree. */
-  public void inheritTree(KeptTree tree) {
-    keeper.snapshots.saved().inherit(tree);
-  }
-
   /** Before the start: says which former validators may have history that no member has. */
   public void inheritFrom(List<Leaver> leavers) {
     keeper.backfill.inheritFrom(leavers);
@@ -290,19 +208,79 @@ public final class Validator implements Network.Receiver {
 
   /** Takes the newest committee that verified handovers show, however many epochs ahead. */
   public void onNewestCommittee(Committee newest) {
-    isOutOfNewest = !isFollower() && newest.indexOf(identity()).isEmpty();
+    isOutOfNewest = epoch.isMissingFrom(newest.members());
   }
 
+  /** Starts the present epoch: the process's first, or the one that it has just moved on to. */
   public void start() {
-    if (evidence.open()) {
+    opening.run();
+    opening = () -> {};
+  }
+
+  private void openDisk() {
+    if (epoch.evidence.open()) {
       halt();
       keeper.history.open();
       return;
     }
-    forkWatch.start();
-    recovery.start();
+    lasting.served().open();
+    epoch.forkWatch.crossCheck();
+    epoch.recovery.start();
     keeper.history.open();
+    epoch.succession.start();
     host.loop().after(TICK_MICROS, this::tick);
+  }
+
+  /**
+   * Once {@link Succession#mayMoveOn}: leaves this epoch for a later one, and replaces nothing but
+   * its {@link Epoch}. In the same task, the caller must cut the old network off and {@link
+   * #start}.
+   *
+   * @param later this very host, with the later epoch's network
+   * @param record makes a restart begin in the later epoch, durably. Any thread may run it
+   */
+  public void moveOn(Host later, Post post, Runnable record) {
+    Epoch before = epoch;
+    Invariant.check(before.succession.mayMoveOn(), "an epoch ends before the next begins");
+    boolean keepsLedger = before.succession.keepsLedgerFor(post.committee());
+    boolean wasMember = !isFollower();
+    Peers peers = Epoch.peersOf(later, post);
+    epoch = new Epoch(later, post, peers, lasting);
+    epoch.succeed(before, keepsLedger, record);
+
+    keeper.moveTo(peers);
+    checks.moveTo(post.committee());
+    feeder.forgetAbove(before.succession.handover().orElseThrow().last().height());
+    if (wasMember && isFollower()) {
+      lane.onEpochEnded();
+    }
+    lane.moveTo(placeOf(peers, lasting.genesis()));
+    isOutOfNewest = false;
+
+    // A follower's readiness shows no quorum, so one that joins must pass the fence.
+    boolean isUnbroken =
+        keepsLedger && before.succession.isUnbroken() && (wasMember || isFollower());
+    freshness.onEpochBegun(isUnbroken);
+    if (isUnbroken) {
+      ordering().carryOn();
+    }
+    if (wasMember && !isFollower()) {
+      consensus().inheritTime(before.voter().ordering().passedMs().getAsLong());
+      if (before.succession.hasServed()) {
+        presumeDiskCurrent();
+      }
+    }
+    opening = () -> takeOverFrom(before, keepsLedger);
+  }
+
+  private void takeOverFrom(Epoch before, boolean keepsLedger) {
+    epoch.recovery.takeOverFrom(before.recovery, keepsLedger);
+    if (keepsLedger) {
+      Checkpoint last = before.succession.handover().orElseThrow().last();
+      executor.goOn(keeper.snapshots.pinner(settings.snapshotIntervalMs(), last));
+      ordering().start(Anchor.genesis(committee()));
+      lane.offer();
+    }
   }
 
   /** Makes history durable. Stopping without this is safe too, and only costs a longer replay. */
@@ -329,9 +307,9 @@ public final class Validator implements Network.Receiver {
         ordering().onFrame(peer, frame);
       }
     } else if (Announcement.isFrame(frame)) {
-      role.onAnnouncement(peer, frame);
+      epoch.role.onAnnouncement(peer, frame);
     } else {
-      keeper.onFrame(peer, frame, recovery, forkWatch);
+      keeper.onFrame(peer, frame, epoch.recovery, epoch.forkWatch);
     }
   }
 
@@ -355,7 +333,7 @@ public final class Validator implements Network.Receiver {
 
   /** Any thread may ask. */
   public boolean isFollower() {
-    return !peers.isMember();
+    return !epoch.peers().isMember();
   }
 
   /** {@code source} names the sender, among whom the door's queues are fair. */
@@ -384,7 +362,7 @@ public final class Validator implements Network.Receiver {
       int index = i;
       Arrival arrival = batch.get(i);
       Consumer<Admission> own = receipts.unlessFilling(it -> answer.accept(it, index));
-      door.submit(source, arrival, closed, role.before(own, arrival.bytes().array()));
+      door.submit(source, arrival, closed, epoch.role.before(own, arrival.bytes().array()));
     }
   }
 
@@ -395,19 +373,20 @@ public final class Validator implements Network.Receiver {
 
   /** Any thread may ask. */
   public Committee committee() {
-    return committee;
+    return epoch.committee;
   }
 
   public long executedHeight() {
     return executor.executedHeight();
   }
 
-  public Succession succession() {
-    return succession;
+  /** Those that lead to this epoch, and its own if it has ended. */
+  public List<Handover> handovers() {
+    return epoch.handovers();
   }
 
-  public Feeder feeder() {
-    return feeder;
+  public Succession succession() {
+    return epoch.succession;
   }
 
   public Receipts receipts() {
@@ -443,9 +422,9 @@ public final class Validator implements Network.Receiver {
 
   public ValidatorStatus status() {
     return new ValidatorStatus(
-        isFollower() ? ValidatorStatus.FOLLOWER : self,
+        isFollower() ? ValidatorStatus.FOLLOWER : epoch.peers().self(),
         readiness.shownPhase(),
-        recovery.isChecked(),
+        epoch.recovery.isChecked(),
         freshness.latest().map(CertifiedCheckpoint::checkpoint).orElse(null),
         executor.executedHeight(),
         freshness.ageMs(),
@@ -454,10 +433,10 @@ public final class Validator implements Network.Receiver {
         keeper.snapshots.newestHeight(),
         lane.pendingCount(),
         lane.conduct().heldBack(),
-        isFollower() ? List.of() : peers.unlinked(),
-        role.rules(executor.executedRules()),
+        isFollower() ? List.of() : epoch.peers().unlinked(),
+        epoch.role.rules(executor.executedRules()),
         executor.ledger().flatMap(Ledger::storageUse),
-        forkWatch.contradicted(),
+        epoch.forkWatch.contradicted(),
         ordering() instanceof Feed feed ? feed.sourceStates() : List.of(),
         ordering() instanceof Feed feed ? feed.gaps() : List.of());
   }
@@ -467,21 +446,15 @@ public final class Validator implements Network.Receiver {
   }
 
   private Ordering ordering() {
-    return role.ordering();
+    return epoch.role.ordering();
   }
 
-  private LongSupplier keptAbove(long height) {
-    long unpruned = prunedHeight + 1;
-    return ordering() instanceof Feed feed ? feed.keptAbove(height) : () -> unpruned;
+  private Epoch epoch() {
+    return epoch;
   }
 
   private Consensus consensus() {
-    return voter().ordering();
-  }
-
-  private Role.Voter voter() {
-    Invariant.check(role instanceof Role.Voter, "only a member votes");
-    return (Role.Voter) role;
+    return epoch.voter().ordering();
   }
 
   private void tick() {
@@ -489,50 +462,31 @@ public final class Validator implements Network.Receiver {
       return;
     }
     host.loop().after(TICK_MICROS, this::tick);
-    forkWatch.tick(/* isStalled= */ freshness.phase() != Phase.READY);
+    epoch.forkWatch.tick(/* isStalled= */ freshness.phase() != Phase.READY);
     if (freshness.phase() == Phase.READY) {
-      recovery.onPresentReached();
+      epoch.recovery.onPresentReached();
     }
-    recovery.tick();
+    epoch.recovery.tick();
     reads.tick();
-    succession.tick();
-    if (succession.handover().isPresent()) {
+    epoch.succession.tick();
+    if (epoch.succession.handover().isPresent() && !epoch.succession.isPassing()) {
       lane.onEpochEnded();
     }
     if (executor.ledger().isPresent()) {
-      role.tick(executor, succession.isRecovering());
+      epoch.role.tick(executor, epoch.succession.isRecovering());
     }
     feeder.tick();
     keeper.snapshots.tick();
     // Old receipts can wait while the core is needed to reach the present.
     keeper.history.tick(/* mayScrub= */ freshness.isNearPresent());
     keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent(), /* mayHurry= */ lane.isEasy());
-    if (ordering().isStarted() && keeper.snapshots.prunableHeight() > prunedHeight) {
-      prunedHeight = keeper.snapshots.prunableHeight();
-      ordering().pruneBelow(prunedHeight);
-    }
+    epoch.tick();
     readiness.tick();
-  }
-
-  private PublicKey identity() {
-    return committee.members().get(self).identity();
   }
 
   /** Whether it has left with this epoch or a later one. Either way it stays in this one. */
   private boolean isRetired() {
-    return hasLeft() || (isOutOfNewest && succession.handover().isPresent());
-  }
-
-  /** Only one that left with this epoch can have had every height of its time as a member. */
-  private boolean hasLeft() {
-    if (isFollower()) {
-      return false;
-    }
-    PublicKey identity = identity();
-    return succession.handover().stream()
-        .anyMatch(
-            ended ->
-                ended.next().members().stream().noneMatch(it -> it.identity().equals(identity)));
+    return epoch.hasLeft() || (isOutOfNewest && epoch.succession.handover().isPresent());
   }
 
   private long executedTimeMs() {
@@ -546,14 +500,11 @@ public final class Validator implements Network.Receiver {
 
   private void onExecuted(Executed cut) {
     long height = cut.height();
-    succession.onExecuted(cut);
+    epoch.succession.onExecuted(cut);
     if (cut.applied().hasCarriedWork()) {
       ordering().hurry();
     }
     lane.onExecuted(cut);
-    if (cut.ending() != null) {
-      keeper.writer.stopPacing();
-    }
     if (height % Backfill.HEIGHTS_PER_CERTIFICATE == 0
         && (keeper.history.span().holds(height)
             || certifier.distanceToCertificate(height) > Backfill.HEIGHTS_PER_CERTIFICATE)) {
@@ -570,32 +521,38 @@ public final class Validator implements Network.Receiver {
   }
 
   private void onCertified(Certified certified) {
-    forkWatch.onCertified(certified);
+    epoch.forkWatch.onCertified(certified);
     freshness.onCertified(certified.proofOf(certified.cuts().size() - 1));
     // This only queues a write. It comes first so that whoever hears of a receipt can find it.
     keeper.keep(
         certified, certified.programs(hash -> executor.ledger().flatMap(it -> it.program(hash))));
     publisher.publish(certified);
-    succession.onCertified(certified);
+    epoch.succession.onCertified(certified);
     feeder.onCertified(certified.proofOf(certified.cuts().size() - 1));
     lane.onCertified(certified.votes().ballot().number());
   }
 
+  private void onSaved() {
+    metrics.count(Count.SNAPSHOTS_WRITTEN);
+    epoch.settleIfSaved();
+  }
+
   private void onDamage(DamagedStateException damage) {
-    recovery.onDamage(damage);
+    epoch.recovery.onDamage(damage);
   }
 
   private void onDrift(Drift drift) {
     LOG.log(ERROR, drift.summary() + "; see " + drift.fileName() + ". Rebuilding from peers.");
     metrics.count(Count.DRIFTS);
     host.loop().work(Loop.Worker.BULK, () -> drift.keepEvidence(host.disk()), () -> {});
-    recovery.onDrift(drift.height());
+    epoch.recovery.onDrift(drift.height());
   }
 
   private void onFork(Fork fork) {
     halt();
-    Stream<Votes> all = Stream.concat(fork.certificates().stream(), forkWatch.newest().stream());
-    evidence.keep(new Fork(fork.summary(), all.distinct().toList()));
+    Stream<Votes> all =
+        Stream.concat(fork.certificates().stream(), epoch.forkWatch.newest().stream());
+    epoch.evidence.keep(new Fork(fork.summary(), all.distinct().toList()));
   }
 
   /** From here on only certificates are served, no timer runs and nothing more is certified. */
@@ -604,7 +561,8 @@ public final class Validator implements Network.Receiver {
       return;
     }
     readiness.halt();
-    forkWatch.stop();
+    epoch.forkWatch.stop();
+    epoch.succession.stop();
     ordering().stop();
     certifier.stop();
   }
@@ -613,10 +571,11 @@ public final class Validator implements Network.Receiver {
   private final class Ordered implements Application {
     @Override
     public Optional<byte[]> nextPayload(int bytesMax) {
-      return voter()
+      return epoch
+          .voter()
           .switcher()
           .nextPayload()
-          .or(succession::nextPayload)
+          .or(epoch.succession::nextPayload)
           .or(() -> lane.nextPayload(bytesMax, checks::vouchFor));
     }
 
@@ -653,7 +612,7 @@ public final class Validator implements Network.Receiver {
           || publisher.isUrgent()
           || feeder.isAwaited()
           || certifier.anyUncertifiedUpTo(
-              height, cut -> cut.hasBlockOf(self) || receipts.isAwaitedIn(cut));
+              height, cut -> lane.hasBlockIn(cut) || receipts.isAwaitedIn(cut));
     }
 
     @Override
@@ -663,7 +622,7 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void onOldCheckpoint(int peer, Votes claimed) {
-      forkWatch.onClaim(peer, claimed);
+      epoch.forkWatch.onClaim(peer, claimed);
     }
 
     @Override
@@ -673,7 +632,7 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void onCheckpoint(Certificate certificate) {
-      forkWatch.onCertificate(peers.self(), certificate.votes());
+      epoch.forkWatch.onCertificate(epoch.peers().self(), certificate.votes());
       freshness.onNetworkCertified(
           certificate.ballot().number(), ordering().isReady(), executor.executedHeight());
       door.onNetworkCertified(certificate.ballot().number());
@@ -682,7 +641,7 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void onHistoryGone() {
-      recovery.onHistoryGone();
+      epoch.recovery.onHistoryGone();
     }
 
     @Override
@@ -698,7 +657,7 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public boolean shuns(Block block) {
-      return succession.isRival(block.payload());
+      return epoch.succession.isRival(block.payload());
     }
 
     @Override
@@ -739,7 +698,7 @@ public final class Validator implements Network.Receiver {
 
     @Override
     public void dropLedger() {
-      forkWatch.crossCheck();
+      epoch.forkWatch.crossCheck();
       executor.uninstall();
       certifier.restartFrom(executor.executedHeight());
       freshness.forget();
@@ -771,12 +730,12 @@ public final class Validator implements Network.Receiver {
   private final class Proposing implements Lane.Listener {
     @Override
     public void onPayloadWaiting() {
-      role.onPayloadWaiting();
+      epoch.role.onPayloadWaiting();
     }
 
     @Override
     public long microsUntilBlock() {
-      return role.ordering().microsUntilBlock();
+      return epoch.role.ordering().microsUntilBlock();
     }
 
     @Override

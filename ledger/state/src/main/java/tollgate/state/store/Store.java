@@ -37,7 +37,6 @@ public final class Store {
   private long purseTotal;
   private long height;
   private boolean wasReadWhole;
-  private @Nullable SavedRoot lastSaved;
   private long committedChangedBytes;
 
   /** An empty store in memory. */
@@ -60,20 +59,10 @@ public final class Store {
 
   /** Goes on from a saved version, whose balances add up to so much. */
   public static Store open(Storage storage, SavedRoot saved, long purseTotal) {
-    return open(storage, saved, purseTotal, KeptTree.NONE);
-  }
-
-  /** The same, at once if the tree that was kept is that version. */
-  public static Store open(Storage storage, SavedRoot saved, long purseTotal, KeptTree kept) {
-    KeptTree.Nodes nodes = kept.takeFor(saved);
     Version version = new Version(storage.log(), saved);
-    Branch root = nodes != null ? nodes.root() : Node.loadRoot(storage.log(), version.basePlace);
+    Branch root = Node.loadRoot(storage.log(), version.basePlace);
     Store store = new Store(storage, root, saved.keepFromOffset(), purseTotal);
     store.journal.goOnFrom(version, saved.keepFromOffset());
-    if (nodes != null) {
-      store.tree.goOnFrom(nodes.generation());
-      return store;
-    }
     store.wasReadWhole = storage.isWarmed() && WarmUp.fill(storage, store.cache, root);
     version.replayInto(store.tree, store.cache);
     store.cache.trim(store.root());
@@ -84,17 +73,6 @@ public final class Store {
   /** Whether opening it read, and so checked, all that its version needs. */
   public boolean wasReadWhole() {
     return wasReadWhole;
-  }
-
-  /** Neither this store nor its views may be used afterwards. */
-  public KeptTree keepTree() {
-    SavedRoot saved = lastSaved;
-    // Or it may link to nodes that were written later, which the log does not keep.
-    boolean isAsSaved =
-        saved != null && saved.endOffset() == storage.log().end() && root().staleChildren == 0;
-    return saved != null && isAsSaved
-        ? new KeptTree(new KeptTree.Nodes(saved, root(), tree.generation()))
-        : KeptTree.NONE;
   }
 
   /** The sum of all balances. */
@@ -295,7 +273,6 @@ public final class Store {
 
   /** Hashes what has changed, and returns the state root. */
   public Hash commit() {
-    lastSaved = null;
     tree.commit();
     cleaner.clean(tree.changedBytes() - committedChangedBytes);
     committedChangedBytes = tree.changedBytes();
@@ -311,7 +288,6 @@ public final class Store {
   public SavedRoot save() {
     Invariant.check(tree.root().staleChildren == 0, "only committed state is saved");
     SavedRoot saved = journal.save(tree.root());
-    lastSaved = saved;
     return saved;
   }
 

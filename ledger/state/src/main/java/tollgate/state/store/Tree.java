@@ -50,15 +50,6 @@ final class Tree {
     return root;
   }
 
-  long generation() {
-    return generation;
-  }
-
-  /** Takes over from a tree that had the same nodes. */
-  void goOnFrom(long lastGeneration) {
-    generation = lastGeneration;
-  }
-
   /** How much has ever been left to be saved anew. */
   long changedBytes() {
     return changedBytes.get();

@@ -248,25 +248,6 @@ class JournalTest {
     assertThat(log.end() - log.frames.firstKey()).isLessThan(4L * purses * Entry.PURSE_BYTES);
   }
 
-  @Test
-  void aKeptTreeOpensItsOwnVersionUnreadAndNoOther() {
-    Storage storage = new Storage(log, 1 << 30, SLACK_BYTES, true);
-    Store store = funded(storage, 20_000, 9);
-    store.view().close();
-    SavedRoot earlier = changed(store, 1);
-    SavedRoot saved = changed(store, 2);
-    log.reads = 0;
-    Store next = Store.open(storage, saved, 0, store.keepTree());
-    assertThat(log.reads).isOne();
-
-    try (StoreView view = next.view()) {
-      SavedRoot later = changed(next, 4);
-      assertThat(view.balance(address(5))).isEqualTo(12);
-      assertThat(Store.open(storage, later, 0).balance(address(5))).isEqualTo(16);
-    }
-    assertThat(Store.open(storage, earlier, 0, next.keepTree()).balance(address(5))).isEqualTo(10);
-  }
-
   private static SavedRoot changed(Store store, long tokens) {
     IntStream.range(0, 1000).forEach(i -> store.move(address(i), 0, tokens));
     store.commit();

@@ -3,6 +3,7 @@ package tollgate.node.config;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import tollgate.consensus.EpochDisk;
@@ -12,6 +13,7 @@ import tollgate.kernel.Tariff;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.LaunchToken;
 import tollgate.node.host.SetupException;
+import tollgate.protocol.Handover;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
 import tollgate.schema.Tenure;
@@ -22,11 +24,17 @@ import tollgate.validator.ValidatorStatus;
 /**
  * A config with the files that it names, read and checked against each other.
  *
+ * @param file the network as its file had it when that was last read
  * @param network in the data folder's epoch
  * @param seat with the newest addresses that are known, since the old ones may be another machine's
  */
 public record NodeFiles(
-    NodeConfig config, NetworkFile network, ValidatorKey key, int index, Seat seat) {
+    NodeConfig config,
+    NetworkFile file,
+    NetworkFile network,
+    ValidatorKey key,
+    int index,
+    Seat seat) {
   public static NodeFiles read(NodeConfig config) throws IOException {
     return read(config, NetworkFile.read(config.network()));
   }
@@ -43,6 +51,17 @@ public record NodeFiles(
     if (startsAtGenesis && DataFolder.isUnused(config.data())) {
       network = network.atFounding();
     }
+    return of(config, file, network, key);
+  }
+
+  /** The same node after these handovers, by a network file that may have been read again. */
+  public NodeFiles after(List<Handover> handovers, NetworkFile newest) {
+    return of(config, newest, newest.withHandovers(handovers), key);
+  }
+
+  private static NodeFiles of(
+      NodeConfig config, NetworkFile file, NetworkFile network, ValidatorKey key) {
+    PublicKey identity = key.identity();
     OptionalInt index = network.indexOf(identity);
     if (index.isPresent()) {
       Seat own = network.validators().get(index.getAsInt());
@@ -50,11 +69,16 @@ public record NodeFiles(
           Tenure.of(identity, file.currentEpoch() > network.currentEpoch() ? file : network)
               .map(last -> new Seat(own.member(), last.seat().peer(), last.seat().api()))
               .orElse(own);
-      return new NodeFiles(config, network, key, index.getAsInt(), seat);
+      return new NodeFiles(config, file, network, key, index.getAsInt(), seat);
     }
-    if (config.follow().isPresent()) {
-      return new NodeFiles(
-          config, network, key, ValidatorStatus.FOLLOWER, seatOfFollower(config, key));
+    Optional<Seat> former = Tenure.of(identity, network).map(Tenure::seat);
+    if (config.follow().isPresent()
+        || (former.isPresent() && !DataFolder.isUnused(config.data()))) {
+      Seat seat =
+          former
+              .filter(_ -> config.listen().api().isEmpty())
+              .orElseGet(() -> seatOfFollower(config, key));
+      return new NodeFiles(config, file, network, key, ValidatorStatus.FOLLOWER, seat);
     }
     throw new SetupException(
         "not-a-member",
@@ -66,6 +90,13 @@ public record NodeFiles(
   public static Seat seatOfFollower(NodeConfig config, ValidatorKey key) {
     String api = Addresses.toText(config.listen().api().orElseThrow());
     return new Seat(key.toMember("follower"), "", URI.create("http://" + api));
+  }
+
+  /**
+   * Whom it asks as a follower. One that has left the committee follows it unless told otherwise.
+   */
+  public NodeConfig.Follow follow() {
+    return config.follow().orElse(NodeConfig.Follow.VALIDATORS);
   }
 
   public boolean isFollower() {

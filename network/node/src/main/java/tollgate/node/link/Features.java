@@ -49,6 +49,11 @@ final class Features {
     return frame;
   }
 
+  /** Whether it keeps the frames of an epoch that it has yet to reach, as 0.5.0 does not. */
+  boolean keepsEarlyFrames() {
+    return !equals(UNSTATED);
+  }
+
   boolean has(int kind) {
     return kinds.get(kind);
   }

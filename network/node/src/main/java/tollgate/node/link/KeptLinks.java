@@ -1,32 +1,38 @@
 package tollgate.node.link;
 
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tollgate.crypto.PublicKey;
 
 /**
- * What one epoch's {@link Mesh} leaves to the next: the connections to members who stay, and the
- * certificate that those know us by. A large committee takes seconds to shake hands afresh.
+ * What a process's {@link Mesh} of one epoch leaves to that of the next: its port, the connections
+ * to members who stay, and the certificate that those know us by. A large committee takes seconds
+ * to shake hands afresh.
  */
 public final class KeptLinks {
-  final Tls tls;
-  final Inbox.Total inboxes;
-  final Outbox.Total outboxes;
-  final Map<PublicKey, Link> links;
+  record Port(InetSocketAddress address, Channel listener) {}
 
-  KeptLinks(Link.Shared shared, Map<PublicKey, Link> links) {
-    this(shared.tls(), shared.inboxes(), shared.outboxes(), links);
+  final Tls tls = new Tls();
+  final Inbox.Total inboxes = new Inbox.Total();
+  final Outbox.Total outboxes = new Outbox.Total();
+  final Map<PublicKey, Link> links = new HashMap<>();
+  final Map<Long, DelayLine> lines = new HashMap<>();
+  @Nullable Port port;
+  @Nullable Mesh mesh;
+
+  /** The one that has the port now. */
+  Mesh mesh() {
+    return Objects.requireNonNull(mesh);
   }
 
-  private KeptLinks(
-      Tls tls, Inbox.Total inboxes, Outbox.Total outboxes, Map<PublicKey, Link> links) {
-    this.tls = tls;
-    this.inboxes = inboxes;
-    this.outboxes = outboxes;
-    this.links = links;
-  }
-
-  /** For a process's first epoch. */
-  public static KeptLinks none() {
-    return new KeptLinks(new Tls(), new Inbox.Total(), new Outbox.Total(), Map.of());
+  void closePort() {
+    if (port != null) {
+      port.listener().close();
+      port = null;
+    }
   }
 }

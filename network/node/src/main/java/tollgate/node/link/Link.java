@@ -4,14 +4,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateEncodingException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +75,10 @@ final class Link extends ChannelInboundHandlerAdapter {
   /** How many epochs the peer has left that we have not. Below zero, its frames are of the past. */
   private int farewellsAhead;
 
-  /** The hello of a peer that has moved on before us. */
-  private byte @Nullable [] earlyHello;
+  /** What has come from a peer that has moved on before us. The rest waits in the kernel. */
+  private final Queue<ByteBuf> early = new ArrayDeque<>(0);
 
+  private @Nullable DelayLine line;
   private int peer = NOBODY;
   private @Nullable Future<?> deadline;
   private boolean closed;
@@ -107,42 +109,55 @@ final class Link extends ChannelInboundHandlerAdapter {
     channel.pipeline().addLast(throttle, tls, this);
   }
 
-  /** Says farewell, and lets go of the loop. The connection stays open, and is not read. */
-  Future<?> leave() {
-    peer = NOBODY;
-    if (!outbox.offer(FAREWELL)) {
-      close("it was too slow to keep");
-      return channel.closeFuture();
-    }
-    flush();
-    farewellsAhead--;
-    pingedMicros = NEVER;
-    throttle.forgetPause();
-    channel.config().setAutoRead(false);
-    return channel.deregister();
-  }
-
-  /** After {@link #leave}: shakes hands again, in the next epoch and on its loop. */
-  void resume(Shared shared, EventLoop loop, int expectedPeer, long nowMicros) {
+  /** Says farewell, and shakes hands again in a later epoch. Frames may follow at once. */
+  void moveOn(Shared shared, int expectedPeer, long nowMicros) {
     owner = shared.owner();
+    peer = NOBODY;
     dialedPeer = expectedPeer;
     openedMicros = nowMicros;
+    pingedMicros = NEVER;
     if (closed) {
       owner.onClosed(this, "it broke between epochs");
       return;
     }
-    loop.register(channel)
-        .addListener(
-            registered -> {
-              if (!registered.isSuccess() || !outbox.offer(shared.hello().array())) {
-                close("it broke between epochs");
-                return;
-              }
-              closeAfter(RESUME_MICROS_MAX, "it did not move on to our epoch");
-              flush();
-              channel.config().setAutoRead(true);
-              Optional.ofNullable(earlyHello).ifPresent(this::onHello);
-            });
+    closeAfter(RESUME_MICROS_MAX, "it did not move on to our epoch");
+    afterDelay(
+        () -> {
+          if (outbox.offer(FAREWELL) && outbox.offer(shared.hello().array())) {
+            flush();
+          } else {
+            close("it was too slow to keep");
+          }
+        });
+    farewellsAhead--;
+  }
+
+  /** After {@link #moveOn}. */
+  void readEarlyFrames() {
+    if (!early.isEmpty()) {
+      throttle.setHeld(channel, false);
+      for (int left = early.size(); left > 0 && !closed; left--) {
+        read(early.remove());
+      }
+    }
+  }
+
+  /** For development. A link keeps its first line, so that no frame overtakes another. */
+  void delayBy(DelayLine first) {
+    line = line == null ? first : line;
+  }
+
+  void afterDelay(Runnable send) {
+    if (line == null) {
+      send.run();
+    } else {
+      line.execute(
+          () -> {
+            if (!closed) {
+              send.run();
+            }
+          });
+    }
   }
 
   int peer() {
@@ -211,6 +226,8 @@ final class Link extends ChannelInboundHandlerAdapter {
       closed = true;
       liftDeadline();
       inbox.clear();
+      early.forEach(ByteBuf::release);
+      early.clear();
       outbox.clear();
       // Closing below TLS skips its farewell, which a dead peer would make us wait for.
       ChannelHandlerContext first = channel.pipeline().firstContext();
@@ -221,11 +238,19 @@ final class Link extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    ByteBuf in = (ByteBuf) message;
     pingedMicros = NEVER;
+    read((ByteBuf) message);
+  }
+
+  private void read(ByteBuf in) {
     try {
       while (!closed) {
-        boolean awaitsHello = farewellsAhead > 0 || (farewellsAhead == 0 && peer == NOBODY);
+        if (farewellsAhead > 0) {
+          early.add(in.retain());
+          throttle.setHeld(channel, true);
+          return;
+        }
+        boolean awaitsHello = farewellsAhead == 0 && peer == NOBODY;
         int firstBytesMax = refusal != null && isDialed() ? Tidings.BYTES_MAX : Hello.BYTES_MAX;
         byte[] frame = inbox.next(in, awaitsHello ? firstBytesMax : Network.FRAME_BYTES_MAX);
         if (frame == null) {
@@ -235,8 +260,6 @@ final class Link extends ChannelInboundHandlerAdapter {
             owner.onTidings(frame);
           }
           close(refusal);
-        } else if (farewellsAhead > 0) {
-          earlyHello = frame;
         } else if (awaitsHello) {
           onHello(frame);
         } else if (Arrays.equals(frame, FAREWELL)) {
@@ -264,7 +287,6 @@ final class Link extends ChannelInboundHandlerAdapter {
   }
 
   private void onHello(byte[] hello) {
-    earlyHello = null;
     try {
       judge(hello, peerCertificate());
     } catch (MalformedException | SSLPeerUnverifiedException | CertificateEncodingException e) {

@@ -2,10 +2,8 @@ package tollgate.node.link;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -17,6 +15,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -28,6 +27,8 @@ import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.Signer;
 import tollgate.host.Network;
+import tollgate.host.ScopedLoop;
+import tollgate.node.config.Addresses;
 import tollgate.node.host.SetupException;
 import tollgate.node.host.ThreadLoop;
 import tollgate.node.link.Allowances.Allowance;
@@ -50,9 +51,15 @@ public final class Mesh implements Network {
   private static final long PING_MICROS = 100_000;
 
   private static final long PING_ROUND_MICROS_MIN = 1_000_000;
+
+  /** A leaver has this long to read our last frames. */
+  private static final long PARTING_MICROS = 2_000_000;
+
   private static final long SILENT_MICROS = 4_000_000;
 
   private final ThreadLoop loop;
+  private final ScopedLoop timers;
+  private final KeptLinks kept;
   private final Roster roster;
   private final int self;
   private final Sockets sockets;
@@ -68,11 +75,14 @@ public final class Mesh implements Network {
   private final Set<Link> dialedHandshakes = new HashSet<>();
   private final SequencedSet<Link> acceptedHandshakes = new LinkedHashSet<>();
   private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
-  private final Map<Integer, Link> toResume = new HashMap<>();
+
+  /** Kept links whose peers have yet to say hello in this epoch, and may be sent to meanwhile. */
+  private final @Nullable Link[] awaited;
+
   private Receiver receiver = (_, _) -> {};
   private Features features = Features.OURS;
   private Tidings tidings = Tidings.NONE;
-  private @Nullable Channel listener;
+  private List<Long> delaysMicros = List.of();
 
   public Mesh(ThreadLoop loop, Roster roster, Signer signer, KeptLinks kept) {
     this(loop, roster, signer, kept, new DialPace(loop));
@@ -82,6 +92,9 @@ public final class Mesh implements Network {
     Committee committee = roster.committee();
     this.loop = loop;
     this.roster = roster;
+    this.kept = kept;
+    timers = new ScopedLoop(loop);
+    awaited = new Link[committee.size()];
     self = committee.indexOf(signer.identity()).orElseThrow();
     links = new Link[committee.size()];
     linkedMicros = new long[committee.size()];
@@ -91,13 +104,11 @@ public final class Mesh implements Network {
     allowances = Allowances.ofMembers(committee.size(), loop::nowMicros);
     SplittableRandom random = new SplittableRandom();
     sockets = new Sockets(loop, Deadlines.among(committee.size()), random);
-    report = new LinkReport(loop, this, self, committee.size());
+    report = new LinkReport(timers, this, self, committee.size());
     Events events = new Events();
-    dialer = new Dialer(loop, random, pace, events, self, committee.size());
+    dialer = new Dialer(timers, random, pace, events, self, committee.size());
     Bytes hello = Bytes.wrap(Hello.sign(roster, signer, kept.tls.certificate()).toBytes());
     shared = new Link.Shared(events, kept.tls, hello, kept.inboxes, kept.outboxes);
-    kept.links.forEach(
-        (identity, link) -> toResume.put(committee.indexOf(identity).orElseThrow(), link));
   }
 
   /** For each peer a link, a spare one and a dial; and the handshakes of strangers. */
@@ -105,15 +116,40 @@ public final class Mesh implements Network {
     return 3 * members + ACCEPTED_HANDSHAKES_MAX;
   }
 
-  /** Takes the port, and accepts nothing until {@link #start}. Not to be called on the loop. */
+  /**
+   * Takes the port, unless the last epoch has left it to us, and accepts nothing until {@link
+   * #start}. On the loop it does not wait, and a failure halts the validator.
+   */
   public void bind(InetSocketAddress address) {
+    kept.mesh = this;
+    if (kept.port != null && kept.port.address().equals(address)) {
+      return;
+    }
+    kept.closePort();
+    KeptLinks process = kept;
     ChannelFuture bound =
-        sockets.listen(address, new Throttle(() -> strangers), this::accept).awaitUninterruptibly();
+        sockets.listen(
+            Addresses.resolve(address),
+            new Throttle(() -> process.mesh().strangers),
+            it -> process.mesh().accept(it));
+    kept.port = new KeptLinks.Port(address, bound.channel());
+    if (loop.eventLoop().inEventLoop()) {
+      bound.addListener(_ -> loop.guard(() -> requireBound(bound, address)));
+    } else {
+      requireBound(bound.awaitUninterruptibly(), address);
+    }
+  }
+
+  private static void requireBound(ChannelFuture bound, InetSocketAddress address) {
     if (!bound.isSuccess()) {
       throw new SetupException(
           "cannot-listen", "cannot listen for peers on " + address + ": " + bound.cause());
     }
-    listener = bound.channel();
+  }
+
+  /** For development, before the start: delays frames to each peer by its entry in the list. */
+  public void delayBy(List<Long> micros) {
+    delaysMicros = micros;
   }
 
   /** Call it on the loop, before the start. */
@@ -129,45 +165,52 @@ public final class Mesh implements Network {
   /** Starts to dial and to accept. Call it on the loop. */
   public void start(Receiver frames) {
     startAccepting(frames);
+    Map<Integer, Link> staying = new HashMap<>();
+    kept.links.forEach(
+        (identity, link) -> staying.put(roster.committee().indexOf(identity).orElseThrow(), link));
+    kept.links.clear();
     startDialing(
         IntStream.range(0, links.length)
-            .filter(peer -> peer != self && !toResume.containsKey(peer)));
-    toResume.forEach(
+            .filter(peer -> peer != self && !staying.containsKey(peer)));
+    staying.forEach(
         (peer, link) -> {
           dialedHandshakes.add(link);
-          link.resume(shared, loop.eventLoop(), peer, loop.nowMicros());
+          awaited[peer] = link.features().keepsEarlyFrames() ? link : null;
+          link.moveOn(shared, peer, loop.nowMicros());
         });
-    toResume.clear();
+    // Only now, since an early frame may call for frames to everyone.
+    staying.values().forEach(Link::readEarlyFrames);
     pingInTurn(self);
   }
 
-  /** Takes the links to those who stay off the loop, before it closes. Not to be called on it. */
-  public KeptLinks leave(Predicate<PublicKey> stays) {
-    Map<PublicKey, Link> kept = new HashMap<>();
-    List<Future<?>> leaving = new ArrayList<>();
-    Runnable leaveAll =
-        () -> {
-          Optional.ofNullable(listener).ifPresent(Channel::close);
-          flush();
-          for (int peer = 0; peer < links.length; peer++) {
-            Link link = links[peer];
-            PublicKey identity = roster.committee().members().get(peer).identity();
-            if (link != null && stays.test(identity)) {
-              links[peer] = null;
-              kept.put(identity, link);
-              leaving.add(link.leave());
-            }
-          }
-        };
-    loop.eventLoop().submit(leaveAll).syncUninterruptibly();
-    leaving.forEach(Future::awaitUninterruptibly);
-    return new KeptLinks(shared, kept);
+  /** Ends this epoch's use of the links. The next mesh, if any, must start in the same task. */
+  public void leave(Predicate<PublicKey> stays) {
+    timers.close();
+    receiver = (_, _) -> {};
+    flush();
+    List<Member> members = roster.committee().members();
+    boolean isStaying = stays.test(members.get(self).identity());
+    if (!isStaying) {
+      kept.closePort();
+    }
+    for (int peer = 0; peer < links.length; peer++) {
+      Link link = links[peer];
+      links[peer] = null;
+      if (link != null && isStaying && stays.test(members.get(peer).identity())) {
+        kept.links.put(members.get(peer).identity(), link);
+      } else if (link != null) {
+        link.closeAfter(PARTING_MICROS, "its epoch ended");
+      }
+    }
+    Stream.concat(dialedHandshakes.stream(), acceptedHandshakes.stream())
+        .toList()
+        .forEach(link -> link.close("its epoch ended"));
   }
 
   void startAccepting(Receiver frames) {
     receiver = frames;
-    if (listener != null) {
-      listener.config().setAutoRead(true);
+    if (kept.port != null) {
+      kept.port.listener().config().setAutoRead(true);
     }
   }
 
@@ -179,10 +222,17 @@ public final class Mesh implements Network {
   @Override
   public void send(int peer, byte[] frame) {
     Invariant.check(frame.length <= FRAME_BYTES_MAX, "a frame fits the limit");
-    Link link = links[peer];
-    if (link == null) {
-      return;
+    Link link = linkTo(peer);
+    if (link != null) {
+      link.afterDelay(() -> queue(peer, link, frame));
     }
+  }
+
+  private @Nullable Link linkTo(int peer) {
+    return links[peer] != null ? links[peer] : awaited[peer];
+  }
+
+  private void queue(int peer, Link link, byte[] frame) {
     boolean wasEmpty = link.outbox().bytes() == 0;
     if (!link.outbox().offer(frame)) {
       report.onFrameDropped(peer);
@@ -196,12 +246,12 @@ public final class Mesh implements Network {
 
   @Override
   public boolean isLinked(int peer) {
-    return links[peer] != null;
+    return linkTo(peer) != null;
   }
 
   @Override
   public boolean understands(int peer, int kind) {
-    Link link = links[peer];
+    Link link = linkTo(peer);
     return (link == null ? Features.UNSTATED : link.features()).has(kind);
   }
 
@@ -217,7 +267,7 @@ public final class Mesh implements Network {
     if (link != null) {
       link.ping(loop.nowMicros());
     }
-    loop.after(
+    timers.after(
         Math.max(PING_MICROS, PING_ROUND_MICROS_MIN / links.length),
         () -> pingInTurn((peer + 1) % links.length));
   }
@@ -243,6 +293,10 @@ public final class Mesh implements Network {
   }
 
   private void shakeHands(Channel channel, int dialedPeer, Set<Link> handshakes) {
+    if (timers.isClosed()) {
+      channel.close();
+      return;
+    }
     Link link = new Link(shared, channel, dialedPeer, loop.nowMicros());
     handshakes.add(link);
     link.closeAfter(HANDSHAKE_MICROS_MAX, "no hello came");
@@ -252,6 +306,7 @@ public final class Mesh implements Network {
   private void endHandshake(Link link) {
     acceptedHandshakes.remove(link);
     if (dialedHandshakes.remove(link)) {
+      awaited[link.dialedPeer()] = null;
       dialer.onDialEnded(link.dialedPeer());
     }
   }
@@ -320,8 +375,17 @@ public final class Mesh implements Network {
         report.onLinked();
       }
       endHandshake(link);
-      link.outbox().offer(features.toFrame());
-      link.ping(loop.nowMicros());
+      link.afterDelay(
+          () -> {
+            link.outbox().offer(features.toFrame());
+            link.ping(loop.nowMicros());
+            link.flush();
+          });
+      if (!delaysMicros.isEmpty()) {
+        link.delayBy(
+            kept.lines.computeIfAbsent(
+                delaysMicros.get(link.peer()), it -> new DelayLine(loop, it)));
+      }
       if (spare != null && isAnother) {
         // If that process lives, it will dial again, and so show itself.
         spare.close("another process has linked with its key");

@@ -1,5 +1,6 @@
 package tollgate.node.link;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.concurrent.Future;
@@ -15,6 +16,7 @@ import tollgate.node.link.Allowances.Allowance;
 final class Throttle extends ChannelDuplexHandler {
   private final Supplier<Allowance> allowance;
   private @Nullable Future<?> pause;
+  private boolean isHeld;
 
   Throttle(Supplier<Allowance> allowance) {
     this.allowance = allowance;
@@ -42,16 +44,18 @@ final class Throttle extends ChannelDuplexHandler {
   /** TLS asks for more by itself, whenever a read has yielded nothing. */
   @Override
   public void read(ChannelHandlerContext context) {
-    if (pause == null) {
+    if (pause == null && !isHeld) {
       context.read();
     }
   }
 
-  /** For a channel that leaves its loop. */
-  void forgetPause() {
+  /** Stops reading, or goes on with it, whatever the allowance says. */
+  void setHeld(Channel channel, boolean held) {
+    isHeld = held;
     if (pause != null) {
       pause.cancel(false);
       pause = null;
     }
+    channel.config().setAutoRead(!held);
   }
 }

@@ -22,8 +22,8 @@
  *
  * <p><b>Epochs.</b> A link outlives a handover. Each side says farewell as it moves on, and then a
  * hello for the new epoch. Frames are delivered only between a hello and a farewell of the same
- * epoch, so none crosses. A member that has missed a handover is sent it as {@link
- * tollgate.node.link.Tidings}.
+ * epoch, so none crosses. Those of an epoch that we have yet to reach wait unread. A member that
+ * has missed a handover is sent it as {@link tollgate.node.link.Tidings}.
  *
  * <p><b>Twins.</b> A link from another process with the same key closes the old one at once. If
  * both live they take turns, which {@link tollgate.node.link.Processes} notices.

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.host.Network;
@@ -29,9 +30,10 @@ class DevelopmentFaultsTest implements Network {
         ReferenceRegions.NAMES.stream()
             .map(region -> ReferenceRegions.oneWayMicros("us-west", region))
             .toList();
-    Network network = new DelayedNetwork(this, loop, delays);
-    List.of(3, 1, 0).forEach(peer -> network.send(peer, new byte[0]));
-    world.after(10_000, () -> network.send(0, new byte[0]));
+    List<DelayLine> lines = delays.stream().map(it -> new DelayLine(loop, it)).toList();
+    Consumer<Integer> send = peer -> lines.get(peer).execute(() -> send(peer, new byte[0]));
+    List.of(3, 1, 0).forEach(send);
+    world.after(10_000, () -> send.accept(0));
     world.runFor(1_000_000);
     assertThat(wire)
         .containsExactly(new Sent(1, 1), new Sent(0, 39), new Sent(0, 49), new Sent(3, 83));

@@ -28,8 +28,6 @@ import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Committee;
@@ -283,7 +281,7 @@ class MeshTest {
     Roster roster = Station.roster(2);
     InetSocketAddress taken = roster.addresses().get(0);
     Station first = station(roster, 0);
-    assertThatThrownBy(() -> new Mesh(first.loop, roster, key(0), KeptLinks.none()).bind(taken))
+    assertThatThrownBy(() -> new Mesh(first.loop, roster, key(0), new KeptLinks()).bind(taken))
         .isInstanceOf(SetupException.class)
         .hasMessageContaining(":" + taken.getPort());
   }
@@ -326,9 +324,8 @@ class MeshTest {
   }
 
   /** The two swap seats, and no one could dial the addresses that the new roster gives. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLinkOutlivesAHandoverAndNoFrameCrosses(boolean isSecondLate) throws Exception {
+  @Test
+  void aLinkOutlivesAHandoverAndNoFrameCrossesOrIsLost() throws Exception {
     Roster old = Station.roster(2);
     List<Station> pair = linkedPair(old);
     Station first = pair.get(0);
@@ -337,25 +334,24 @@ class MeshTest {
         Committee.of(new Domain(Station.NETWORK, 1), old.committee().members().reversed());
     Roster next = new Roster(swapped, Hash.ZERO, Station.roster(2).addresses());
 
-    KeptLinks firsts = leave(first);
-    second.send(0, new byte[100_000]);
-    Station firstAgain = keep(new Station(next, key(0), elsewhere(), firsts));
-    if (isSecondLate) {
-      firstAgain.start().send(0, new byte[] {7});
-      firstAgain.settle();
-      second.settle();
-    }
-    Station secondAgain = keep(new Station(next, key(1), elsewhere(), leave(second))).start();
-    if (!isSecondLate) {
-      firstAgain.start();
-    }
+    // Their features have come before this.
+    second.send(0, new byte[] {0});
+    first.arrivals.take();
 
-    firstAgain.awaitLinked(0, true);
-    secondAgain.awaitLinked(1, true);
-    firstAgain.send(0, new byte[] {1});
-    secondAgain.send(1, new byte[] {2});
-    assertThat(secondAgain.arrivals.take()).isEqualTo(new Arrival(1, Bytes.wrap(new byte[] {1})));
-    assertThat(firstAgain.arrivals.take()).isEqualTo(new Arrival(0, Bytes.wrap(new byte[] {2})));
+    var firsts = first.moveTo(next);
+    second.send(0, new byte[100_000]);
+    Bytes early = Bytes.wrap(new byte[1 << 20]);
+    first.send(0, early.array());
+    first.settle();
+    second.settle();
+    var seconds = second.moveTo(next);
+
+    first.send(0, new byte[] {1});
+    second.send(1, new byte[] {2});
+    assertThat(seconds.take()).isEqualTo(new Arrival(1, early));
+    assertThat(seconds.take()).isEqualTo(new Arrival(1, Bytes.wrap(new byte[] {1})));
+    assertThat(firsts.take()).isEqualTo(new Arrival(0, Bytes.wrap(new byte[] {2})));
+    assertThat(first.arrivals).isEmpty();
     assertThat(second.arrivals).isEmpty();
   }
 
@@ -365,17 +361,11 @@ class MeshTest {
     Station first = station(roster, 0).start();
     Station second = station(roster, 1).start();
     first.awaitLinked(1, true);
-    KeptLinks kept = leave(first);
+    first.moveTo(roster);
     second.close();
     Station restarted = station(roster, 1);
     restarted.loop.after(0, () -> restarted.mesh.startAccepting((_, _) -> {}));
-    keep(new Station(roster, key(0), elsewhere(), kept)).start().awaitLinked(1, true);
-  }
-
-  private static KeptLinks leave(Station station) {
-    KeptLinks kept = station.mesh.leave(_ -> true);
-    station.close();
-    return kept;
+    restarted.awaitLinked(0, true);
   }
 
   private void awaitLog(String words) throws Exception {

@@ -62,7 +62,7 @@ final class Mirrors {
   }
 
   private void play(int member) {
-    Mesh mesh = new Mesh(loop, roster, key(member), KeptLinks.none(), pace);
+    Mesh mesh = new Mesh(loop, roster, key(member), new KeptLinks(), pace);
     mesh.bind(Addresses.resolve(roster.addresses().get(member)));
     Network.Receiver mirror =
         (peer, frame) -> {

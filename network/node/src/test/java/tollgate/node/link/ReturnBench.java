@@ -25,7 +25,7 @@ final class ReturnBench {
         IntStream.range(0, 3).mapToObj(_ -> new ThreadLoop(Throwable::printStackTrace)).toList();
     List<Mesh> peers =
         IntStream.range(1, SIZE)
-            .mapToObj(it -> new Mesh(loops.get(it % 3), roster, Station.key(it), KeptLinks.none()))
+            .mapToObj(it -> new Mesh(loops.get(it % 3), roster, Station.key(it), new KeptLinks()))
             .toList();
     try (Station ours = new Station(roster, Station.key(0), roster.addresses().getFirst())) {
       ours.loop.after(0, () -> ours.mesh.startAccepting((_, _) -> {}));

@@ -32,15 +32,29 @@ final class Station implements AutoCloseable {
   final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
   final CompletableFuture<Throwable> halt = new CompletableFuture<>();
   final ThreadLoop loop = new ThreadLoop(halt::complete);
-  final Mesh mesh;
+  volatile Mesh mesh;
+  private final KeptLinks kept = new KeptLinks();
+  private final ValidatorKey key;
+  private final InetSocketAddress address;
 
   Station(Roster roster, ValidatorKey key, InetSocketAddress address) {
-    this(roster, key, address, KeptLinks.none());
-  }
-
-  Station(Roster roster, ValidatorKey key, InetSocketAddress address, KeptLinks kept) {
+    this.key = key;
+    this.address = address;
     mesh = new Mesh(loop, roster, key, kept);
     mesh.bind(address);
+  }
+
+  /** Enters a later epoch, and returns what arrives there. */
+  BlockingQueue<Arrival> moveTo(Roster later) throws Exception {
+    BlockingQueue<Arrival> there = new LinkedBlockingQueue<>();
+    return onLoop(
+        () -> {
+          mesh.leave(identity -> later.committee().indexOf(identity).isPresent());
+          mesh = new Mesh(loop, later, key, kept);
+          mesh.bind(address);
+          mesh.start((peer, frame) -> there.add(new Arrival(peer, Bytes.wrap(frame))));
+          return there;
+        });
   }
 
   static ValidatorKey key(int member) {

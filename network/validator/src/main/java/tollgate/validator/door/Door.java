@@ -53,7 +53,6 @@ public final class Door {
   private final Metrics metrics;
   private final CheckQueue prompt;
   private final CheckQueue doubtful;
-  private final Connections connections;
   private final Lag lag = new Lag();
 
   public Door(
@@ -71,7 +70,6 @@ public final class Door {
     this.lane = lane;
     this.awaitsCertificate = awaitsCertificate;
     this.metrics = metrics;
-    this.connections = lane.gate().connections;
     Consumer<Submission> evict = submission -> deny(submission, Denial.QUEUE_FULL);
     this.prompt = new CheckQueue(loop, PROMPT, this::check, evict, lane::microsUntilBlock);
     this.doubtful = new CheckQueue(loop, DOUBTFUL, this::check, evict, lane::microsUntilBlock);
@@ -168,7 +166,7 @@ public final class Door {
         && !lane.gate().isUnderWay(submission.deployment().id())) {
       return Optional.of(Denial.RETRY);
     }
-    return connections.grantsCheck(submission.source(), submission.checkCost())
+    return lane.gate().connections.grantsCheck(submission.source(), submission.checkCost())
         ? lane.denialOf(submission, 0, 0)
         : Optional.of(Denial.FAILING);
   }
@@ -180,7 +178,8 @@ public final class Door {
   }
 
   private void queue(Submission submission) {
-    boolean isPromising = connections.isPromising(submission.source(), submission.checkCost());
+    boolean isPromising =
+        lane.gate().connections.isPromising(submission.source(), submission.checkCost());
     (isPromising ? prompt : doubtful).add(submission);
   }
 
@@ -311,7 +310,7 @@ public final class Door {
       case Admission.Admitted(_, boolean isNew) -> metrics.count(Count.ADMITTED, isNew ? 1 : 0);
       case Admission.Rejected _ -> {
         metrics.count(Count.INVALID);
-        connections.onFailed(source);
+        lane.gate().connections.onFailed(source);
       }
       case Admission.NotAdmitted(Unavailable why) -> {
         metrics.count(Count.NOT_ADMITTED);
@@ -319,7 +318,7 @@ public final class Door {
         boolean isUnfunded = why.reason() == Unavailable.Reason.SHORT_OF_FUNDS;
         metrics.count(Count.DENIED_UNFUNDED, isUnfunded ? 1 : 0);
         if (isUnfunded || why.reason() == Unavailable.Reason.LATER_RULES) {
-          connections.onFailed(source);
+          lane.gate().connections.onFailed(source);
         }
       }
       case Admission.Expired _, Admission.Unknown _ -> metrics.count(Count.NOT_ADMITTED);

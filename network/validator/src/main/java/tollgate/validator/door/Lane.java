@@ -71,27 +71,42 @@ public final class Lane {
   private record Awaited(long height, long submittedMicros) {}
 
   private final Loop loop;
-  private final int self;
+  private final Host host;
   private final Executor executor;
   private final Metrics metrics;
   private final Listener listener;
   private final Mempool mempool;
-  private final LaneConduct conduct;
-  private final Gate gate;
-  private final Bookkeeper bookkeeper;
-  private final PassedOver passedOver = new PassedOver();
   private final Queue<Awaited> awaitingCertificate = new ArrayDeque<>();
+
+  // These belong to one epoch.
+  private int self;
+  private LaneConduct conduct;
+  private Gate gate;
+  private Bookkeeper bookkeeper;
+  private PassedOver passedOver;
 
   public Lane(Host host, Place place, Executor executor, Metrics metrics, Listener listener) {
     this.loop = host.loop();
-    this.self = place.self();
+    this.host = host;
     this.executor = executor;
     this.metrics = metrics;
     this.listener = listener;
     this.mempool = new Mempool(loop, metrics, (id, why) -> listener.onWithdrawn(id, why));
-    this.conduct = new LaneConduct(loop, place.lanes(), metrics);
-    this.gate = new Gate(host, self, place.lanes(), executor::waitedMicros, metrics);
-    this.bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor);
+    take(place);
+  }
+
+  private void take(Place place) {
+    self = place.self();
+    conduct = new LaneConduct(loop, place.lanes(), metrics);
+    gate = new Gate(host, self, place.lanes(), executor::waitedMicros, metrics);
+    bookkeeper = new Bookkeeper(gate, place.genesisPurses(), executor);
+    passedOver = new PassedOver();
+  }
+
+  /** Takes its place in a later epoch, and queues again what no cut of the last one took. */
+  public void moveTo(Place place) {
+    take(place);
+    mempool.queueProposedAgain();
   }
 
   public LaneConduct conduct() {
@@ -106,6 +121,10 @@ public final class Lane {
   /** The share of recent time with a final cut to run. It passes 1 while those are late. */
   public double busyShare() {
     return gate.busyShare();
+  }
+
+  public boolean hasBlockIn(Executed cut) {
+    return cut.hasBlockOf(self);
   }
 
   public int pendingCount() {
@@ -169,7 +188,7 @@ public final class Lane {
     gate.clear();
   }
 
-  /** No cut of this epoch will take what is pending, and the next has another lane. */
+  /** No cut of this epoch will take what is pending, and we propose none in the next. */
   public void onEpochEnded() {
     withdrawAll(Door.HANDED_OVER);
   }
@@ -240,7 +259,7 @@ public final class Lane {
     return listener.microsUntilBlock();
   }
 
-  void offer() {
+  public void offer() {
     if (mempool.hasWaiting()) {
       listener.onPayloadWaiting();
     }
@@ -285,6 +304,7 @@ public final class Lane {
   }
 
   private void onLanded(Pending pending) {
+    pending.isInBlock = false;
     pending.isWithLedger = true;
     mempool.onLanded(pending);
   }

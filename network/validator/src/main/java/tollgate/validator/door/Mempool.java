@@ -102,6 +102,15 @@ final class Mempool {
     waiting.add(pending.byHash.payer(), pending.sizeBytes(), pending);
   }
 
+  /** For when no cut will hold the blocks that are under way. */
+  void queueProposedAgain() {
+    for (Pending pending : select(it -> it.isInBlock)) {
+      pending.isInBlock = false;
+      queue(pending);
+      onLanded(pending);
+    }
+  }
+
   void forgetQueue() {
     while (!waiting.isEmpty()) {
       waiting.take();
@@ -195,6 +204,7 @@ final class Mempool {
   }
 
   private void noteProposed(Pending pending) {
+    pending.isInBlock = true;
     if (pending.proposals++ == 0) {
       pending.proposedMicros = loop.nowMicros();
       metrics.time(Stage.MEMPOOL, pending.proposedMicros - pending.admittedMicros);

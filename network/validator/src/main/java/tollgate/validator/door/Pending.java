@@ -22,6 +22,9 @@ final class Pending {
   /** Whether a cut has dropped it for want of its program, which must now be in its own block. */
   boolean needsProgram;
 
+  /** Whether it is in a block of ours that no cut has held yet. */
+  boolean isInBlock;
+
   /** Whether a cut has taken it in, and delayed it. */
   boolean isWithLedger;
 

@@ -4,7 +4,6 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -17,7 +16,6 @@ import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.host.Host;
-import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
@@ -48,7 +46,10 @@ public final class Succession {
 
     VoteMemory voteMemory();
 
-    boolean isReadyToVote();
+    boolean isReady();
+
+    /** Whether a restart would find itself in this epoch. */
+    boolean isSettled();
 
     /** Whether it is ready, or votes on its disk's word. */
     boolean mayVote();
@@ -57,8 +58,8 @@ public final class Succession {
 
     long savedHeight();
 
-    /** See {@link Consensus#carryOn}. */
-    void carryOn(CertifiedCheckpoint last);
+    /** Whether its open ledger has run the epoch's last cut, and that result is certified. */
+    boolean holdsLastState();
 
     /** See {@link Consensus#relyOn}. */
     void relyOn(BitSet survivors);
@@ -82,6 +83,8 @@ public final class Succession {
   private final Host host;
   private final Committee committee;
   private final Incumbent incumbent;
+  private final HandoverNote note;
+  private Runnable onEnded = () -> {};
   private byte @Nullable [] toPropose;
   private boolean hasProposed;
   private @Nullable Lineup recovery;
@@ -90,7 +93,11 @@ public final class Succession {
   /** The last checkpoint, once its cut is on our disk. */
   private @Nullable Checkpoint signed;
 
-  private boolean hasClearedEarlier;
+  /** Whether an earlier run has gone on to the next epoch from this disk. */
+  private boolean hasGoneOn;
+
+  private boolean isStopped;
+  private boolean isPassing;
   private boolean hasServed;
   private @Nullable Handover handover;
   private long signedMicros;
@@ -100,6 +107,25 @@ public final class Succession {
     this.host = host;
     this.committee = committee;
     this.incumbent = incumbent;
+    this.note = new HandoverNote(host.disk(), committee);
+  }
+
+  /** For a process's first epoch: takes up a move that an earlier run did not make durable. */
+  public void start() {
+    hasGoneOn = note.exists();
+    if (hasGoneOn) {
+      note.read().ifPresent(this::follow);
+    }
+  }
+
+  /** At a fork: it never moves on. */
+  public void stop() {
+    isStopped = true;
+  }
+
+  /** Has a task run as soon as our own result for the last cut is certified, to move on at once. */
+  public void whenEnded(Runnable task) {
+    onEnded = task;
   }
 
   /**
@@ -111,6 +137,8 @@ public final class Succession {
     if (incumbent.rules() < RULES_MIN) {
       throw new MalformedException("the committee can change only from rules " + RULES_MIN + " on");
     }
+    // The epoch may have ended since that check.
+    change.checkEpoch(committee);
     queue(change);
     incumbent.onPayloadWaiting();
   }
@@ -201,8 +229,21 @@ public final class Succession {
     Executed cut = certified.cuts().getLast();
     Ending ending = cut.ending();
     if (ending != null) {
+      isPassing = handover == null && !hasGoneOn;
       learn(new Handover(ending.next(), ending.cutHash(), cut.checkpoint(), certified.votes()));
+      host.loop()
+          .after(
+              0,
+              () -> {
+                onEnded.run();
+                isPassing = false;
+              });
     }
+  }
+
+  /** Whether the epoch has ended within this turn of the loop, so that clients need not notice. */
+  public boolean isPassing() {
+    return isPassing;
   }
 
   /** Takes this epoch's verified handover, which peers may have left with before we saw it. */
@@ -229,7 +270,7 @@ public final class Succession {
   }
 
   private void noteService() {
-    hasServed |= last == null && handover == null && incumbent.mayVote();
+    hasServed |= last == null && handover == null && !hasGoneOn && incumbent.mayVote();
   }
 
   public void tick() {
@@ -243,46 +284,54 @@ public final class Succession {
     if (signed != null && handover == null && now - signedMicros >= SIGN_AGAIN_MICROS) {
       signLast(signed);
     }
-    if (!hasClearedEarlier && incumbent.savedHeight() >= committee.start().height()) {
-      hasClearedEarlier = true;
-      EpochDisk.clearBefore(host.disk(), committee);
-    }
   }
 
-  /** Whether the last state is on our disk, or this epoch will not bring us to it. */
+  /** Whether we have the last state, open or on the disk, or this epoch will not bring us to it. */
   public boolean mayMoveOn() {
-    if (handover == null) {
+    if (handover == null || !incumbent.isSettled() || isStopped) {
       return false;
     }
-    return incumbent.savedHeight() >= handover.last().height()
-        || (host.loop().nowMicros() - busyMicros >= STRANDED_MICROS && !incumbent.isBusy());
+    return incumbent.holdsLastState()
+        || (!incumbent.isBusy()
+            && (incumbent.savedHeight() >= handover.last().height()
+                || host.loop().nowMicros() - busyMicros >= STRANDED_MICROS));
   }
 
-  /**
-   * Before the start, if {@link #prepareFor} has said so in this process: takes the last handover.
-   */
-  public void carryOn(Handover from) {
-    incumbent.carryOn(new CertifiedCheckpoint(List.of(from.last()), from.votes()));
-  }
-
-  /**
-   * Prepares the vote log of a later epoch. The caller then makes the move durable, and only after
-   * that starts a validator there. It may be repeated until then.
-   *
-   * @return whether that validator may {@link #carryOn}
-   */
-  public boolean prepareFor(Committee later) {
-    var disk = EpochDisk.of(host.disk(), later);
-    disk.names().forEach(disk::delete);
-    disk.syncNames();
-    if (!isSureOfNoLaterVote()) {
-      return false;
-    }
-    Consensus.format(disk);
-    return incumbent.isReadyToVote()
+  /** Whether the ledger that is open is the one that a later committee starts from. */
+  public boolean keepsLedgerFor(Committee later) {
+    return incumbent.holdsLastState()
         && last != null
-        && Math.abs(host.loop().wallMicros() - 1000 * last.timeMs()) < UNBROKEN_MICROS
         && last.hash().equals(later.start().checkpoint());
+  }
+
+  /** Whether a validator that takes its ledger to the next epoch may {@link Consensus#carryOn}. */
+  public boolean isUnbroken() {
+    return incumbent.isReady()
+        && !hasGoneOn
+        && last != null
+        && Math.abs(host.loop().wallMicros() - 1000 * last.timeMs()) < UNBROKEN_MICROS;
+  }
+
+  /**
+   * Prepares the vote log of a later epoch. It may be repeated, even after votes there.
+   *
+   * @param isAheadOfDisk whether a restart would still find itself in this epoch
+   */
+  public void prepareFor(Committee later, boolean isAheadOfDisk) {
+    var disk = EpochDisk.of(host.disk(), later);
+    boolean isWhole =
+        isSureOfNoLaterVote()
+            && (!hasGoneOn || Consensus.remembersVotes(EpochDisk.after(host.disk(), committee), 0));
+    if (!isWhole || !Consensus.isFormatted(disk)) {
+      disk.names().forEach(disk::delete);
+      disk.syncNames();
+      if (isWhole) {
+        Consensus.format(disk);
+      }
+    }
+    if (isAheadOfDisk) {
+      note.write(handover().orElseThrow());
+    }
   }
 
   /** The survivors' word counts only where the handover shows that it was taken. */

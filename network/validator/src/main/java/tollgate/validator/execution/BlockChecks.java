@@ -54,7 +54,6 @@ public final class BlockChecks {
   }
 
   private final Loop loop;
-  private final Committee committee;
   private final Verdicts verdicts;
   private final Metrics metrics;
   private final LongSupplier executedTimeMs;
@@ -63,6 +62,7 @@ public final class BlockChecks {
   private final SequencedSet<Check> urgent = new LinkedHashSet<>();
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
+  private Committee committee;
   private boolean isChecking;
   private boolean isGathering;
 
@@ -79,6 +79,14 @@ public final class BlockChecks {
     this.metrics = metrics;
     this.executedTimeMs = executedTimeMs;
     this.onChecked = onChecked;
+  }
+
+  /** Forgets every block, and takes those of a later committee. */
+  public void moveTo(Committee later) {
+    committee = later;
+    notYetFinal.clear();
+    urgent.clear();
+    early.clear();
   }
 
   /** Spares a second check of a payload whose entries our own door has checked. */
@@ -172,10 +180,19 @@ public final class BlockChecks {
     }
     List<Block> blocks = batch.stream().map(check -> check.block).toList();
     long pastMs = executedTimeMs.getAsLong();
-    loop.work(Loop.Worker.CHECK, () -> perform(blocks, pastMs), results -> finish(batch, results));
+    Committee signers = committee;
+    loop.work(
+        Loop.Worker.CHECK,
+        () -> perform(blocks, signers, pastMs),
+        results -> {
+          checkNext();
+          if (signers.equals(committee)) {
+            finish(batch, results);
+          }
+        });
   }
 
-  private List<CheckedBlock> perform(List<Block> blocks, long pastMs) {
+  private List<CheckedBlock> perform(List<Block> blocks, Committee signers, long pastMs) {
     Predicate<Block> isCertificate =
         block ->
             SwitchCertificate.isPayload(block.payload())
@@ -185,13 +202,17 @@ public final class BlockChecks {
             .checkBlocks(blocks.stream().filter(isCertificate.negate()).toList(), loop.assistants())
             .iterator();
     return blocks.stream()
-        .map(block -> isCertificate.test(block) ? checkCertificate(block, pastMs) : others.next())
+        .map(
+            block ->
+                isCertificate.test(block)
+                    ? checkCertificate(block, signers, pastMs)
+                    : others.next())
         .toList();
   }
 
-  private CheckedBlock checkCertificate(Block block, long pastMs) {
+  private static CheckedBlock checkCertificate(Block block, Committee committee, long pastMs) {
     if (CommitteeChange.isPayload(block.payload())) {
-      return checkChange(block);
+      return checkChange(block, committee);
     }
     // A liar could otherwise have us verify an old one again and again, and never be held back.
     if (SwitchCertificate.hasExpired(block.payload(), pastMs)) {
@@ -201,7 +222,7 @@ public final class BlockChecks {
     return new CheckedBlock(block.lane(), List.of(), valid == null ? 1 : 0, valid, null);
   }
 
-  private CheckedBlock checkChange(Block block) {
+  private static CheckedBlock checkChange(Block block, Committee committee) {
     try {
       CommitteeChange change = Decoder.whole(block.payload(), CommitteeChange::decode);
       change.check(committee);
@@ -212,7 +233,6 @@ public final class BlockChecks {
   }
 
   private void finish(List<Check> batch, List<CheckedBlock> results) {
-    checkNext();
     for (int i = 0; i < batch.size(); i++) {
       batch.get(i).result = results.get(i);
       metrics.time(Stage.BLOCK_CHECK, loop.nowMicros() - batch.get(i).arrivedMicros);

@@ -93,6 +93,15 @@ public final class Executor {
     runChecked();
   }
 
+  /** Takes the next epoch's cuts, on the ledger that has run the last of this one. */
+  public void goOn(Function<Ledger, Optional<Pin>> pinner) {
+    Invariant.check(hasEnded, "an epoch ends before the next begins");
+    run = new Run(Objects.requireNonNull(run).guarded(), pinner);
+    closingHeight = 0;
+    hasEnded = false;
+    finalHeight = executedHeight;
+  }
+
   public void uninstall() {
     if (run != null) {
       run.guarded().drop();
@@ -233,7 +242,7 @@ public final class Executor {
         applied,
         ending == null
             ? on.pinner().apply(on.ledger()).orElse(null)
-            : Pin.of(on.ledger(), Pin.Purpose.OFFER),
+            : Pin.of(on.ledger(), Pin.Purpose.HANDOVER),
         ending,
         new Executed.Times(cut.finalMicros(), begunMicros, loop.nowMicros()));
   }

@@ -128,6 +128,11 @@ final class CutLog {
     top.sync();
   }
 
+  void close() {
+    top.seal();
+    filling.seal();
+  }
+
   /** See {@link tollgate.consensus.Ordering#readCuts}. */
   List<byte[]> read(long fromHeight, long toHeight) {
     open();

@@ -2,11 +2,13 @@ package tollgate.validator.feed;
 
 import static java.lang.System.Logger.Level.WARNING;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -71,6 +73,10 @@ public final class Feed implements Ordering {
 
   private final Map<Integer, Long> askAgainMicros = new HashMap<>();
   private final SequencedMap<Integer, Arrival> unchecked = new LinkedHashMap<>();
+
+  /** An epoch may end before the bulk worker has come to them. */
+  private final Queue<FeedPage> unlogged = new ArrayDeque<>();
+
   private @Nullable Anchor tip;
   private long networkHeight;
 
@@ -117,6 +123,17 @@ public final class Feed implements Ordering {
   @Override
   public void stop() {
     isStopped = true;
+  }
+
+  @Override
+  public void carryOn() {
+    isReady = true;
+  }
+
+  @Override
+  public void close() {
+    unlogged.forEach(page -> log.append(page.fromHeight(), page.cuts()));
+    log.close();
   }
 
   @Override
@@ -335,7 +352,8 @@ public final class Feed implements Ordering {
 
   private void deliver(CheckedPage checked) {
     FeedPage page = checked.page();
-    loop.work(Loop.Worker.BULK, () -> log.append(page.fromHeight(), page.cuts()), () -> {});
+    unlogged.add(page);
+    loop.work(Loop.Worker.BULK, () -> log.append(page.fromHeight(), page.cuts()), unlogged::remove);
     missedMicros = null;
     for (WholeCut cut : checked.cuts()) {
       if (cut.cut().height() > tipHeight()) {

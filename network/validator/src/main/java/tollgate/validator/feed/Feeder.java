@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,7 +38,9 @@ public final class Feeder {
   static final long HOLD_MICROS = 1_000_000;
 
   static final int VALIDATOR_BYTES_PER_SECOND = 24 << 20;
-  private static final int FOLLOWER_BYTES_PER_SECOND = 96 << 20;
+
+  /** A follower serves so many times as much. */
+  private static final int FOLLOWERS_FACTOR = 4;
 
   /** What a reply costs beyond its bytes, so that a validator makes at most 768 a second. */
   static final int REPLY_OVERHEAD_BYTES = 32 << 10;
@@ -58,55 +59,46 @@ public final class Feeder {
 
   private record Read(List<byte[]> cuts, long keptFromHeight) {}
 
+  /** The node's present epoch. */
+  public interface Origin {
+    Peers peers();
+
+    Ordering ordering();
+
+    /** For the bulk worker: where cuts begin again above a lacking one. */
+    LongSupplier keptAbove(long height);
+
+    /** How an epoch ended, if that is known. No earlier one is served without it. */
+    Optional<Handover> handoverOf(long epoch);
+  }
+
   private final Loop loop;
-  private final Peers peers;
+  private final Supplier<? extends Origin> origin;
   private final History history;
-  private final Supplier<Ordering> ordering;
-  private final LongFunction<LongSupplier> keptAbove;
-  private final Supplier<Optional<Handover>> ownHandover;
   private final Metrics metrics;
   private final Map<Guest, Share> shares = new EnumMap<>(Guest.class);
   private final NavigableMap<Long, byte[]> recent = new TreeMap<>();
   private final NavigableMap<Long, CertifiedCheckpoint> proofs = new TreeMap<>();
-  private List<Handover> earlierHandovers = List.of();
   private long recentBytes;
   private long wantedUntilMicros = Long.MIN_VALUE;
 
-  /** {@code keptAbove} reads, on the bulk worker, where cuts begin again above a lacking one. */
-  public Feeder(
-      Loop loop,
-      Peers peers,
-      History history,
-      Supplier<Ordering> ordering,
-      LongFunction<LongSupplier> keptAbove,
-      Supplier<Optional<Handover>> ownHandover,
-      Metrics metrics) {
+  public Feeder(Loop loop, Supplier<? extends Origin> origin, History history, Metrics metrics) {
     this.loop = loop;
-    this.peers = peers;
+    this.origin = origin;
     this.history = history;
-    this.ordering = ordering;
-    this.keptAbove = keptAbove;
-    this.ownHandover = ownHandover;
     this.metrics = metrics;
-    int rate = peers.isMember() ? VALIDATOR_BYTES_PER_SECOND : FOLLOWER_BYTES_PER_SECOND;
+    int rate = VALIDATOR_BYTES_PER_SECOND;
     for (Guest guest : Guest.values()) {
       var budget = new TokenBucket(rate, rate / 4.0, loop.nowMicros());
       shares.put(guest, new Share(budget, new ArrayDeque<>()));
     }
   }
 
-  /**
-   * Takes the handovers that lead to this epoch, without which no earlier one is served, and the
-   * last cuts of the one before. Consensus no longer has those, and a follower may yet need them.
-   */
-  public void inherit(List<Handover> handovers, Map<Long, byte[]> lastCuts) {
-    earlierHandovers = handovers;
-    lastCuts.forEach(this::keep);
-  }
-
-  /** The newest certified cuts, by height, for the next epoch to {@link #inherit}. */
-  public Map<Long, byte[]> lastCuts() {
-    return proofs.isEmpty() ? Map.of() : new TreeMap<>(recent.headMap(proofs.lastKey(), true));
+  /** Forgets the cuts past an epoch's last, which never run. */
+  public void forgetAbove(long height) {
+    while (!recent.isEmpty() && recent.lastKey() > height) {
+      recentBytes -= recent.pollLastEntry().getValue().length;
+    }
   }
 
   /** Whether someone waits for the next certificate. */
@@ -179,22 +171,18 @@ public final class Feeder {
     long ours = Math.max(history.span().high(), proofs.isEmpty() ? 0 : proofs.lastKey());
     return handoverOf(request)
         .map(ended -> Math.min(ours, ended.last().height()))
-        .orElse(request.epoch() == peers.committee().domain().epoch() ? ours : 0);
+        .orElse(request.epoch() == origin.get().peers().committee().domain().epoch() ? ours : 0);
   }
 
   private Optional<Handover> handoverOf(FeedRequest request) {
-    long back = peers.committee().domain().epoch() - request.epoch();
-    if (back > 0 && back <= earlierHandovers.size()) {
-      return Optional.of(earlierHandovers.get(earlierHandovers.size() - (int) back));
-    }
-    return back == 0 ? ownHandover.get() : Optional.empty();
+    return origin.get().handoverOf(request.epoch());
   }
 
   private void answer(Guest guest, FeedRequest request, Consumer<byte[]> reply) {
     TokenBucket budget = Objects.requireNonNull(shares.get(guest)).budget();
     long from = request.fromHeight();
     long to = Math.min(topFor(request), from + FeedPage.CUTS_MAX - 1);
-    if (to < from || budget.left(loop.nowMicros()) <= 0 || !ordering.get().isStarted()) {
+    if (to < from || budget.left(loop.nowMicros()) <= 0 || !origin.get().ordering().isStarted()) {
       reply.accept(FeedPage.empty(from).toFrame());
       return;
     }
@@ -203,22 +191,31 @@ public final class Feeder {
     if (proof != null && proof.getKey() >= from) {
       List<byte[]> proved = cuts.subList(0, (int) (proof.getKey() - from + 1));
       byte[] frame = frameOf(request, proved, proof.getValue());
-      budget.spend(REPLY_OVERHEAD_BYTES + frame.length, loop.nowMicros());
+      charge(budget, frame.length);
       reply.accept(frame);
       return;
     }
-    budget.spend(REPLY_OVERHEAD_BYTES, loop.nowMicros());
-    Supplier<List<byte[]>> source = cuts.isEmpty() ? ordering.get().readCuts(from, to) : () -> cuts;
-    LongSupplier keptFrom = keptAbove.apply(from);
+    charge(budget, 0);
+    Supplier<List<byte[]>> source =
+        cuts.isEmpty() ? origin.get().ordering().readCuts(from, to) : () -> cuts;
+    LongSupplier keptFrom = origin.get().keptAbove(from);
     boolean isQueued =
-        peers.serveGuest(
-            guest,
-            () -> new Read(source.get(), keptFrom.getAsLong()),
-            read -> read.cuts().stream().mapToInt(cut -> cut.length).sum(),
-            read -> prove(request, read, reply));
+        origin
+            .get()
+            .peers()
+            .serveGuest(
+                guest,
+                () -> new Read(source.get(), keptFrom.getAsLong()),
+                read -> read.cuts().stream().mapToInt(cut -> cut.length).sum(),
+                read -> prove(request, read, reply));
     if (!isQueued) {
       reply.accept(FeedPage.empty(from).toFrame());
     }
+  }
+
+  private void charge(TokenBucket budget, int bytes) {
+    int factor = origin.get().peers().isMember() ? 1 : FOLLOWERS_FACTOR;
+    budget.spend(Math.ceilDiv(REPLY_OVERHEAD_BYTES + bytes, factor), loop.nowMicros());
   }
 
   private void prove(FeedRequest request, Read read, Consumer<byte[]> reply) {

@@ -77,7 +77,6 @@ public final class Backfill {
 
   private final Loop loop;
   private final History history;
-  private final Peers peers;
   private final Metrics metrics;
   private final RandomGenerator random;
 
@@ -85,9 +84,10 @@ public final class Backfill {
   private final Set<Long> givenUp = new HashSet<>();
 
   private final Map<Long, Denials> denialsByTop = new HashMap<>();
-  private final Fetcher<Batch> fetcher;
-  private final Prefetch prefetch;
   private final Patience patience;
+  private Peers peers;
+  private Fetcher<Batch> fetcher;
+  private Prefetch prefetch;
   private long timeoutMicros = TIMEOUT_MICROS;
   private int silencesInARow;
   private List<Leaver> leavers = List.of();
@@ -111,14 +111,22 @@ public final class Backfill {
     this.loop = host.loop();
     this.random = host.random();
     this.history = history;
-    this.peers = peers;
     this.metrics = metrics;
-    this.fetcher = new Fetcher<>(loop, peers.census().size(), new Requests());
-    this.prefetch = new Prefetch(loop, peers);
     this.patience = new Patience(host, history);
+    moveTo(peers);
   }
 
-  /** Before the first tick: says who else may be asked. */
+  /** Asks others from now on. They have denied nothing, and no answer of the former counts. */
+  public void moveTo(Peers others) {
+    peers = others;
+    fetcher = new Fetcher<>(loop, others.census().size(), new Requests());
+    prefetch = new Prefetch(loop, others);
+    denialsByTop.clear();
+    leavers = List.of();
+    testator = -1;
+  }
+
+  /** Before an epoch's first tick: says who else may be asked. */
   public void inheritFrom(List<Leaver> those) {
     leavers = those;
   }
@@ -345,6 +353,7 @@ public final class Backfill {
   /** Most leavers are gone, and are worth the longest wait only where history may be lost. */
   private void askLeaver(int leaver, Batch batch) {
     isBusy = true;
+    Peers asked = peers;
     long top = batch.top();
     boolean isPatient = !batch.isProbe() && mayHoldTheLastCopy(leaver, top);
     leavers
@@ -352,7 +361,7 @@ public final class Backfill {
         .fetch(
             new Gap(Math.min(top, history.lowestWantedUnder(top)), top),
             Duration.of(isPatient ? TIMEOUT_MICROS_MAX : timeoutMicros, ChronoUnit.MICROS),
-            answer -> onLeaver(leaver, batch, answer));
+            whileAmong(asked, answer -> onLeaver(leaver, batch, answer)));
   }
 
   private boolean mayHoldTheLastCopy(int leaver, long top) {
@@ -395,23 +404,36 @@ public final class Backfill {
 
   private void store(Batch batch, Supplier<byte[]> bytes, Runnable onLie, Runnable onTrue) {
     isBusy = true;
+    Peers asked = peers;
     loop.work(
         Loop.Worker.BULK,
-        () -> CheckedBatch.of(bytes.get(), batch.top(), batch.wanted(), peers.committee()),
-        checked -> {
-          if (checked.isEmpty() || !isAsPromised(batch, checked.get().records())) {
-            isBusy = false;
-            onLie.run();
-            return;
-          }
-          onTrue.run();
-          List<CutRecord> records = checked.get().records();
-          if (!records.isEmpty() && !batch.isProbe()) {
-            prefetchUnder(records.getLast().height(), checked.get().bytesPerHeight());
-          }
-          metrics.count(Count.HEIGHTS_BACKFILLED, records.size());
-          history.fill(records, this::resume);
-        });
+        () -> CheckedBatch.of(bytes.get(), batch.top(), batch.wanted(), asked.committee()),
+        whileAmong(
+            asked,
+            (Optional<CheckedBatch> checked) -> {
+              if (checked.isEmpty() || !isAsPromised(batch, checked.get().records())) {
+                isBusy = false;
+                onLie.run();
+                return;
+              }
+              onTrue.run();
+              List<CutRecord> records = checked.get().records();
+              if (!records.isEmpty() && !batch.isProbe()) {
+                prefetchUnder(records.getLast().height(), checked.get().bytesPerHeight());
+              }
+              metrics.count(Count.HEIGHTS_BACKFILLED, records.size());
+              history.fill(records, this::resume);
+            }));
+  }
+
+  private <T> Consumer<T> whileAmong(Peers asked, Consumer<T> onAnswer) {
+    return answer -> {
+      if (asked.equals(peers)) {
+        onAnswer.accept(answer);
+      } else {
+        resume();
+      }
+    };
   }
 
   private boolean isAsPromised(Batch batch, List<CutRecord> records) {

@@ -14,6 +14,8 @@ public record Pin(SavedRoot root, @Nullable LedgerView view, Purpose purpose) {
   public enum Purpose {
     /** To be saved, at a height that all validators pick, and offered to peers. */
     OFFER,
+    /** The same at an epoch's end. It is saved at once, and no later one takes its place. */
+    HANDOVER,
     /** To be saved, so that a restart replays little. */
     RESTART,
     /** To be served from memory, to a peer who has asked. */

@@ -96,7 +96,25 @@ public final class Recovery {
 
   public void start() {
     boolean isEmpty = host.disk().names().isEmpty();
-    snapshots.saved().open(() -> openNewest(/* mayWaitForPeers= */ isEmpty));
+    snapshots.saved().open(peers.committee(), () -> openNewest(/* mayWaitForPeers= */ isEmpty));
+  }
+
+  /**
+   * In place of {@link #start}: takes over from an earlier epoch's, which must not be loading.
+   *
+   * @param keepsLedger whether the ledger that is open is where this epoch starts
+   */
+  public void takeOverFrom(Recovery before, boolean keepsLedger) {
+    isChecked = before.isChecked;
+    if (before.scrubber != null) {
+      before.scrubber.stop();
+    }
+    if (keepsLedger) {
+      state = State.RUNNING;
+    } else {
+      patient.dropLedger();
+      openNewest(/* mayWaitForPeers= */ true);
+    }
   }
 
   /** Whether a ledger is on its way. */
@@ -114,11 +132,6 @@ public final class Recovery {
 
   public boolean isChecked() {
     return isChecked;
-  }
-
-  /** Before the start: says that this process has checked the state, in the epoch before. */
-  public void trustState() {
-    isChecked = true;
   }
 
   /** Before the start: says to skip cuts only when they cannot be had, however many there are. */
@@ -209,7 +222,10 @@ public final class Recovery {
 
   private void openNewest(boolean mayWaitForPeers) {
     Optional<Snapshot> newest =
-        snapshots.saved().newestToOpen().filter(own -> own.height() >= epochHeight());
+        snapshots
+            .saved()
+            .newestToOpen(peers.committee())
+            .filter(own -> own.height() >= epochHeight());
     if (newest.isPresent()) {
       open(newest.get(), () -> {});
       return;
@@ -333,7 +349,7 @@ public final class Recovery {
       search.onFailure(wasTooHasty);
       snapshots
           .saved()
-          .newestToOpen()
+          .newestToOpen(peers.committee())
           .filter(own -> own.height() >= wantedHeightMin)
           .ifPresent(own -> open(own, () -> {}));
     }

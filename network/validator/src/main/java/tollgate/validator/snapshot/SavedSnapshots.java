@@ -20,7 +20,6 @@ import tollgate.state.Ledger;
 import tollgate.state.Restorer;
 import tollgate.state.Rulebook;
 import tollgate.state.store.DamagedStateException;
-import tollgate.state.store.KeptTree;
 import tollgate.state.store.Storage;
 import tollgate.validator.files.FramedFile;
 
@@ -30,20 +29,17 @@ public final class SavedSnapshots {
 
   private final Loop loop;
   private final Disk disk;
-  private final Committee committee;
   private final Rulebook rulebook;
   private final StateLog log;
   private final Storage storage;
   private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
   private @Nullable Restorer unfinished;
-  private KeptTree kept = KeptTree.NONE;
   private boolean isSyncing;
   private long lentFromOffset = Long.MAX_VALUE;
 
-  public SavedSnapshots(Host host, Committee committee, Rulebook rulebook, StateSizes sizes) {
+  public SavedSnapshots(Host host, Rulebook rulebook, StateSizes sizes) {
     this.loop = host.loop();
     this.disk = host.disk();
-    this.committee = committee;
     this.rulebook = rulebook;
     this.log = new StateLog(disk, sizes.segmentBytes());
     this.storage = new Storage(log, sizes.cacheBytes(), sizes.slackBytes(), /* isWarmed= */ true);
@@ -54,21 +50,16 @@ public final class SavedSnapshots {
   }
 
   /** Finds what the disk has, and clears away what a crash left half written. */
-  void open(Runnable done) {
+  void open(Committee committee, Runnable done) {
     log.open();
     loop.work(
         Loop.Worker.EXECUTE,
-        this::readAll,
+        () -> readAll(committee),
         found -> {
           found.forEach(snapshot -> byHeight.put(snapshot.height(), snapshot));
           discardUnnamed();
           done.run();
         });
-  }
-
-  /** Before the start: offers the first ledger that is opened the last epoch's tree. */
-  public void inherit(KeptTree tree) {
-    kept = tree;
   }
 
   Storage storage() {
@@ -88,7 +79,7 @@ public final class SavedSnapshots {
   }
 
   /** Not this epoch's last: it is kept for the next, and ours gets there by running its cut. */
-  Optional<Snapshot> newestToOpen() {
+  Optional<Snapshot> newestToOpen(Committee committee) {
     return byHeight.descendingMap().values().stream()
         .filter(it -> Head.isAnchored(it.anchor(), it.certified(), committee))
         .findFirst();
@@ -109,7 +100,7 @@ public final class SavedSnapshots {
   }
 
   Ledger ledgerOf(Snapshot snapshot) {
-    return Ledger.open(storage, snapshot.root(), snapshot.certified().checkpoint(), rulebook, kept);
+    return Ledger.open(storage, snapshot.root(), snapshot.certified().checkpoint(), rulebook);
   }
 
   /** Makes a snapshot durable. It replaces those above it, and those that were only ours. */
@@ -202,14 +193,14 @@ public final class SavedSnapshots {
     loop.work(Loop.Worker.BULK, job, () -> {});
   }
 
-  private List<Snapshot> readAll() {
+  private List<Snapshot> readAll(Committee committee) {
     List<Snapshot> found = new ArrayList<>();
     for (boolean isOffered : List.of(false, true)) {
       var names = Snapshot.names(isOffered);
       names.unsealed(disk).forEach(height -> disk.delete(names.of(height) + FramedFile.UNSEALED));
       for (long height : names.sealed(disk)) {
         try {
-          found.add(checked(Snapshot.read(disk, height, isOffered)));
+          found.add(checked(Snapshot.read(disk, height, isOffered), committee));
         } catch (MalformedException damage) {
           LOG.log(WARNING, "dropping " + names.of(height) + ": " + damage.getMessage());
           disk.delete(names.of(height));
@@ -226,7 +217,7 @@ public final class SavedSnapshots {
     return found;
   }
 
-  private Snapshot checked(Snapshot snapshot) {
+  private Snapshot checked(Snapshot snapshot, Committee committee) {
     if (!snapshot.certified().isValid(committee)) {
       throw new MalformedException("it is not certified by this network");
     }

@@ -20,9 +20,9 @@ public final class SnapshotWriter {
   private final Runnable onWritten;
   private final BooleanSupplier isUrgent;
   private boolean isWriting;
-  private boolean isPaced = true;
   private @Nullable Snapshot awaitingTurn;
   private @Nullable Snapshot next;
+  private long handoverHeight = -1;
 
   /**
    * A restart replays only from the snapshot, so {@code syncHistory} must make earlier receipts
@@ -42,12 +42,6 @@ public final class SnapshotWriter {
     this.isUrgent = isUrgent;
   }
 
-  /** Says that no more cuts will run in this epoch, and that the next waits for the last save. */
-  public void stopPacing() {
-    isPaced = false;
-    takeTurn();
-  }
-
   public boolean isWriting() {
     return isWriting;
   }
@@ -55,13 +49,18 @@ public final class SnapshotWriter {
   /** A live one is only held. While one is being written, only the newest that is offered waits. */
   public void write(Pin pin, Anchor anchor, CertifiedCheckpoint certified) {
     LedgerView view = pin.view();
-    var snapshot = new Snapshot(anchor, certified, pin.root(), pin.purpose() == Pin.Purpose.OFFER);
+    var snapshot =
+        new Snapshot(anchor, certified, pin.root(), pin.purpose() != Pin.Purpose.RESTART);
+    if (pin.purpose() == Pin.Purpose.HANDOVER) {
+      handoverHeight = snapshot.height();
+      loop.after(0, this::takeTurn);
+    }
     if (view != null) {
       var keys = new ChangedKeys(snapshots.saved().storage().log(), pin.root());
       snapshots.hold(new Source(view, keys, anchor, certified), pin.root());
     } else if (!isWriting) {
       begin(snapshot);
-    } else if (snapshot.isOffered()) {
+    } else if (snapshot.isOffered() && (next == null || next.height() != handoverHeight)) {
       next = snapshot;
     }
   }
@@ -73,7 +72,8 @@ public final class SnapshotWriter {
   private void begin(Snapshot snapshot) {
     isWriting = true;
     awaitingTurn = snapshot;
-    boolean waits = snapshot.isOffered() && isPaced && !isUrgent.getAsBoolean();
+    boolean waits =
+        snapshot.isOffered() && snapshot.height() != handoverHeight && !isUrgent.getAsBoolean();
     loop.after(waits ? snapshots.turnMicros() : 0, this::takeTurn);
   }
 

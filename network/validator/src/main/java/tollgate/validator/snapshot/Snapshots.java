@@ -50,28 +50,34 @@ public final class Snapshots {
   }
 
   private final Host host;
-  private final Peers peers;
   private final SavedSnapshots saved;
   private final Map<Long, InUse> inUse = new TreeMap<>();
-  private final List<List<Long>> offers;
-  private final long[] liveOffers;
-  private final long[] offeredMicros;
   private final LiveSnapshots live;
-  private final Announcer announcer;
   private final BitSet askers = new BitSet();
   private final AtomicBoolean hasMetDamage = new AtomicBoolean();
+  private Peers peers;
+  private List<List<Long>> offers;
+  private long[] liveOffers;
+  private long[] offeredMicros;
+  private Announcer announcer;
   private long turnMicros;
   private long servingUntilMicros = Long.MIN_VALUE;
 
   public Snapshots(Host host, Peers peers, SavedSnapshots saved) {
     this.saved = saved;
     this.host = host;
-    this.peers = peers;
-    this.offers = new ArrayList<>(Collections.nCopies(peers.census().size(), List.of()));
-    this.liveOffers = new long[peers.census().size()];
-    this.offeredMicros = new long[peers.census().size()];
     this.live = new LiveSnapshots(host.loop(), saved);
-    this.announcer = new Announcer(peers, this::ourOffers);
+    moveTo(peers);
+  }
+
+  /** Trades with others from now on, who have yet to offer anything. */
+  public void moveTo(Peers others) {
+    peers = others;
+    offers = new ArrayList<>(Collections.nCopies(others.census().size(), List.of()));
+    liveOffers = new long[others.census().size()];
+    offeredMicros = new long[others.census().size()];
+    announcer = new Announcer(others, this::ourOffers);
+    askers.clear();
   }
 
   /** What decides after each cut whether to pin a ledger that starts at a checkpoint. */

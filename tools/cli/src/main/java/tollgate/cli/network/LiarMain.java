@@ -1,7 +1,6 @@
 package tollgate.cli.network;
 
 import java.nio.file.Path;
-import tollgate.host.Host;
 import tollgate.node.Interposer;
 import tollgate.node.NodeMain;
 import tollgate.node.host.SetupException;
@@ -26,8 +25,7 @@ public final class LiarMain {
       }
       Insider insider =
           new Insider(committee, files.key(), tuning, host.random(), System::currentTimeMillis);
-      LyingNetwork network = new LyingNetwork(host, insider, config.resolveSibling("lie"));
-      return new Host(host.loop(), network, host.disk(), host.random());
+      return new LyingNetwork(host, insider, config.resolveSibling("lie"));
     };
   }
 }

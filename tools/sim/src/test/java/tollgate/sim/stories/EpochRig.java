@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -42,6 +44,7 @@ import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Cluster;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
+import tollgate.validator.Post;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
@@ -70,6 +73,9 @@ final class EpochRig {
 
   /** Machines whose questions about handovers alone are lost. */
   final BitSet untold = new BitSet();
+
+  /** Whether those who have no seat in the next epoch go on as followers. */
+  boolean leaversFollow;
 
   /** The longest time without a new receipt. */
   long longestSilenceMicros;
@@ -246,7 +252,17 @@ final class EpochRig {
     private @Nullable Validator validator;
     private @Nullable Lie lie;
     private @Nullable Liar liar;
+    private final List<Runnable> early = new ArrayList<>();
+
+    /** The processes whose links it took into its epoch, and for how long it waits for them. */
+    private Set<FakeLoop> kept = Set.of();
+
+    private long keptUntilMicros;
     private int epoch;
+
+    /** Where a restart begins. */
+    private int recordedEpoch;
+
     private boolean isRecovering;
     private long skewMicros;
 
@@ -294,7 +310,7 @@ final class EpochRig {
 
     /** Formats a new key's disk, and starts it in the present epoch. */
     void join() {
-      epoch = handovers.size();
+      recordedEpoch = handovers.size();
       Validator.format(EpochDisk.of(disk, committee()));
       start();
       validator().presumeDiskCurrent();
@@ -309,15 +325,16 @@ final class EpochRig {
     void losePower() {
       loop.kill();
       disk.losePower(world.random());
+      epoch = recordedEpoch;
     }
 
     /** Returns what starts it again from its disk as that is now. */
     Runnable backUp() {
       MemoryDisk copy = disk.copy();
-      int epochThen = epoch;
+      int epochThen = recordedEpoch;
       return () -> {
         disk = copy;
-        epoch = epochThen;
+        recordedEpoch = epochThen;
         start();
       };
     }
@@ -327,6 +344,7 @@ final class EpochRig {
       loop.kill();
       disk = new MemoryDisk();
       epoch = fileEpoch;
+      recordedEpoch = fileEpoch;
     }
 
     void setClockSkewMicros(long micros) {
@@ -340,7 +358,28 @@ final class EpochRig {
     }
 
     void start(@Nullable CommitteeChange recovery) {
-      start(recovery, /* isUnbroken= */ false, 0);
+      loop.kill();
+      loop = new FakeLoop(world);
+      loop.setClockSkewMicros(skewMicros);
+      moveJobMicros.ifPresent(this::slowMoves);
+      isRecovering = recovery != null;
+      epoch = recordedEpoch;
+      early.clear();
+      kept = Set.of();
+      Validator started = new Validator(host(), post(), GenesisSource.of(GENESIS), settings);
+      validator = started;
+      started.subscribe(
+          cut -> {
+            Checkpoint shown = cut.record().checkpoint();
+            assertThat(certified.computeIfAbsent(shown.height(), _ -> shown)).isEqualTo(shown);
+          });
+      links.attach(key, loop, this::onFrame);
+      if (recovery != null) {
+        started.succession().recover(recovery);
+      }
+      started.succession().whenEnded(this::moveOnIfDue);
+      started.start();
+      loop.after(0, this::watch);
     }
 
     /** From now on, and in every later epoch. Nothing that it does is judged. */
@@ -349,83 +388,62 @@ final class EpochRig {
       liar = null;
     }
 
-    private void start(@Nullable CommitteeChange recovery, boolean isUnbroken, long passedMs) {
-      liar = null;
-      loop.kill();
-      loop = new FakeLoop(world);
-      loop.setClockSkewMicros(skewMicros);
-      moveJobMicros.ifPresent(this::slowMoves);
-      isRecovering = recovery != null;
-      Committee ours = committees.get(epoch);
-      Host host = new Host(loop, networkOf(ours), disk, world.random().split());
-      Validator started =
-          sitsIn(ours)
-              ? new Validator(
-                  host, ours, FakeSignatures.signer(key), GenesisSource.of(GENESIS), settings)
-              : followerOn(host, ours);
-      if (isUnbroken) {
-        started.inheritTree(validator().keepTree());
+    /** As on a link that outlives a handover, frames of the next epoch wait for us to reach it. */
+    private void onFrame(int from, byte[] frame) {
+      if (frame[0] == linkTag()) {
+        validator()
+            .onFrame(
+                committees.get(epoch).indexOf(identity(from)).orElseThrow(),
+                Arrays.copyOfRange(frame, 1, frame.length));
+      } else if (frame[0] == 2 * (epoch + 1)) {
+        early.add(() -> onFrame(from, frame));
       }
-      validator = started;
-      started.subscribe(
-          cut -> {
-            Checkpoint shown = cut.record().checkpoint();
-            assertThat(certified.computeIfAbsent(shown.height(), _ -> shown)).isEqualTo(shown);
-          });
-      byte tag = linkTag();
-      links.attach(
-          key,
-          loop,
-          (from, frame) -> {
-            if (frame[0] == tag) {
-              started.onFrame(
-                  ours.indexOf(identity(from)).orElseThrow(),
-                  Arrays.copyOfRange(frame, 1, frame.length));
-            }
-          });
-      if (recovery != null) {
-        started.succession().recover(recovery);
-      }
-      if (isUnbroken) {
-        started.succession().carryOn(handovers.getLast());
-      }
-      if (sitsIn(ours)) {
-        started.inheritTime(passedMs);
-      }
-      started.start();
-      loop.after(0, this::watch);
     }
 
-    /** Its sources are the first two machines, and it forwards nothing. */
-    private Validator followerOn(Host host, Committee ours) {
-      FakeLoop own = loop;
-      Network sources =
-          new Network() {
-            @Override
-            public void send(int source, byte[] request) {
-              Consumer<byte[]> deliver =
-                  it -> own.after(1_000, () -> validator().onFrame(source, it));
-              at(source)
-                  .loop()
-                  .after(
-                      1_000,
-                      () ->
-                          at(source)
-                              .validator()
-                              .serveFollower(Guest.STRANGER, request, it -> it.ifPresent(deliver)));
-            }
+    private Host host() {
+      Committee ours = committees.get(epoch);
+      liar = null;
+      return new Host(
+          loop, sitsIn(ours) ? networkOf(ours) : sources(), disk, world.random().split());
+    }
 
-            @Override
-            public boolean isLinked(int source) {
-              return at(source).isUp();
-            }
-          };
-      return new Validator(
-          new Host(own, sources, host.disk(), host.random()),
-          ours,
-          new Following(2, (_, _, _) -> {}, false),
-          GenesisSource.of(GENESIS),
-          settings);
+    /** A follower's sources are the first two machines, and it forwards nothing. */
+    private Post post() {
+      Committee ours = committees.get(epoch);
+      List<Handover> earlier = List.copyOf(handovers.subList(0, epoch));
+      return sitsIn(ours)
+          ? new Post.Member(ours, earlier, FakeSignatures.signer(key))
+          : new Post.Follower(ours, earlier, new Following(2, (_, _, _) -> {}, false));
+    }
+
+    private Network sources() {
+      FakeLoop own = loop;
+      int askedIn = epoch;
+      return new Network() {
+        @Override
+        public void send(int source, byte[] request) {
+          Consumer<byte[]> deliver = it -> own.after(1_000, () -> onReply(source, it));
+          at(source)
+              .loop()
+              .after(
+                  1_000,
+                  () ->
+                      at(source)
+                          .validator()
+                          .serveFollower(Guest.STRANGER, request, it -> it.ifPresent(deliver)));
+        }
+
+        private void onReply(int source, byte[] frame) {
+          if (epoch == askedIn) {
+            validator().onFrame(source, frame);
+          }
+        }
+
+        @Override
+        public boolean isLinked(int source) {
+          return at(source).isUp();
+        }
+      };
     }
 
     private boolean sitsIn(Committee committee) {
@@ -439,6 +457,7 @@ final class EpochRig {
 
     private Network networkOf(Committee ours) {
       Network wire = links.networkOf(key);
+      byte tag = linkTag();
       int[] keys = IntStream.range(0, ours.size()).map(seat -> keyOf(ours, seat)).toArray();
       return new Network() {
         @Override
@@ -461,14 +480,15 @@ final class EpochRig {
 
         private void carry(int peer, byte[] frame) {
           byte[] tagged = new byte[frame.length + 1];
-          tagged[0] = linkTag();
+          tagged[0] = tag;
           System.arraycopy(frame, 0, tagged, 1, frame.length);
           wire.send(keys[peer], tagged);
         }
 
         @Override
         public boolean isLinked(int peer) {
-          return wire.isLinked(keys[peer]) && at(keys[peer]).linkTag() == linkTag();
+          Machine other = at(keys[peer]);
+          return wire.isLinked(other.key) && (other.linkTag() == tag || awaits(other));
         }
       };
     }
@@ -500,19 +520,41 @@ final class EpochRig {
     private void watch() {
       loop.after(100_000, this::watch);
       publish();
-      var succession = validator().succession();
       boolean isTold = !cutOff.get(key) && !untold.get(key);
       if (epoch < handovers.size() && isTold && world.random().nextInt(20) == 0) {
         tell();
       }
-      if (succession.mayMoveOn() && sitsIn(committee())) {
-        boolean isUnbroken = succession.prepareFor(committee());
-        epoch = handovers.size();
-        start(null, isUnbroken, validator().isFollower() ? 0 : validator().passedMs().getAsLong());
-        if (succession.hasServed()) {
-          validator().presumeDiskCurrent();
-        }
+      moveOnIfDue();
+    }
+
+    private boolean awaits(Machine other) {
+      return other.epoch < epoch
+          && world.nowMicros() < keptUntilMicros
+          && kept.contains(other.loop);
+    }
+
+    private void moveOnIfDue() {
+      publish();
+      if (!validator().succession().mayMoveOn() || !(sitsIn(committee()) || leaversFollow)) {
+        return;
       }
+      kept =
+          machines.stream()
+              .filter(it -> it.linkTag() == linkTag() && it.sitsIn(committees.get(epoch)))
+              .filter(_ -> !validator().isFollower())
+              .map(Machine::loop)
+              .collect(Collectors.toSet());
+      keptUntilMicros = world.nowMicros() + 10 * SECOND;
+      int later = handovers.size();
+      epoch = later;
+      isRecovering = false;
+      validator().moveOn(host(), post(), () -> recordedEpoch = later);
+      liar = null;
+      validator().succession().whenEnded(this::moveOnIfDue);
+      validator().start();
+      List<Runnable> waiting = List.copyOf(early);
+      early.clear();
+      waiting.forEach(Runnable::run);
     }
   }
 }

@@ -1,0 +1,345 @@
+package tollgate.validator;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import tollgate.codec.Hash;
+import tollgate.codec.Invariant;
+import tollgate.consensus.Application;
+import tollgate.consensus.Consensus;
+import tollgate.consensus.EpochDisk;
+import tollgate.consensus.Ordering;
+import tollgate.consensus.Tuning;
+import tollgate.consensus.VoteMemory;
+import tollgate.crypto.Certificate;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Member;
+import tollgate.crypto.Signer;
+import tollgate.host.Host;
+import tollgate.host.Loop;
+import tollgate.host.ScopedLoop;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Handover;
+import tollgate.validator.door.Lane;
+import tollgate.validator.epoch.Succession;
+import tollgate.validator.execution.Certifier;
+import tollgate.validator.execution.Executor;
+import tollgate.validator.feed.Feed;
+import tollgate.validator.feed.Feeder;
+import tollgate.validator.feed.Following;
+import tollgate.validator.feed.Forwarder;
+import tollgate.validator.metrics.Metrics;
+import tollgate.validator.peers.Peers;
+import tollgate.validator.rules.Switcher;
+import tollgate.validator.snapshot.Recovery;
+
+/** The parts of a validator that end with its committee. All others last as long as the process. */
+final class Epoch implements Feeder.Origin {
+  /** What each epoch is given of those others. */
+  record Lasting(
+      Settings settings,
+      GenesisSource genesis,
+      Metrics metrics,
+      Executor executor,
+      Certifier certifier,
+      Keeper keeper,
+      Lane lane,
+      Freshness freshness,
+      ServedCertificates served,
+      Application application,
+      Recovery.Patient patient) {}
+
+  final Committee committee;
+  final Role role;
+  final Succession succession;
+  final Recovery recovery;
+  final ForkWatch forkWatch;
+  final ForkEvidence evidence;
+
+  private final Host host;
+  private final Post post;
+  private final Peers peers;
+  private final Lasting lasting;
+  private final ScopedLoop orderingLoop;
+  private final List<Runnable> awaitingSync = new ArrayList<>();
+  private Optional<Runnable> settlement = Optional.empty();
+  private boolean isSettled = true;
+  private boolean isEarlierOpen;
+  private boolean hasClearedEarlier;
+  private long prunedHeight;
+
+  Epoch(Host host, Post post, Peers peers, Lasting lasting) {
+    this.host = host;
+    this.post = post;
+    this.peers = peers;
+    this.lasting = lasting;
+    committee = post.committee();
+    hasClearedEarlier = committee.isFounding();
+    orderingLoop = new ScopedLoop(host.loop());
+    Keeper keeper = lasting.keeper();
+    forkWatch =
+        new ForkWatch(host, peers, keeper.history, lasting.served(), lasting.application()::onFork);
+    evidence = new ForkEvidence(host, peers.census().size(), peers.self());
+    recovery =
+        new Recovery(
+            host,
+            peers,
+            keeper.snapshots,
+            lasting.metrics(),
+            lasting.genesis().reader(),
+            lasting.patient());
+    succession = new Succession(host, committee, new Incumbent());
+    role =
+        switch (post) {
+          case Post.Member member -> asVoter(member.signer());
+          case Post.Follower follower -> asFollower(follower.following());
+        };
+  }
+
+  static Peers peersOf(Host host, Post post) {
+    Committee committee = post.committee();
+    return switch (post) {
+      case Post.Member it ->
+          new Peers(host, committee, committee.indexOf(it.signer().identity()).orElseThrow());
+      case Post.Follower it -> Peers.ofFollower(host, committee, it.following().sources());
+    };
+  }
+
+  private Role asVoter(Signer signer) {
+    Settings settings = lasting.settings();
+    Host voting =
+        new Host(orderingLoop, host.network(), EpochDisk.of(host.disk(), committee), host.random());
+    Tuning tuning = settings.tuningIn(committee);
+    var policy = new Switcher.Policy(settings.rulebook().newestVersion(), settings.switchWaitMs());
+    return new Role.Voter(
+        new Consensus(voting, committee.alone(), signer, tuning, lasting.application()),
+        new Switcher(host, committee, signer, policy));
+  }
+
+  private Role asFollower(Following following) {
+    boolean isArchive = lasting.settings().retention().isArchive();
+    if (following.isAuditor()) {
+      recovery.insistOnReplay();
+    } else if (isArchive) {
+      recovery.preferReplay();
+    }
+    if (isArchive) {
+      lasting.keeper().history.compress();
+    }
+    Host fed = new Host(orderingLoop, host.network(), host.disk(), host.random());
+    Feed feed =
+        new Feed(fed, committee, following, isArchive, lasting.metrics(), lasting.application());
+    Lane lane = lasting.lane();
+    var forwarder = new Forwarder(host.loop(), following.upstream(), feed::usableSources, lane);
+    return new Role.Follower(feed, forwarder, lane, lasting.settings().rulebook().newestVersion());
+  }
+
+  @Override
+  public Peers peers() {
+    return peers;
+  }
+
+  @Override
+  public Ordering ordering() {
+    return role.ordering();
+  }
+
+  @Override
+  public LongSupplier keptAbove(long height) {
+    long unpruned = prunedHeight + 1;
+    return ordering() instanceof Feed feed ? feed.keptAbove(height) : () -> unpruned;
+  }
+
+  @Override
+  public Optional<Handover> handoverOf(long epoch) {
+    long back = committee.domain().epoch() - epoch;
+    List<Handover> earlier = post.handovers();
+    if (back > 0 && back <= earlier.size()) {
+      return Optional.of(earlier.get(earlier.size() - (int) back));
+    }
+    return back == 0 ? succession.handover() : Optional.empty();
+  }
+
+  List<Handover> handovers() {
+    return Stream.concat(post.handovers().stream(), succession.handover().stream()).toList();
+  }
+
+  Role.Voter voter() {
+    Invariant.check(role instanceof Role.Voter, "only a member votes");
+    return (Role.Voter) role;
+  }
+
+  /** Only one that left with this epoch can have had every height of its time as a member. */
+  boolean hasLeft() {
+    return succession.handover().filter(it -> isMissingFrom(it.next().members())).isPresent();
+  }
+
+  /** Whether this is a member, and none of those. */
+  boolean isMissingFrom(List<Member> later) {
+    return post instanceof Post.Member own
+        && later.stream().noneMatch(it -> it.identity().equals(own.signer().identity()));
+  }
+
+  /** As {@link Succession#syncCuts}, and done even if the epoch is left meanwhile. */
+  void syncCuts(Runnable done) {
+    awaitingSync.add(done);
+    succession.syncCuts(
+        () -> {
+          awaitingSync.remove(done);
+          done.run();
+        });
+  }
+
+  void tick() {
+    settleIfSaved();
+    long prunable = lasting.keeper().snapshots.prunableHeight();
+    if (ordering().isStarted() && prunable > prunedHeight) {
+      prunedHeight = prunable;
+      ordering().pruneBelow(prunedHeight);
+    }
+  }
+
+  /** Ends its ordering. The files are synced and closed behind whatever job still uses them. */
+  private void leave(Runnable onClosed) {
+    ordering().sayLastWords(succession.handover().orElseThrow().votes());
+    orderingLoop.close();
+    forkWatch.stop();
+    Runnable closed =
+        () -> {
+          awaitingSync.forEach(Runnable::run);
+          onClosed.run();
+        };
+    Loop loop = host.loop();
+    loop.work(
+        Loop.Worker.SYNC, () -> {}, () -> loop.work(Loop.Worker.BULK, ordering()::close, closed));
+  }
+
+  /**
+   * Ends an earlier epoch, and prepares the disk for this one.
+   *
+   * @param record makes a restart begin in this epoch. It waits until a kept ledger is saved, since
+   *     only the earlier epoch's cuts lead there
+   */
+  void succeed(Epoch earlier, boolean keepsLedger, Runnable record) {
+    isEarlierOpen = true;
+    earlier.leave(() -> isEarlierOpen = false);
+    earlier.succession.prepareFor(committee, keepsLedger);
+    if (keepsLedger) {
+      isSettled = false;
+      settlement = Optional.of(record);
+    } else {
+      record.run();
+    }
+    settleIfSaved();
+  }
+
+  /** Call it after each save. No snapshot may be named that a restart could not verify. */
+  void settleIfSaved() {
+    if (lasting.keeper().snapshots.newestHeight() < committee.start().height()) {
+      return;
+    }
+    settlement.ifPresent(it -> host.loop().work(Loop.Worker.BULK, it, () -> isSettled = true));
+    settlement = Optional.empty();
+    if (!isEarlierOpen && !hasClearedEarlier) {
+      hasClearedEarlier = true;
+      host.loop()
+          .work(Loop.Worker.BULK, () -> EpochDisk.clearBefore(host.disk(), committee), () -> {});
+    }
+  }
+
+  /** What the succession sees. */
+  private final class Incumbent implements Succession.Incumbent {
+    @Override
+    public int rules() {
+      return lasting.executor().executedRules();
+    }
+
+    @Override
+    public boolean isBusy() {
+      Executor executor = lasting.executor();
+      return recovery.isLoading()
+          || lasting.keeper().writer.isWriting()
+          || (executor.ledger().isPresent()
+              && executor.finalHeight() > executor.executedHeight()
+              && !executor.hasEnded());
+    }
+
+    @Override
+    public boolean holdsLastState() {
+      Executor executor = lasting.executor();
+      return executor.hasEnded()
+          && executor.ledger().isPresent()
+          && lasting.freshness().latest().stream()
+              .anyMatch(it -> it.checkpoint().height() == executor.executedHeight());
+    }
+
+    @Override
+    public boolean isSettled() {
+      return isSettled;
+    }
+
+    @Override
+    public VoteMemory voteMemory() {
+      return ordering().voteMemory();
+    }
+
+    @Override
+    public boolean mayVote() {
+      return ordering().mayVote();
+    }
+
+    @Override
+    public boolean isReady() {
+      return ordering().isReady();
+    }
+
+    @Override
+    public boolean isFollower() {
+      return !peers.isMember();
+    }
+
+    @Override
+    public void relyOn(BitSet survivors) {
+      voter().ordering().relyOn(survivors);
+    }
+
+    @Override
+    public long savedHeight() {
+      return lasting.keeper().snapshots.newestHeight();
+    }
+
+    @Override
+    public void onPayloadWaiting() {
+      ordering().offer();
+    }
+
+    @Override
+    public void syncCuts(Runnable done) {
+      ordering().syncCuts(done);
+    }
+
+    @Override
+    public void unlessForked(Handover heard, Runnable follow) {
+      forkWatch.unlessForked(heard.votes(), follow);
+    }
+
+    @Override
+    public void onEnded(Hash lastCut) {
+      ordering().onProvenFinal(lastCut);
+      recovery.onEpochEnded();
+    }
+
+    @Override
+    public void sign(Checkpoint checkpoint) {
+      ordering().signCheckpoint(checkpoint.height(), checkpoint.hash());
+    }
+
+    @Override
+    public void onCertificate(Certificate certificate) {
+      lasting.certifier().onCertificate(certificate);
+    }
+  }
+}
