@@ -203,8 +203,8 @@ class PlantedBugsTest {
   void anyValidatorThatCarriesOnAtAHandover() throws Exception {
     plant(
         "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
-        "return incumbent.isReadyToVote()",
-        "return true || incumbent.isReadyToVote()");
+        "return incumbent.isReady()",
+        "return true || incumbent.isReady()");
     assertFails("ChangingCommitteeTest", "anOldDiskThatRepeatsAHandoverIsNotReadyAtOnce");
   }
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -94,7 +93,6 @@ final class ChangingCommitteeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/handover-pause.md", withExceptions = AssertionError.class)
   void norDoesOneWhoseStepsTakeTwiceAsLong() {
     assertNoSilenceOfTwoSeconds(500_000);
   }
@@ -189,7 +187,7 @@ final class ChangingCommitteeTest {
     return rig.at(0);
   }
 
-  /** One that stays drops its connections as it moves on. A leaver keeps them. */
+  /** One that stays takes them into the next epoch. */
   @Test
   void aLeaverTellsAllWhoWaitForWhatNoCutHasTaken() {
     EpochRig rig = new EpochRig(1, 4);
