@@ -1,7 +1,7 @@
 # Measuring by stage, and a generator that outruns the network
 
 No stage is over a fifth of a deployment's cost, so each step of a rebuild moves the total by less than a busy machine's noise. That needs figures by stage, from
-audited runs, and a generator that is not itself the limit. [The method](../docs/performance.md#the-cost-of-a-deployment-by-stage) is in the manual.
+audited runs, and a generator that is not itself the limit. [The method](../tools/load/README.md#the-cost-of-a-deployment-by-stage) is in the manual.
 
 ## The instrument
 

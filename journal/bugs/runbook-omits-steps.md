@@ -9,4 +9,4 @@
 
 **Cause.** "Lost disk" was written for votes, for which a backup is useless. The founding steps never named `apiTls`.
 
-**Fix.** [The runbook](../../docs/operations.md#runbook) has a paragraph for an archive's disk, and the founding steps name the setting. Refusing to start without `apiTls` was considered, but a proxy may end the TLS.
+**Fix.** [The runbook](../../docs/runbook.md) has a paragraph for an archive's disk, and the founding steps name the setting. Refusing to start without `apiTls` was considered, but a proxy may end the TLS.
