@@ -97,7 +97,7 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <!-- Its @ExpectedToFail marks the tests that show the README's known issues. -->
+      <!-- Its @ExpectedToFail marks the tests that show docs/known-issues.md. -->
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>

@@ -1,6 +1,6 @@
 # The journal
 
-[Each bug](bugs/README.md) has a file of its own. Beside those, there is one entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries are as they were written, so [the manual](../README.md#documents) is the place for how things are now.
+[Each bug](bugs/README.md) has a file of its own. Beside those, there is one entry for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries are as they were written, so [the manual](../README.md#the-manual) is the place for how things are now.
 
 ## The calculus
 

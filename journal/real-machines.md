@@ -42,7 +42,7 @@ None went unserved, and the median was as usual 8 s after the last step.
 ## Other shapes
 
 At `f1a39f0` company purses gave 648 and 1,062, and one payer's 833 more gave 614 and 929, with none unserved. New programs and payouts gave a p99 of 20 s. At `698f81e` the rest had recovered to a p99 of 1.9 s, but
-long payouts had a median of 25 s, and about 16% went unserved. The likely cause is that slow cuts shrink [the spare room](admission.md#what-remains), which those two shapes nearly fill. That was not confirmed.
+long payouts had a median of 25 s, and about 16% went unserved. The likely cause is that slow cuts shrink [the spare room](admission.md), which those two shapes nearly fill. That was not confirmed.
 At `81cb1b8` the whole mix gave a median of 1,234, with 2,152 of 112,280 unserved and a clean audit in the region that was checked. At 2,800 a second it is near the limit. An earlier run of it is void, since the machines' disks filled.
 
 ## A region's return

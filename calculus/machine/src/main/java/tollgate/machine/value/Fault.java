@@ -7,15 +7,23 @@ public final class Fault extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public enum Reason {
+    /** A value is of another type than the code needs, or a toll is more than was offered. */
     WRONG_TYPE,
+    /** A number does not fit. Numbers never wrap. */
     OVERFLOW,
+    /** A divisor is 0. */
     DIVISION_BY_ZERO,
+    /** An index or a number is outside its range, or a slice cuts a character in two. */
     OUT_OF_RANGE,
+    /** A value is too large or too deep. */
     SIZE_LIMIT,
     /** One activation did more work than any may. {@code try} does not catch it. */
     WORK_LIMIT,
+    /** The code lacks the right to use a name, or a message has no caller to ask for. */
     NO_RIGHT,
+    /** The signer already has a name published under that label. */
     LABEL_TAKEN,
+    /** Nothing can receive the message, or its program has retired. */
     NO_CONTRACT,
     /** Too much that did not match stood in the way. */
     CROWDED,

@@ -211,10 +211,7 @@ public record NodeConfig(
 
   private static NodeConfig fromJson(JsonValue json, Function<JsonValue, Path> path) {
     json.checkFormat(FORMAT, VERSION);
-    refuseOthers(
-        json,
-        "format version network key data listen peerListen apiListen apiTls archive historyMiB "
-            + "pruneArchive switchWaitSeconds outwaitSilence development follow listedFollowers");
+    refuseOthers(json, Stream.of(Setting.values()).map(Setting::key).toArray(String[]::new));
     Listen listen =
         new Listen(
             json.find("listen").map(text -> text.textAs(Addresses::checkHost)),
@@ -252,7 +249,7 @@ public record NodeConfig(
   }
 
   private static Follow readFollow(JsonValue json, Listen listen) {
-    refuseOthers(json, "sources onlySources everyCut");
+    refuseOthers(json, "sources", "onlySources", "everyCut");
     List<URI> sources =
         json.find("sources")
             .map(all -> all.list(it -> it.textAs(BaseUrl::parse)))
@@ -291,12 +288,12 @@ public record NodeConfig(
   }
 
   private static Pem readPem(JsonValue json, Function<JsonValue, Path> path) {
-    refuseOthers(json, "certificate key");
+    refuseOthers(json, "certificate", "key");
     return new Pem(path.apply(json.get("certificate")), path.apply(json.get("key")));
   }
 
   private static Development readDevelopment(JsonValue json, Function<JsonValue, Path> path) {
-    refuseOthers(json, "regionDelays partitionFile");
+    refuseOthers(json, "regionDelays", "partitionFile");
     return new Development(isSet(json, "regionDelays"), json.find("partitionFile").map(path));
   }
 
@@ -305,8 +302,8 @@ public record NodeConfig(
   }
 
   /** A misspelt setting would otherwise turn TLS or the archive off without a word. */
-  private static void refuseOthers(JsonValue json, String names) {
-    List<String> known = List.of(names.split(" "));
+  private static void refuseOthers(JsonValue json, String... names) {
+    List<String> known = List.of(names);
     json.fields()
         .forEach(
             (name, value) -> {

@@ -107,7 +107,11 @@ final class Reference {
             .paragraph("An error is `{\"error\": {\"code\", \"reason\", \"message\"}}`.")
             .table(List.of("Code", "Status", "Means"), codes);
     addCodes(page, "Invalid", "The reasons of the code `invalid`.", Invalid.class);
-    addCodes(page, "Not admitted", "The reasons of `not-admitted`.", Unavailable.Reason.class);
+    addCodes(
+        page,
+        "Not admitted",
+        "Why a validator will not take a deployment now.",
+        Unavailable.Reason.class);
     addCodes(page, "Refusals", "In a `refused` receipt. Nothing was charged.", Refusal.class);
     addCodes(page, "Faults", "In a `faulted` receipt, or a `follow-up`.", Fault.Reason.class);
     return page;
