@@ -96,12 +96,6 @@ public final class Agenda {
     return run;
   }
 
-  /** The deployment behind a task. It brings no run back, so a read may ask. */
-  public Hash deploymentOf(Task task) {
-    Run run = runs.get(task.run());
-    return (run != null ? run : shelved.peek(task.run())).deployment();
-  }
-
   public Run runOf(Task task) {
     return queues.runOf(task);
   }

@@ -108,20 +108,6 @@ final class Payouts {
     return found.contains(Source.PROGRAM);
   }
 
-  /** Whether a stack may hold tokens that some caller paid in. */
-  boolean mayHoldPayments(int stack, Proc where) {
-    Set<Source> found = EnumSet.noneOf(Source.class);
-    trace(List.of(stack), where, true, new HashSet<>(), found);
-    return found.contains(Source.CALLER);
-  }
-
-  /** The stacks whose tokens a process moves, as far back as its call has had them. */
-  Set<Integer> stacksBehind(Proc proc) {
-    Set<Integer> seen = new HashSet<>();
-    trace(stacksIn(Proc.operandsOf(proc), proc), proc, false, seen, EnumSet.noneOf(Source.class));
-    return seen;
-  }
-
   /** The stacks that some of a process's operands move. */
   List<Integer> stacksIn(List<Expr> operands, Proc proc) {
     return Terms.uses(proc).stream()

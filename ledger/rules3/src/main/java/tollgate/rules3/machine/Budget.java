@@ -54,16 +54,6 @@ public record Budget(
         PURSES_MAX);
   }
 
-  public Budget withRoom(long bytes) {
-    return new Budget(
-        sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, bytes, pursesMax);
-  }
-
-  public Budget withPursesMax(long count) {
-    return new Budget(
-        sliceWorkMin, sliceWorkMax, sharedWork, carryWork, timersMax, carriedMax, roomBytes, count);
-  }
-
   /** The last sixteenth is never booked. It is for calls that wait in a queue. */
   Tariff roomTariff() {
     return new Tariff(roomBytes / 8 * 5, roomBytes / 16 * 15);
