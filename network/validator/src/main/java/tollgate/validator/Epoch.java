@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -31,6 +32,7 @@ import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
 import tollgate.validator.feed.Forwarder;
+import tollgate.validator.feed.KeptCuts;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.peers.Peers;
 import tollgate.validator.rules.Switcher;
@@ -46,6 +48,7 @@ final class Epoch implements Feeder.Origin {
       Executor executor,
       Certifier certifier,
       Keeper keeper,
+      KeptCuts cuts,
       Lane lane,
       Freshness freshness,
       ServedCertificates served,
@@ -92,6 +95,7 @@ final class Epoch implements Feeder.Origin {
             lasting.genesis().reader(),
             lasting.patient());
     succession = new Succession(host, committee, new Incumbent());
+    lasting.cuts().onEpochBegun(/* isFollower= */ post instanceof Post.Follower);
     role =
         switch (post) {
           case Post.Member member -> asVoter(member.signer());
@@ -131,7 +135,8 @@ final class Epoch implements Feeder.Origin {
     }
     Host fed = new Host(orderingLoop, host.network(), host.disk(), host.random());
     Feed feed =
-        new Feed(fed, committee, following, isArchive, lasting.metrics(), lasting.application());
+        new Feed(
+            fed, committee, following, lasting.cuts(), lasting.metrics(), lasting.application());
     Lane lane = lasting.lane();
     var forwarder = new Forwarder(host.loop(), following.upstream(), feed::usableSources, lane);
     return new Role.Follower(feed, forwarder, lane, lasting.settings().rulebook().newestVersion());
@@ -149,8 +154,14 @@ final class Epoch implements Feeder.Origin {
 
   @Override
   public LongSupplier keptAbove(long height) {
-    long unpruned = prunedHeight + 1;
-    return ordering() instanceof Feed feed ? feed.keptAbove(height) : () -> unpruned;
+    return lasting.cuts().keptAbove(height, prunedHeight + 1);
+  }
+
+  @Override
+  public Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
+    Supplier<List<byte[]>> recent = ordering().readCuts(fromHeight, toHeight);
+    Supplier<List<byte[]>> old = lasting.cuts().read(fromHeight, toHeight);
+    return () -> Optional.of(recent.get()).filter(it -> !it.isEmpty()).orElseGet(old);
   }
 
   @Override
@@ -184,7 +195,8 @@ final class Epoch implements Feeder.Origin {
   }
 
   /** As {@link Succession#syncCuts}, and done even if the epoch is left meanwhile. */
-  void syncCuts(Runnable done) {
+  void syncCuts(Runnable synced) {
+    Runnable done = () -> lasting.cuts().sync(synced);
     awaitingSync.add(done);
     succession.syncCuts(
         () -> {
@@ -195,6 +207,7 @@ final class Epoch implements Feeder.Origin {
 
   void tick() {
     settleIfSaved();
+    lasting.cuts().tick();
     long prunable = lasting.keeper().snapshots.prunableHeight();
     if (ordering().isStarted() && prunable > prunedHeight) {
       prunedHeight = prunable;

@@ -53,6 +53,7 @@ import tollgate.validator.feed.FeedPage;
 import tollgate.validator.feed.FeedRequest;
 import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
+import tollgate.validator.feed.KeptCuts;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.Leaver;
 import tollgate.validator.metrics.Count;
@@ -157,6 +158,7 @@ public final class Validator implements Network.Receiver {
             executor,
             certifier,
             keeper,
+            new KeptCuts(host, settings.retention().isArchive(), executor::executedHeight),
             lane,
             freshness,
             served,
@@ -438,7 +440,7 @@ public final class Validator implements Network.Receiver {
         executor.ledger().flatMap(Ledger::storageUse),
         epoch.forkWatch.contradicted(),
         ordering() instanceof Feed feed ? feed.sourceStates() : List.of(),
-        ordering() instanceof Feed feed ? feed.gaps() : List.of());
+        lasting.cuts().gaps());
   }
 
   public Metrics metrics() {
@@ -596,6 +598,7 @@ public final class Validator implements Network.Receiver {
     public void onFinal(FinalCut cut) {
       executor.onFinal(cut);
       feeder.onFinal(cut);
+      lasting.cuts().onFinal(cut);
     }
 
     @Override

@@ -59,6 +59,10 @@ final class CutLog {
     this.damaged = new DamagedFiles(disk);
   }
 
+  static boolean isOn(Disk disk) {
+    return disk.names().stream().anyMatch(it -> it.contains(CutFile.NAMES.kind() + "-v"));
+  }
+
   /** Adds those of the cuts that lie above all that it has. */
   void append(long fromHeight, List<byte[]> cuts) {
     open();
@@ -69,14 +73,8 @@ final class CutLog {
     cuts.stream().skip(top.endHeight() - fromHeight).forEach(top::add);
   }
 
-  /** Adds those of the cuts that lie in gaps, and returns the gaps that are left. */
-  List<Gap> fill(long fromHeight, List<byte[]> cuts) {
-    fill(new Chunk(fromHeight, cuts));
-    return gaps();
-  }
-
-  /** Returns whether all of it was lacking. */
-  private boolean fill(Chunk chunk) {
+  /** Adds those of the cuts that lie in gaps, and returns whether all did. */
+  boolean fill(Chunk chunk) {
     int taken = 0;
     for (long height = chunk.fromHeight(); height < chunk.endHeight(); height++) {
       Map.Entry<Long, Gap> below = gaps.floorEntry(height);
@@ -126,11 +124,6 @@ final class CutLog {
 
   void sync() {
     top.sync();
-  }
-
-  void close() {
-    top.seal();
-    filling.seal();
   }
 
   /** See {@link tollgate.consensus.Ordering#readCuts}. */

@@ -2,16 +2,13 @@ package tollgate.validator.feed;
 
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -28,7 +25,6 @@ import tollgate.crypto.Votes;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.protocol.Window;
-import tollgate.validator.history.Gap;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 
@@ -62,10 +58,9 @@ public final class Feed implements Ordering {
   private final Committee committee;
   private final Application application;
   private final Metrics metrics;
-  private final boolean isArchive;
 
   private final Sources sources;
-  private final CutLog log;
+  private final KeptCuts kept;
   private final GapFiller filler;
 
   /** A request stays here until its answer has been dealt with, so each source has only one. */
@@ -73,9 +68,6 @@ public final class Feed implements Ordering {
 
   private final Map<Integer, Long> askAgainMicros = new HashMap<>();
   private final SequencedMap<Integer, Arrival> unchecked = new LinkedHashMap<>();
-
-  /** An epoch may end before the bulk worker has come to them. */
-  private final Queue<FeedPage> unlogged = new ArrayDeque<>();
 
   private @Nullable Anchor tip;
   private long networkHeight;
@@ -92,7 +84,7 @@ public final class Feed implements Ordering {
       Host host,
       Committee committee,
       Following following,
-      boolean isArchive,
+      KeptCuts kept,
       Metrics metrics,
       Application application) {
     this.host = host;
@@ -100,11 +92,9 @@ public final class Feed implements Ordering {
     this.committee = committee;
     this.application = application;
     this.metrics = metrics;
-    this.isArchive = isArchive;
-
     this.sources = new Sources(host, following.sources());
-    this.log = new CutLog(host.disk(), isArchive);
-    this.filler = new GapFiller(host, committee, sources, log, this::onLie);
+    this.kept = kept;
+    this.filler = new GapFiller(host, committee, sources, kept, this::onLie);
   }
 
   @Override
@@ -130,11 +120,9 @@ public final class Feed implements Ordering {
     isReady = true;
   }
 
+  /** Its cuts' files outlast it. */
   @Override
-  public void close() {
-    unlogged.forEach(page -> log.append(page.fromHeight(), page.cuts()));
-    log.close();
-  }
+  public void close() {}
 
   @Override
   public boolean isStarted() {
@@ -174,29 +162,17 @@ public final class Feed implements Ordering {
 
   @Override
   public void syncCuts(Runnable done) {
-    loop.work(Loop.Worker.BULK, log::sync, done);
+    kept.sync(done);
   }
 
   @Override
   public void pruneBelow(long height) {
-    if (!isArchive) {
-      loop.work(Loop.Worker.BULK, () -> log.pruneBelow(height - EXTRA_KEPT_HEIGHTS), () -> {});
-    }
+    kept.pruneBelow(height - EXTRA_KEPT_HEIGHTS);
   }
 
   @Override
   public Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
-    return () -> log.read(fromHeight, toHeight);
-  }
-
-  /** For the bulk worker: where its cuts begin again above a height that it lacks. */
-  public LongSupplier keptAbove(long height) {
-    return () -> log.keptAbove(height);
-  }
-
-  /** The heights whose cuts an archive lacks. */
-  public List<Gap> gaps() {
-    return filler.gaps();
+    return kept.read(fromHeight, toHeight);
   }
 
   /** Those that are worth a request, the preferred first. */
@@ -237,9 +213,7 @@ public final class Feed implements Ordering {
       servedMicros = now;
       sources.chosen().forEach(sources::onFailure);
     }
-    if (isArchive) {
-      filler.tick();
-    }
+    filler.tick();
     askIfRoom();
   }
 
@@ -341,7 +315,7 @@ public final class Feed implements Ordering {
    */
   private void onGone(int source) {
     sources.onFailure(source);
-    long patienceMicros = isArchive ? ARCHIVE_SEARCH_MICROS : STALL_MICROS;
+    long patienceMicros = kept.isArchive() ? ARCHIVE_SEARCH_MICROS : STALL_MICROS;
     long now = loop.nowMicros();
     if (missedMicros == null) {
       missedMicros = now;
@@ -352,8 +326,7 @@ public final class Feed implements Ordering {
 
   private void deliver(CheckedPage checked) {
     FeedPage page = checked.page();
-    unlogged.add(page);
-    loop.work(Loop.Worker.BULK, () -> log.append(page.fromHeight(), page.cuts()), unlogged::remove);
+    kept.append(page);
     missedMicros = null;
     for (WholeCut cut : checked.cuts()) {
       if (cut.cut().height() > tipHeight()) {

@@ -65,6 +65,9 @@ public final class Feeder {
 
     Ordering ordering();
 
+    /** As {@link Ordering#readCuts}, of all that the node keeps. */
+    Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight);
+
     /** For the bulk worker: where cuts begin again above a lacking one. */
     LongSupplier keptAbove(long height);
 
@@ -196,8 +199,7 @@ public final class Feeder {
       return;
     }
     charge(budget, 0);
-    Supplier<List<byte[]>> source =
-        cuts.isEmpty() ? origin.get().ordering().readCuts(from, to) : () -> cuts;
+    Supplier<List<byte[]>> source = cuts.isEmpty() ? origin.get().readCuts(from, to) : () -> cuts;
     LongSupplier keptFrom = origin.get().keptAbove(from);
     boolean isQueued =
         origin

@@ -2,10 +2,8 @@ package tollgate.validator.feed;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
@@ -31,15 +29,13 @@ final class GapFiller {
   private final Loop loop;
   private final Committee committee;
   private final Sources sources;
-  private final CutLog log;
-  private final CutScrub scrub;
+  private final KeptCuts kept;
   private final BiConsumer<Integer, MalformedException> onLie;
 
   /** Each source has been asked for all that is lacking below its height. */
   private final long[] askedBelow;
 
   private final long[] restedMicros;
-  private List<Gap> gaps = List.of();
   private @Nullable Asked asked;
   private int turn;
   private long lookMicros = Long.MIN_VALUE;
@@ -49,22 +45,17 @@ final class GapFiller {
       Host host,
       Committee committee,
       Sources sources,
-      CutLog log,
+      KeptCuts kept,
       BiConsumer<Integer, MalformedException> onLie) {
     this.host = host;
     this.loop = host.loop();
     this.committee = committee;
     this.sources = sources;
-    this.log = log;
-    this.scrub = new CutScrub(log);
+    this.kept = kept;
     this.onLie = onLie;
     this.askedBelow = new long[sources.count()];
     this.restedMicros = new long[sources.count()];
     Arrays.fill(restedMicros, Long.MIN_VALUE);
-  }
-
-  List<Gap> gaps() {
-    return gaps;
   }
 
   void tick() {
@@ -76,11 +67,7 @@ final class GapFiller {
       asked = null;
     }
     if (asked == null && !isBusy && now >= lookMicros) {
-      goOnAfter(
-          () -> {
-            scrub.step(now);
-            return log.gaps();
-          });
+      goOn();
     }
   }
 
@@ -108,7 +95,8 @@ final class GapFiller {
   private Runnable check(int source, FeedPage page) {
     try {
       CheckedPage.of(page, committee.at(page.fromHeight()));
-      return () -> goOnAfter(() -> log.fill(page.fromHeight(), page.cuts()));
+      // By way of this epoch's loop, which may have ended by then.
+      return () -> kept.fill(page, () -> loop.after(0, this::goOn));
     } catch (MalformedException lie) {
       return () -> {
         isBusy = false;
@@ -117,19 +105,12 @@ final class GapFiller {
     }
   }
 
-  private void goOnAfter(Supplier<List<Gap>> job) {
-    isBusy = true;
-    loop.work(
-        Loop.Worker.BULK,
-        job,
-        left -> {
-          isBusy = false;
-          gaps = left;
-          lookMicros = loop.nowMicros() + LOOK_MICROS;
-          if (!gaps.isEmpty()) {
-            nextSource().ifPresent(this::ask);
-          }
-        });
+  private void goOn() {
+    isBusy = false;
+    lookMicros = loop.nowMicros() + LOOK_MICROS;
+    if (!kept.gaps().isEmpty()) {
+      nextSource().ifPresent(this::ask);
+    }
   }
 
   private Optional<Integer> nextSource() {
@@ -140,7 +121,7 @@ final class GapFiller {
 
   private void ask(int source) {
     long below = askedBelow[source];
-    Gap gap = gaps.stream().filter(it -> it.toHeight() >= below).findFirst().orElse(null);
+    Gap gap = kept.gaps().stream().filter(it -> it.toHeight() >= below).findFirst().orElse(null);
     if (gap == null) {
       askedBelow[source] = 0;
       rest(source);

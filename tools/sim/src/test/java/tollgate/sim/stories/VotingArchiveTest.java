@@ -1,0 +1,69 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tollgate.consensus.WholeCut;
+import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.feed.FeedPage;
+import tollgate.validator.feed.FeedRequest;
+import tollgate.validator.history.Retention;
+import tollgate.validator.peers.Guest;
+
+class VotingArchiveTest {
+  private final EpochRig rig =
+      new EpochRig(382, 4, 5, Rig.SETTINGS.withRetention(Retention.ARCHIVE));
+  private final Machine archive = rig.at(4);
+
+  @Test
+  void anArchiveKeepsEveryCutAsItJoinsLosesPowerAndLeaves() {
+    rig.leaversFollow = true;
+    archive.follow();
+    changeTo(1, 0, 1, 3, 2);
+    changeTo(2, 0, 1, 2, 3, 4);
+    for (int i = 0; i < 3; i++) {
+      rig.world.runFor(7 * SECOND);
+      archive.losePower();
+      archive.start();
+    }
+    assertServesEveryCut();
+
+    changeTo(3, 0, 1, 2, 3);
+    assertServesEveryCut();
+  }
+
+  private void changeTo(int epoch, Integer... keys) {
+    rig.await("it is ready", () -> archive.validator().isReady());
+    rig.propose(0, rig.change(List.of(keys)));
+    rig.awaitEpoch(epoch);
+  }
+
+  private void assertServesEveryCut() {
+    rig.world.runFor(3 * SECOND);
+    rig.await("it is ready", () -> archive.validator().isReady());
+    assertThat(archive.validator().status().cutGaps()).isEmpty();
+    long top = archive.validator().status().height();
+    for (long height = 1; height <= top; ) {
+      FeedPage page = pageAt(height);
+      assertThat(page.isGone()).as("the cut at height %d is gone", height).isFalse();
+      for (byte[] cut : page.cuts()) {
+        assertThat(WholeCut.fromBytes(cut).cut().height()).isEqualTo(height++);
+      }
+    }
+  }
+
+  private FeedPage pageAt(long height) {
+    var request = new FeedRequest(rig.committee().at(height).domain().epoch(), height);
+    List<FeedPage> pages = new ArrayList<>();
+    archive
+        .validator()
+        .serveFollower(
+            Guest.LISTED, request.toFrame(), it -> pages.add(FeedPage.fromFrame(it.orElseThrow())));
+    rig.world.runFor(SECOND / 100);
+    rig.await("it answers", () -> !pages.isEmpty());
+    return pages.getFirst();
+  }
+}
