@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.kernel.Leg;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.kernel.check.Instance;
@@ -154,26 +155,40 @@ final class Books {
     pay(stack, null);
   }
 
+  /** The same for deposits that have come free, or were not needed. */
+  void returnDeposit(Stack stack) {
+    for (int i = pay(stack, null) - 1; i >= 0; i--) {
+      Stack.Tokens run = stack.run(i);
+      report().add(new Leg(Leg.Kind.DEPOSIT_BACK, run.home(), run.count()));
+    }
+  }
+
   void deposit(Stack stack, Hash purse) {
     pay(stack, purse);
   }
 
   /**
    * Pays into a purse, or else each token's home. What the slice has no room for becomes a task.
+   *
+   * @return how many of the stack's runs were paid now
    */
-  void pay(Stack stack, @Nullable Hash purse) {
+  int pay(Stack stack, @Nullable Hash purse) {
     for (int i = 0; i < stack.runCount(); i++) {
       if (defers(stack, i, rest -> new Task.Payment(rest, purse))) {
-        return;
+        return i;
       }
       Stack.Tokens run = stack.run(i);
       Hash payee = purse == null ? run.home() : purse;
       credit(payee, release(run, run.home().equals(payee) ? Fate.RETURNED : Fate.PAID));
+      notePayment(run, payee);
     }
+    return stack.runCount();
   }
 
   void rehome(Stack stack, Hash home) {
-    release(stack, Fate.PAID);
+    for (int i = release(stack, Fate.PAID) - 1; i >= 0; i--) {
+      notePayment(stack.run(i), home);
+    }
     changeHeld(home, stack.tokens());
   }
 
@@ -282,14 +297,22 @@ final class Books {
         pacing);
   }
 
-  private void release(Stack stack, Fate fate) {
+  private void notePayment(Stack.Tokens run, Hash payee) {
+    if (!run.home().equals(payee)) {
+      report().add(Leg.payment(Hash.ZERO, run.home(), payee, run.count()));
+    }
+  }
+
+  /** Returns how many of the stack's runs were released now. */
+  private int release(Stack stack, Fate fate) {
     for (int i = 0; i < stack.runCount(); i++) {
       if (defers(stack, i, rest -> new Task.Release(rest, fate == Fate.SPENT))) {
         unreleased += stack.runs().slice(i, stack.runCount()).tokens();
-        return;
+        return i;
       }
       release(stack.run(i), fate);
     }
+    return stack.runCount();
   }
 
   /** Queues the runs of a stack from an index on, if the slice has no room for them. */
@@ -306,6 +329,9 @@ final class Books {
   private long release(Stack.Tokens run, Fate fate) {
     meter.count(RUN_OF_TOKENS_TICKS);
     changeHeld(run.home(), -run.count());
+    if (fate == Fate.SPENT) {
+      report().add(new Leg(Leg.Kind.FUEL, run.home(), run.count()));
+    }
     Account account = accountOf(run.source());
     if (account != null) {
       account.settle(run.home(), run.count(), fate);

@@ -91,7 +91,7 @@ final class DepositPool {
         var refund = new Task.Payment(marked(oldest.deposit(), oldest.mark()), null);
         queues.add(run, Task.NO_AUTHOR, refund, Task.Turn.LAST);
       } else {
-        books.sendHome(oldest.deposit());
+        books.returnDeposit(oldest.deposit());
       }
     }
     return givenUp;

@@ -157,7 +157,7 @@ final class Deposits {
 
   /** Refunds the terms that have just gone, so that their run cannot use their deposits. */
   void sendFreedHome() {
-    storage.takeDepartures().forEach(gone -> books.sendHome(discharge(gone)));
+    storage.takeDepartures().forEach(gone -> books.returnDeposit(discharge(gone)));
   }
 
   /** Sends home what a run that is ending did not keep. */
@@ -166,7 +166,7 @@ final class Deposits {
     Stack rest = poolOf(run).takeAll();
     pools.remove(run.serial());
     last = null;
-    books.sendHome(rest);
+    books.returnDeposit(rest);
   }
 
   /** Has the work that outlasts the cut pay like any term, and stores what its runs have left. */
@@ -198,7 +198,7 @@ final class Deposits {
     for (int i = 0; i < deposit.runCount(); i++) {
       Stack.Tokens tokens = deposit.run(i);
       books.turnTo(tokens.source());
-      books.sendHome(Stack.of(tokens.source(), tokens.home(), tokens.count()));
+      books.returnDeposit(Stack.of(tokens.source(), tokens.home(), tokens.count()));
     }
   }
 

@@ -231,7 +231,7 @@ final class Leftovers {
         clearNext(run);
       } else {
         state.remove(refund);
-        refund.stacks().forEach(cut.books()::sendHome);
+        refund.stacks().forEach(cut.books()::returnDeposit);
       }
       cut.deposits().sendFreedHome();
       cut.slice().advance();

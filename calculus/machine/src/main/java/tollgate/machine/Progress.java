@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.function.Function;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
+import tollgate.kernel.Leg;
 
 /**
  * What one deployment set off in one cut, whoever prepaid it.
  *
  * @param charge the fate so far of the deployment's own tokens; all zero in phase {@code LATER}
  * @param credits what these steps put into purses, each purse once: deposits, and tokens gone home
+ * @param legs what those and its debits were for, in no order. Some may add up
  * @param output what these steps sent to {@code rho:io:stdout}, {@linkplain
  *     tollgate.machine.value.Printer#escaped escaped}
  * @param errorOutput likewise for {@code rho:io:stderr}
@@ -24,6 +26,7 @@ public record Progress(
     long reductions,
     Charge charge,
     List<Credit> credits,
+    List<Leg> legs,
     List<String> output,
     List<String> errorOutput,
     List<Event> events,
@@ -92,6 +95,7 @@ public record Progress(
         parts.stream().mapToLong(Progress::reductions).sum(),
         first.charge,
         credits.entrySet().stream().map(it -> new Credit(it.getKey(), it.getValue())).toList(),
+        all(parts, Progress::legs),
         all(parts, Progress::output),
         all(parts, Progress::errorOutput),
         all(parts, Progress::events),

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Leg;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Account;
@@ -22,6 +23,9 @@ final class Report {
   /** One more notice then says how many. */
   static final Gate COUNTS_LEFT_OUT = Gate.since(5);
 
+  /** A leg is added to a like one among so many before it. */
+  private static final int RECENT_LEGS = 4;
+
   // What each takes in a receipt, besides its text.
   private static final int LINE_BYTES = 4;
   private static final int EVENT_BYTES = 100;
@@ -31,6 +35,7 @@ final class Report {
   private final Hash deployment;
   private final @Nullable Account account;
   private final Map<Hash, long[]> credits = new LinkedHashMap<>(4);
+  private final List<Leg> legs = new ArrayList<>(4);
   private final List<String> output = new ArrayList<>(0);
   private final List<String> errorOutput = new ArrayList<>(0);
   private final List<Progress.Event> events = new ArrayList<>(0);
@@ -60,6 +65,16 @@ final class Report {
 
   void credit(Hash purse, long amount) {
     credits.computeIfAbsent(purse, _ -> new long[1])[0] += amount;
+  }
+
+  void add(Leg leg) {
+    for (int i = legs.size() - 1; i >= Math.max(0, legs.size() - RECENT_LEGS); i--) {
+      if (Leg.compareParties(legs.get(i), leg) == 0) {
+        legs.set(i, legs.get(i).plus(leg.amount()));
+        return;
+      }
+    }
+    legs.add(leg);
   }
 
   /** What its output, events and notices take in a receipt. */
@@ -136,6 +151,15 @@ final class Report {
               account.total(Fate.PAID));
     }
     return new Progress(
-        deployment, phase, reductions, charge, credited, output, errorOutput, events, notices);
+        deployment,
+        phase,
+        reductions,
+        charge,
+        credited,
+        legs,
+        output,
+        errorOutput,
+        events,
+        notices);
   }
 }

@@ -184,7 +184,9 @@ final class World {
             .hash(trace)
             .hash(outcome.pairings())
             .nat(outcome.ticks())
-            .text("" + outcome.progress());
+            // The vectors are older than legs, which only the receipts of rules 6 have.
+            .text(
+                ("" + outcome.progress()).replaceAll("legs=\\[(?:Leg\\[[^]]*+](?:, )?)*+], ", ""));
     for (Outcome.Change change : outcome.changes()) {
       byte[] value = change.value();
       byte[] old = value == null ? records.remove(change.key()) : records.put(change.key(), value);

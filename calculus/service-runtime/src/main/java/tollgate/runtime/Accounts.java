@@ -7,6 +7,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
+import tollgate.kernel.Leg;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.Prices;
@@ -41,6 +42,7 @@ final class Accounts {
   private final Tariff tariff;
   private final List<Movement> movements = new ArrayList<>();
   private final List<Stack> loose = new ArrayList<>();
+  private final List<Leg> legs = new ArrayList<>(4);
 
   /** Copies of the stacks in hand at the savepoint, which go home if all since is undone. */
   private final List<Stack> refunds = new ArrayList<>(1);
@@ -54,6 +56,7 @@ final class Accounts {
   private long units;
   private int movementsAtSavepoint;
   private long unitsAtSavepoint;
+  private int legsAtSavepoint;
 
   Accounts(ServiceCut cut, Hash deployment, Hash payer) {
     this.deployment = deployment;
@@ -166,12 +169,37 @@ final class Accounts {
   void refund(Hash purse, long steps, long room, Hash service) {
     hold(purse, -steps, service);
     holdDeposit(purse, -room, service);
+    giveBack(purse, steps, room);
+  }
+
+  /** Credits fuel and room that were not used, or are no longer needed. */
+  void giveBack(Hash purse, long steps, long room) {
     credit(purse, steps + tariff.tokensFor(room));
+    note(new Leg(Leg.Kind.DEPOSIT_BACK, purse, tariff.tokensFor(room)));
+  }
+
+  /** Notes that all of a stack is about to become another's. */
+  void notePayment(Stack stack, Hash payee) {
+    if (!stack.home().equals(payee)) {
+      note(Leg.payment(stack.asset(), stack.home(), payee, stack.count()));
+    }
+  }
+
+  /** Tells the receipt what some movement was for. It moves nothing. */
+  void note(Leg leg) {
+    if (leg.amount() > 0) {
+      legs.add(leg);
+    }
+  }
+
+  List<Leg> legs() {
+    return legs;
   }
 
   void savepoint() {
     movementsAtSavepoint = movements.size();
     unitsAtSavepoint = units;
+    legsAtSavepoint = legs.size();
     for (Stack stack : loose) {
       refunds.add(new Stack(stack.asset(), stack.count(), stack.home()));
     }
@@ -187,6 +215,7 @@ final class Accounts {
       assets.rollBack();
     }
     units = unitsAtSavepoint;
+    legs.subList(legsAtSavepoint, legs.size()).clear();
     loose.clear();
     loose.addAll(refunds);
     collected.clear();

@@ -2,6 +2,7 @@ package tollgate.runtime;
 
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Leg;
 import tollgate.kernel.service.Service;
 import tollgate.runtime.asset.AssetMove.Kind;
 import tollgate.runtime.asset.Issue;
@@ -26,6 +27,7 @@ record Issuer(Transaction transaction, Scope scope) {
         || !addSupply(asset, count)) {
       return null;
     }
+    transaction.accounts.note(new Leg(Leg.Kind.MINT, asset, self(), self(), count));
     return transaction.accounts.track(new Stack(asset, count, self()));
   }
 
@@ -34,6 +36,8 @@ record Issuer(Transaction transaction, Scope scope) {
         || (stack.count() > 0 && transaction.cut.assets.isFrozen(stack.asset(), stack.home()))) {
       return null;
     }
+    transaction.accounts.note(
+        new Leg(Leg.Kind.BURN, stack.asset(), stack.home(), stack.home(), stack.count()));
     addSupply(stack.asset(), -stack.takeAll());
     return Value.Items.UNIT;
   }

@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.Instance;
 
@@ -10,4 +11,9 @@ import tollgate.kernel.check.Instance;
  * @param name an index into the sender's imports
  * @param instance of the plain program that sends it
  */
-public record Letter(Hash id, Deployed sender, int name, Instance instance, long room) {}
+public record Letter(Hash id, Deployed sender, int name, Instance instance, long room) {
+  /** Of the one that a deployment's work sent, after so many others in its cut. */
+  public static Hash idOf(Hash deployment, long height, int serial) {
+    return new Encoder().text("letter").hash(deployment).nat(height).nat(serial).digest();
+  }
+}

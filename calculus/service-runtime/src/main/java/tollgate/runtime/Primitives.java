@@ -105,7 +105,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     if (frozen != null) {
       throw frozen(frozen);
     }
-    return stackAt(home, stack.asset(), stack.takeAll());
+    return stackAt(home, stack.asset(), giveTo(home, stack));
   }
 
   private @Nullable Hash frozenOnWay(Primitive op, Value[] x, Hash to) {
@@ -128,10 +128,13 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     return switch (op) {
       case EMIT -> emit(address, x[1]);
       case COLLECT -> transaction.accounts.collect(address, scope.state().deployed.address());
-      case REHOME -> stackAt(address, stack(x[0]).asset(), stack(x[0]).takeAll());
+      case REHOME -> stackAt(address, stack(x[0]).asset(), giveTo(address, stack(x[0])));
       case JOIN ->
           stack(x[0]).asset().equals(stack(x[1]).asset())
-              ? stackAt(address, stack(x[0]).asset(), stack(x[0]).takeAll() + stack(x[1]).takeAll())
+              ? stackAt(
+                  address,
+                  stack(x[0]).asset(),
+                  giveTo(address, stack(x[0])) + giveTo(address, stack(x[1])))
               : null;
       default -> {
         transaction.pay(stack(x[0]), address);
@@ -155,6 +158,11 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     }
     Hash address = Charter.addressOf(id, height, heir);
     return transaction.payHeir(asset, address, heir) ? Value.of(address) : null;
+  }
+
+  private long giveTo(Hash home, Stack stack) {
+    transaction.accounts.notePayment(stack, home);
+    return stack.takeAll();
   }
 
   private Stack stackAt(Hash home, Hash asset, long count) {

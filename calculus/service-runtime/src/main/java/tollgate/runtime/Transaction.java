@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.Leg;
 import tollgate.kernel.Position;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
@@ -124,6 +124,7 @@ final class Transaction {
   /** Empties a stack into a balance. */
   void pay(Stack stack, Hash payee) {
     prepareHome(payee, stack);
+    accounts.notePayment(stack, payee);
     accounts.credit(payee, stack);
   }
 
@@ -141,8 +142,7 @@ final class Transaction {
   }
 
   Hash nextLetterId() {
-    int serial = cut.letters().size() + letters.size();
-    return new Encoder().text("letter").hash(deployment).nat(cut.height).nat(serial).digest();
+    return Letter.idOf(deployment, cut.height, cut.letters().size() + letters.size());
   }
 
   void add(Letter letter) {
@@ -226,7 +226,8 @@ final class Transaction {
   Result finish(Progress.Phase phase) {
     sendHome();
     long fuelLeft = limit.steps() - steps - stepsSetAside;
-    accounts.credit(payer, fuelLeft + cut.services.tariff.tokensFor(limit.room() - room));
+    accounts.giveBack(payer, fuelLeft, limit.room() - room);
+    accounts.note(new Leg(Leg.Kind.FUEL, payer, steps));
     accounts.settle(steps);
     cut.add(letters);
     long bytes = receiptBytes();
@@ -240,6 +241,7 @@ final class Transaction {
             steps,
             charge,
             accounts.credits(),
+            accounts.legs(),
             output,
             List.of(),
             events,

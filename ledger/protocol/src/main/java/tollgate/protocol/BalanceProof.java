@@ -1,6 +1,5 @@
 package tollgate.protocol;
 
-import java.util.ArrayList;
 import java.util.List;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -32,11 +31,11 @@ public record BalanceProof(Hash address, List<Branch> branches, List<Entry> leaf
           "a branch has four children");
     }
 
-    private static Branch decode(Decoder in) {
+    static Branch decode(Decoder in) {
       return new Branch(in.u8(), List.of(in.hash(), in.hash(), in.hash()));
     }
 
-    private void encode(Encoder out) {
+    void encode(Encoder out) {
       out.u8(largeChildren);
       siblings.forEach(out::hash);
     }
@@ -65,13 +64,7 @@ public record BalanceProof(Hash address, List<Branch> branches, List<Entry> leaf
 
   /** The root that this proof leads to. */
   public Hash stateRoot() {
-    Hash key = StateTree.purseKey(address);
-    Hash node = StateTree.purseLeaf(leaf);
-    for (int level = branches.size() - 1; level >= 0; level--) {
-      List<Hash> children = new ArrayList<>(branches.get(level).siblings());
-      children.add(level == 0 ? StateTree.PURSES : StateTree.digit(key, level - 1), node);
-      node = StateTree.branch(branches.get(level).largeChildren(), children);
-    }
-    return node;
+    return StateTree.rootAbove(
+        StateTree.purseLeaf(leaf), StateTree.PURSES, StateTree.purseKey(address), branches);
   }
 }

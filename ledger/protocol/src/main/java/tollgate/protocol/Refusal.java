@@ -5,6 +5,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.TextForm;
 
 /** Why the merge turned a deployment down. It is final for that id, and nothing was charged. */
 public sealed interface Refusal {
@@ -77,9 +78,9 @@ public sealed interface Refusal {
       case NoRoom(String what) -> "the ledger has no room for " + what;
       case ShortOfAsset s ->
           "purse %s is %s short of the %s needed of asset %s"
-              .formatted(s.purse(), s.shortfall(), s.demand(), s.asset());
+              .formatted(TextForm.ADDRESS.format(s.purse()), s.shortfall(), s.demand(), s.asset());
       case Frozen(Hash asset, Hash purse) ->
-          "the issuer of asset " + asset + " has frozen purse " + purse;
+          "the issuer of asset " + asset + " has frozen purse " + TextForm.ADDRESS.format(purse);
     };
   }
 

@@ -1,5 +1,6 @@
 package tollgate.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -56,6 +57,17 @@ public final class StateTree {
    */
   public static Hash purseKey(Hash address) {
     return address.hashed();
+  }
+
+  /** The state root over the leaf where a key belongs, under one of the root's children. */
+  static Hash rootAbove(Hash leaf, int child, Hash key, List<BalanceProof.Branch> branches) {
+    Hash node = leaf;
+    for (int level = branches.size() - 1; level >= 0; level--) {
+      List<Hash> children = new ArrayList<>(branches.get(level).siblings());
+      children.add(level == 0 ? child : digit(key, level - 1), node);
+      node = branch(branches.get(level).largeChildren(), children);
+    }
+    return node;
   }
 
   static Hash purseLeaf(List<BalanceProof.Entry> balances) {

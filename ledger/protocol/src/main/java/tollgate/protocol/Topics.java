@@ -14,28 +14,31 @@ public final class Topics {
   }
 
   /**
-   * The purses that a receipt moved or fell short in, its assets, its events' topics, and its
+   * The purses that a receipt moved or was refused for, its assets, its events' topics, and its
    * names.
    */
   public static List<Hash> of(Receipt receipt) {
+    List<Hash> topics = apartFromAssets(receipt);
+    for (AssetFlow flow : receipt.movements().assets()) {
+      topics.add(flow.asset());
+      topics.addAll(flow.changes().keySet());
+    }
+    if (receipt.refusal() instanceof Refusal.ShortOfAsset refusal) {
+      topics.add(refusal.purse());
+    } else if (receipt.refusal() instanceof Refusal.Frozen refusal) {
+      topics.add(refusal.purse());
+    }
+    return topics;
+  }
+
+  /** Those that a client sees which knows nothing of assets. */
+  public static List<Hash> apartFromAssets(Receipt receipt) {
     List<Hash> topics = new ArrayList<>();
     receipt.movements().debits().forEach(amount -> topics.add(amount.purse()));
     receipt.movements().credits().forEach(amount -> topics.add(amount.purse()));
-    receipt
-        .movements()
-        .assets()
-        .forEach(
-            flow -> {
-              topics.add(flow.asset());
-              topics.addAll(flow.changes().keySet());
-            });
     receipt.effects().events().forEach(event -> topics.add(event.topic()));
     receipt.effects().names().forEach(name -> topics.add(of(name)));
     if (receipt.refusal() instanceof Refusal.ShortOfFunds refusal) {
-      topics.add(refusal.purse());
-    } else if (receipt.refusal() instanceof Refusal.ShortOfAsset refusal) {
-      topics.add(refusal.purse());
-    } else if (receipt.refusal() instanceof Refusal.Frozen refusal) {
       topics.add(refusal.purse());
     }
     return topics;

@@ -236,7 +236,11 @@ final class CutRun {
     @Nullable Receipt[] earlier = new Receipt[reported.size()];
     Arrays.setAll(earlier, i -> soFar(reported.get(i)));
     Receipt[] drafts = new Receipt[reported.size()];
-    workers.forEachSmall(drafts.length, i -> drafts[i] = receipt(reported.get(i), earlier[i]));
+    workers.forEachSmall(
+        drafts.length,
+        i ->
+            drafts[i] =
+                Receipts.itemised(receipt(reported.get(i), earlier[i]), reported.get(i), books));
     List<Receipt> receipts = new ArrayList<>(drafts.length + refusals.size());
     int unreported = started.size() + posted.size();
     for (int i = 0; i < drafts.length; i++) {

@@ -53,12 +53,16 @@ final class DryRun {
     if (call.isDirect()) {
       Progress progress =
           direct.dryRun(impatient.directCall(unusedId(call)), writer.height(), timeMs);
-      return writer.started(impatient, progress);
+      return receipt(impatient, progress);
     }
     standing.onAccepted(impatient);
     Accepted accepted = impatient.accepted(unusedId(call), pricing.imports());
-    return writer.started(
+    return receipt(
         impatient, books.machine().dryRun(writer.height(), timeMs, accepted, direct.purses()));
+  }
+
+  private Receipt receipt(Candidate candidate, Progress progress) {
+    return Receipts.itemised(writer.started(candidate, progress), progress, books);
   }
 
   /** The machine takes each id to be new, but anyone may ask about a deployment that has run. */

@@ -1,6 +1,8 @@
 package tollgate.state;
 
 import tollgate.codec.Hash;
+import tollgate.kernel.service.AssetAccount;
+import tollgate.protocol.AssetProof;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Checkpoint;
 import tollgate.state.store.NodeLog;
@@ -35,6 +37,11 @@ public final class LedgerView implements AutoCloseable {
 
   public BalanceProof prove(Hash address) {
     return store.prove(address);
+  }
+
+  /** The way to where an account's record belongs. It proves the account only if that is true. */
+  public AssetProof prove(AssetAccount account) {
+    return store.prove(account);
   }
 
   /** What a {@link Restorer} starts from. It and the chunks are the same bytes everywhere. */

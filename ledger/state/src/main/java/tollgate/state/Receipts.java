@@ -12,10 +12,12 @@ import tollgate.machine.KeptId;
 import tollgate.machine.Notice;
 import tollgate.machine.Progress;
 import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Legs;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
 import tollgate.protocol.Notes;
@@ -30,6 +32,13 @@ import tollgate.protocol.Surcharge;
  * @param direct knows what each deployment's work collected, and did with assets
  */
 record Receipts(long height, long timeMs, DirectCalls direct) {
+  private static final Gate ITEMISES = Gate.since(6);
+
+  /** The receipt, which then also says what its sums were for. */
+  static Receipt itemised(Receipt receipt, Progress progress, Books books) {
+    return books.has(ITEMISES) ? Legs.addTo(receipt, progress.legs()) : receipt;
+  }
+
   /** It moves nothing, but for the deposit for an id that must be kept for long. */
   Receipt refused(Candidate candidate, Refusal refusal) {
     KeptId kept = candidate.deposit().keptId();

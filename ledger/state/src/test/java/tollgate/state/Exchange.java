@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.crypto.Domain;
@@ -310,6 +311,8 @@ final class Exchange {
     assertThat(ledger.census().held()).isEqualTo(applied.checkpoint().supply().held());
     for (Receipt receipt : applied.receipts()) {
       receipts.add(receipt);
+      assertThat(Decoder.whole(receipt.toBytes(), Receipt::decode).movements())
+          .isEqualTo(receipt.movements());
       if (receipt.status().isFinal()) {
         assertThat(answers.put(receipt.id(), receipt)).as("an earlier answer").isNull();
       }

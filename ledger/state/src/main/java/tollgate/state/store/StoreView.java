@@ -4,9 +4,12 @@ import static tollgate.protocol.StateTree.FAN_OUT;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.service.AssetAccount;
+import tollgate.protocol.AssetProof;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.StateTree;
 
@@ -42,11 +45,26 @@ public final class StoreView implements AutoCloseable {
     Hash key = StateTree.purseKey(address);
     Tree.Descent pastCache = (parent, index) -> parent.peek(index, log);
     return read(
-        () -> Store.balanceIn(Tree.pageOf(rootFor(key), Section.PURSES, key, pastCache), key));
+        () ->
+            Store.balanceIn(
+                Tree.pageOf(rootFor(Section.PURSES, key), Section.PURSES, key, pastCache), key));
   }
 
   public BalanceProof prove(Hash address) {
-    return read(() -> proofOf(address));
+    List<BalanceProof.Entry> leaf = new ArrayList<>();
+    ObjIntConsumer<Page> add =
+        (page, at) -> leaf.add(new BalanceProof.Entry(page.keyAt(at), page.balanceAt(at)));
+    return new BalanceProof(
+        address, read(() -> wayTo(Section.PURSES, StateTree.purseKey(address), add)), leaf);
+  }
+
+  public AssetProof prove(AssetAccount account) {
+    List<AssetProof.Entry> leaf = new ArrayList<>();
+    ObjIntConsumer<Page> add =
+        (page, at) ->
+            leaf.add(new AssetProof.Entry(page.keyAt(at), Hash.read(page.body, at + Hash.BYTES)));
+    return new AssetProof(
+        account, read(() -> wayTo(Section.RECORDS, AssetProof.treeKey(account), add)), leaf);
   }
 
   public byte[] manifest() {
@@ -82,8 +100,8 @@ public final class StoreView implements AutoCloseable {
     return reader.get();
   }
 
-  private Branch rootFor(Hash purseKey) {
-    return version == null ? root : version.rootFor(Position.of(Section.PURSES, purseKey));
+  private Branch rootFor(Section section, Hash key) {
+    return version == null ? root : version.rootFor(Position.of(section, key));
   }
 
   private Branch parentOf(Manifest.Slot slot) {
@@ -98,13 +116,12 @@ public final class StoreView implements AutoCloseable {
     return manifest;
   }
 
-  private BalanceProof proofOf(Hash address) {
-    Hash key = StateTree.purseKey(address);
+  /** The branches above the leaf where a key belongs. {@code inLeaf} is given its entries. */
+  private List<BalanceProof.Branch> wayTo(Section section, Hash key, ObjIntConsumer<Page> inLeaf) {
     List<BalanceProof.Branch> branches = new ArrayList<>();
-    Node node = rootFor(key);
+    Node node = rootFor(section, key);
     while (node instanceof Branch branch) {
-      int depth = branches.size();
-      int taken = depth == 0 ? StateTree.PURSES : StateTree.digit(key, depth - 1);
+      int taken = section.slotOf(key, Section.ROOT_DEPTH + branches.size());
       List<Hash> siblings = new ArrayList<>();
       for (int digit = 0; digit < FAN_OUT; digit++) {
         if (digit != taken) {
@@ -117,10 +134,9 @@ public final class StoreView implements AutoCloseable {
         node = Hasher.ofThisThread().branchOf(page, 0);
       }
     }
-    List<BalanceProof.Entry> leaf = new ArrayList<>();
     for (int at = 0; node instanceof Page page && at < page.length; at = page.next(at)) {
-      leaf.add(new BalanceProof.Entry(page.keyAt(at), page.balanceAt(at)));
+      inLeaf.accept(page, at);
     }
-    return new BalanceProof(address, branches, leaf);
+    return branches;
   }
 }

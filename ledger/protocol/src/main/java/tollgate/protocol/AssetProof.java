@@ -1,0 +1,69 @@
+package tollgate.protocol;
+
+import java.util.List;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
+import tollgate.kernel.service.AssetAccount;
+
+/**
+ * What a purse has of an asset, the leaf of the {@link StateTree} where that record belongs, and
+ * the way to it. An empty account is proved by a leaf that lacks it.
+ *
+ * @param branches from the state root down
+ */
+public record AssetProof(
+    AssetAccount account, List<BalanceProof.Branch> branches, List<Entry> leaf) {
+  /** The store's number for the records of services. */
+  private static final int RECORD_KIND = 6;
+
+  /** A record's key in the tree, and the hash of its blob. */
+  public record Entry(Hash key, Hash blob) {
+    private void encode(Encoder out) {
+      out.hash(key).hash(blob);
+    }
+  }
+
+  public AssetProof {
+    Require.count(branches, 1, StateTree.DEPTH_MAX, "branches in a proof");
+  }
+
+  public static Hash treeKey(AssetAccount account) {
+    return withName(account, new Encoder()).digest();
+  }
+
+  public static AssetProof decode(Decoder in) {
+    return new AssetProof(
+        AssetAccount.decode(in),
+        in.list(StateTree.DEPTH_MAX, BalanceProof.Branch::decode),
+        in.list(StateTree.LEAF_ENTRIES_MAX, _ -> new Entry(in.hash(), in.hash())));
+  }
+
+  public Encoder encode(Encoder out) {
+    return out.raw(account.toBytes())
+        .list(branches, BalanceProof.Branch::encode)
+        .list(leaf, Entry::encode);
+  }
+
+  /** Whether the account is just so in the state with this root. The token has no such account. */
+  public boolean isIn(Hash stateRoot) {
+    Hash key = treeKey(account);
+    Hash blob = withName(account, new Encoder().bool(false)).raw(account.toBytes()).digest();
+    boolean isInLeaf =
+        account.equals(AssetAccount.absent(account.asset(), account.purse()))
+            ? leaf.stream().noneMatch(entry -> entry.key().equals(key))
+            : leaf.contains(new Entry(key, blob));
+    Encoder out = new Encoder(1024).u8(StateTree.LEAF_TAG);
+    leaf.forEach(entry -> entry.encode(out));
+    Hash leafHash = leaf.isEmpty() ? Hash.ZERO : out.digest();
+    return isInLeaf
+        && !account.asset().equals(Movements.TOKEN)
+        && StateTree.rootAbove(leafHash, StateTree.RECORDS, key, branches).equals(stateRoot);
+  }
+
+  /** As the store names the first piece of a record. Its blob says that no other follows. */
+  private static Encoder withName(AssetAccount account, Encoder out) {
+    Hash recordKey = AssetAccount.recordKey(account.asset(), account.purse());
+    return out.u8(RECORD_KIND).hash(recordKey).fixed64(0);
+  }
+}
