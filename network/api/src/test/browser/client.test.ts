@@ -32,7 +32,8 @@ const transfer = await net.build("transfer");
 await net.run("key", "new", "operator.key");
 const operator = SigningKey.parse(net.read("operator.key"));
 await pay(formatAddress(Purse.of(operator).address), 1_000_000n);
-await net.deploy(await net.build("board", `${EXAMPLE}/board.rho`), { signers: [operator] });
+await asOperator("deploy", `${EXAMPLE}/bank.rho`, "--arg", "owner=operator.key");
+await asOperator("deploy", `${EXAMPLE}/board.rho`, "--arg", "dollar=operator.key/bank/dollar");
 const files = ["net/network.json", "operator.key"].map((file) => resolve(net.folder, file));
 const server = spawn(process.execPath, [SERVER, ...files], {
   stdio: ["ignore", "pipe", "inherit"],
@@ -41,6 +42,11 @@ after(() => server.kill());
 const origin = String(
   await Promise.race([once(server.stdout, "data"), once(server, "exit")]),
 ).trim();
+
+async function asOperator(...words: string[]): Promise<void> {
+  const printed = await net.run(...words, "--key", "operator.key", "--json");
+  await net.reach((JSON.parse(printed) as { height: number }).height);
+}
 
 function pay(to: string, amount: bigint) {
   const signers = [SigningKey.development(0)] as const;
@@ -75,7 +81,7 @@ async function withLibrary(t: TestContext): Promise<Page> {
 }
 
 async function addressOf(page: Page): Promise<string> {
-  await page.locator("#tokens", { hasText: /\d/ }).waitFor();
+  await page.locator("#dollars", { hasText: /\d/ }).waitFor();
   return page.locator("#me").innerText();
 }
 
@@ -100,7 +106,14 @@ test("carriers with no tokens bid, see each other's bids come, and one is paid",
     addressOf(carrier),
     addressOf(rival),
   ]);
-  await pay(shippers, 1_000n);
+  await asOperator(
+    "call",
+    "operator.key",
+    "bank",
+    "issue",
+    `--arg=to=${shippers}`,
+    "--arg=amount=1000",
+  );
   await submit(shipper, "post", { route: MARKUP, budget: "900" }, /^executed/);
   await carrier.getByText(`Load 1: ${MARKUP}, up to 900`).waitFor();
   await submit(carrier, "bid", { load: "1", price: "700" }, /^executed/);
@@ -118,8 +131,8 @@ test("carriers with no tokens bid, see each other's bids come, and one is paid",
 
   await rival.getByText("750 on load 1").waitFor();
   await shipper.getByText("700 from tg1").getByRole("button", { name: "Award" }).click();
-  await carrier.locator("#tokens", { hasText: /^700$/ }).waitFor();
-  await shipper.locator("#tokens", { hasText: /^300$/ }).waitFor();
+  await carrier.locator("#dollars", { hasText: /^700$/ }).waitFor();
+  await shipper.locator("#dollars", { hasText: /^300$/ }).waitFor();
   await rival.locator("#mine li").waitFor({ state: "detached" });
 });
 

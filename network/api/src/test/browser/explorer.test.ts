@@ -169,7 +169,10 @@ visit(
     await row.getByText(new Date(paid.timeMs).toISOString().slice(11, 19)).waitFor();
     await page.locator(".heading", { hasText: payee }).waitFor();
     await search(page, paid.id);
-    await cardOf(page, "Movements").getByTitle(payee).waitFor();
+    await cardOf(page, "Movements")
+      .getByRole("row", { name: "payment +77" })
+      .getByTitle(payee)
+      .waitFor();
     await search(page, formatPublicKey(alice.publicKey));
     await page.getByText("is a public key, not an address").waitFor();
     await search(page, payee.slice(0, -1));
@@ -400,7 +403,26 @@ visit("a purse's history names no one who did not pay, and no deposit's program"
   });
   await search(page, carrier);
   const row = cardOf(page, "History").getByRole("row", { name: "+5,000" });
-  assert.equal(await row.locator(".parties").textContent(), "");
+  assert.equal(
+    await row.locator(".parties a").getAttribute("title"),
+    formatAddress(Purse.of(shipper).address),
+  );
+});
+
+visit("an asset is shown in a purse, in its history, and on a page of its own", async (page) => {
+  const holder = formatAddress(new Purse(1, [alice], "holder").address);
+  const source = `param to: Address
+    service "mint" ends never { freezable asset coin; on start { deposit(mint(coin, 4200), to) } }`;
+  await net.deploy(await net.build("mint", net.write("mint.rho", source)), {
+    signers: [alice],
+    arguments: { to: holder },
+  });
+  await search(page, holder);
+  await cardOf(page, "History")
+    .getByRole("row", { name: /\+4,200 .* coin/ })
+    .waitFor();
+  await cardOf(page, "Assets").getByRole("row", { name: "4,200" }).getByText("coin").click();
+  await cardOf(page, "Issue").getByText("its issuer can stop any purse").waitFor();
 });
 
 visit("a name shows how its auction ended, and not a late bidder's fault", async (page) => {

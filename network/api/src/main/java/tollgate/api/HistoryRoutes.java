@@ -39,6 +39,7 @@ final class HistoryRoutes {
         router,
         "/v1/names/{publisher}/{label}",
         request -> Subject.topic(Topics.of(LedgerRoutes.name(request))));
+    addTo(router, "/v1/assets/{id}", request -> Subject.topic(request.hash("id")));
     addTo(router, "/v1/deployments/{id}", request -> Subject.deployment(request.hash("id")));
   }
 
@@ -64,11 +65,25 @@ final class HistoryRoutes {
     watchers.onceReached(
         exchange,
         isForward ? 0 : order.heightPast(cursor),
-        () -> reader.read(waitMs, batch -> reply(batch, request, exchange)));
+        () -> reader.read(waitMs, batch -> reply(batch, subject, request, exchange)));
   }
 
-  private void reply(HistoryReader.Batch batch, Request request, Exchange exchange) {
-    List<News.Proved> news = batch.news().stream().map(News::proved).toList();
+  /** A client of 0.5.0 takes a receipt for a lie if it cannot see its subject in it. */
+  private void reply(
+      HistoryReader.Batch batch, Subject subject, Request request, Exchange exchange) {
+    boolean seesAll =
+        !request.wantsBinary()
+            || subject.isDeployment()
+            || request.find("assets", "true"::equals).orElse(false);
+    List<News.Proved> news =
+        batch.news().stream()
+            .map(News::proved)
+            .filter(
+                it ->
+                    seesAll
+                        || Topics.apartFromAssets(it.item.receipt().receipt())
+                            .contains(subject.key()))
+            .toList();
     History page =
         new History(
             news.stream().map(each -> each.item).toList(),

@@ -93,6 +93,11 @@ final class TermsRoutes {
         "upgradable",
         published.service().flatMap(PublishedName.Standing::upgradable).map(TermsRoutes::toJson));
     Optional<VerifiedProgram> upgraded = upgradedCode(published);
+    json.put(
+        "stacks",
+        found
+            .terms()
+            .flatMap(terms -> published.service().map(it -> terms.stacksOf(it.running()))));
     json.put("upgradeProgram", upgraded.map(Interfaces::of));
     json.put("upgradeCode", upgraded.map(it -> Shapes.base64(it.bytes())));
     json.putAll(

@@ -2,6 +2,8 @@ package tollgate.api;
 
 import java.util.List;
 import tollgate.api.http.Weight;
+import tollgate.kernel.Leg;
+import tollgate.protocol.AssetFlow;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Effects;
@@ -57,10 +59,13 @@ final class Weights {
     effects.faults().forEach(fault -> texts.add(fault.message()));
     effects.names().forEach(name -> texts.add(name.label()));
     long items = (long) effects.events().size() + effects.faults().size() + effects.names().size();
-    long amounts =
-        (long) receipt.movements().debits().size() + receipt.movements().credits().size();
+    List<Leg> legs = receipt.movements().legs();
+    long amounts = legs == null ? 0 : legs.size();
+    for (AssetFlow flow : receipt.movements().flows()) {
+      amounts += flow.debits().size() + flow.credits().size();
+    }
     long bytes = RECEIPT_BYTES + AMOUNT_BYTES * amounts + ITEM_BYTES * items + texts.bytes;
-    return Weight.of(receipt, bytes, COPIES * bytes + texts.parsedBytes);
+    return Weight.of(receipt, bytes, COPIES * bytes + ITEM_BYTES * amounts + texts.parsedBytes);
   }
 
   private static final class Texts {

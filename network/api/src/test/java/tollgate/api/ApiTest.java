@@ -34,6 +34,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
 import tollgate.crypto.Committee;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -49,6 +50,7 @@ import tollgate.schema.Answer;
 import tollgate.schema.Batch;
 import tollgate.schema.Cuts;
 import tollgate.schema.HandoverList;
+import tollgate.schema.History;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Shapes;
@@ -133,6 +135,39 @@ class ApiTest {
     }
     assertThat(api.get("/v1/deployments/" + brief.id() + "/terms").error())
         .isEqualTo("404 unknown");
+  }
+
+  @Test
+  void anAssetHasBalancesAndHistoriesThatAnOlderClientIsSpared() throws Exception {
+    String source =
+        """
+        param text: String<8>
+        service "mint" ends never {
+          asset coin
+          on start { deposit(mint(coin, 7), "%s".toAddress()) }
+        }"""
+            .formatted(TextForm.ADDRESS.format(purse(42)));
+    JsonValue minted = api.post(SUBMIT, body(call(41, source, ""))).json();
+    Hash coin = minted.get("assets").list(it -> it.get("asset").hash()).getFirst();
+    String holder = "/v1/purses/" + purse(42);
+
+    assertThat(api.get("/v1/assets/" + coin).json().get("supply").nat()).isEqualTo(7);
+    assertThat(api.get("/v1/assets/" + purse(42)).error()).isEqualTo("404 unknown");
+    assertThat(
+            api.get(holder + "/assets").json().get("accounts").list(it -> it.get("balance").nat()))
+        .containsExactly(7L);
+    assertThat(api.get(holder + "/assets?asset=" + Hash.ZERO).status()).isEqualTo(400);
+    assertThat(api.follow("/v1/assets/" + coin + "/events?cursor=0").next().get("id").hash())
+        .isEqualTo(minted.get("id").hash());
+    for (String subject : List.of(holder, "/v1/assets/" + coin)) {
+      assertThat(api.get(subject + "/history").json().get("receipts").list(it -> it)).hasSize(1);
+      assertThat(
+              Decoder.whole(api.getBinary(subject + "/history?assets=true").body(), History::decode)
+                  .items())
+          .hasSize(1);
+      assertThat(Decoder.whole(api.getBinary(subject + "/history").body(), History::decode).items())
+          .isEmpty();
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Effects;
 import tollgate.protocol.Import;
+import tollgate.protocol.Item;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
 import tollgate.protocol.Refusal;
@@ -33,6 +34,7 @@ public final class Shapes {
 
   public static Map<String, @Nullable Object> of(Receipt receipt) {
     Refusal refusal = receipt.refusal();
+    List<Item> items = receipt.items();
     Map<String, @Nullable Object> json =
         Json.object(
             "id",
@@ -67,6 +69,10 @@ public final class Shapes {
             receipt.movements().debits(),
             "credits",
             receipt.movements().credits(),
+            "assets",
+            receipt.movements().assets().isEmpty() ? null : receipt.movements().assets(),
+            "items",
+            items.isEmpty() ? null : items,
             "refusal",
             refusal == null ? null : of(refusal),
             "earlierReceipts",

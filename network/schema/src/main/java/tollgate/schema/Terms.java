@@ -1,7 +1,9 @@
 package tollgate.schema;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -9,7 +11,12 @@ import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Field;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Type;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Parties;
 
 /** What the signers of a running contract signed, and its program. Both follow from its id. */
@@ -32,6 +39,44 @@ public record Terms(Intent intent, VerifiedProgram program) {
     return IntStream.range(0, values.size())
         .mapToObj(i -> new Argument(parameters.get(i).name(), values.get(i)))
         .toList();
+  }
+
+  /** The asset of one of its service's stack types. It is the token for one that takes any. */
+  public Hash assetOf(Type stack) {
+    return assetOf(stack, intent.readArguments(), id());
+  }
+
+  private Hash assetOf(Type stack, List<Data> values, Hash id) {
+    int named = stack.bound() - Type.FIRST_NAMED_ASSET;
+    if (named >= values.size()) {
+      Service service = Objects.requireNonNull(program.program().service());
+      return service.assets().get(named - values.size()).idIn(id);
+    }
+    return named < 0
+        ? Movements.TOKEN
+        : Hash.read(((Data.Blob) values.get(named)).value().array(), 0);
+  }
+
+  /** For each stack that a method of its service now takes: its method, its name and its asset. */
+  public List<Object> stacksOf(VerifiedProgram running) {
+    List<Data> values = intent.readArguments();
+    Hash id = id();
+    List<Object> stacks = new ArrayList<>();
+    for (Signature method : Objects.requireNonNull(running.program().service()).published()) {
+      for (Field it : method.parameters()) {
+        if (it.type().hasStack()) {
+          stacks.add(
+              Json.object(
+                  "method",
+                  method.name(),
+                  "parameter",
+                  it.name(),
+                  "asset",
+                  assetOf(it.type(), values, id)));
+        }
+      }
+    }
+    return stacks;
   }
 
   /** Their addresses. The first is the deployer. */

@@ -2,12 +2,15 @@
 
 /**
  * @typedef {number | bigint} Tokens
- * @typedef {{purse: string, tokens: Tokens}} Amount
  * @typedef {{publisher: string, label: string}} Name
  * @typedef {{kind: string, code: string, message: string, program: string, line: number, column: number}} Fault
- * @typedef {{code: string, message: string, purse?: string, demand?: Tokens, shortfall?: Tokens}} Refusal
+ * @typedef {{code: string, message: string, purse?: string, asset?: string, demand?: Tokens, shortfall?: Tokens}} Refusal
  * @typedef {Record<"spent" | "held" | "returned" | "paid", Tokens>} Charge
  * @typedef {Record<"genesis" | "purses" | "held" | "spent", Tokens>} Supply
+ *
+ * @typedef {{purse: string, asset: string, kind: string, amount: Tokens, counterparty?: string}} Item
+ * @typedef {{name: string, isFreezable: boolean, service: Name, issuer: string, supply: Tokens, held: Tokens, height: number}} Asset
+ * @typedef {{accounts: {asset: string, balance: Tokens, held: Tokens, isFrozen: boolean}[], more: boolean}} Accounts
  *
  * @typedef {object} Receipt
  * @property {string} id
@@ -23,13 +26,12 @@
  * @property {{topic: string, value: string, emitter?: {deployment: string}}[]} events
  * @property {Fault[]} faults
  * @property {Name[]} names
- * @property {Amount[]} debits
- * @property {Amount[]} credits
+ * @property {Item[]} [items]
  * @property {Refusal} [refusal]
  * @property {Receipt[]} [followUps]
  * @property {boolean} [moreFollowUps]
  * @property {string} [earlierReceipts]
- * @property {Pick<Receipt, "debits" | "credits" | "output" | "errorOutput" | "events"> & {earlier: Receipt[]}} [wholeRun]
+ * @property {Pick<Receipt, "output" | "errorOutput" | "events"> & {earlier: Receipt[]}} [wholeRun]
  *
  * @typedef {{hash: string, parameters: {name: string, sort: string, type?: string}[], purses: string[], imports: unknown[], publications: unknown[], fuel: string, source: string, service?: import("./service.js").Service}} Program
  * @typedef {{amount: Tokens, kind: string, deployment: string, program: string, line: number}} Holding
@@ -108,6 +110,11 @@ export const api = {
   program: (hash) => /** @type {Promise<Program>} */ (get(pathOf("programs", hash))),
   /** @param {string} address */
   purse: (address) => /** @type {Promise<Purse>} */ (get(pathOf("purses", address))),
+  /** @param {string} address */
+  assetsOf: (address) =>
+    /** @type {Promise<Accounts>} */ (get(pathOf("purses", address, "assets"))),
+  /** @param {string} id */
+  asset: (id) => /** @type {Promise<Asset>} */ (get(pathOf("assets", id))),
   /** @param {Name} name */
   published: ({ publisher, label }) =>
     /** @type {Promise<Published>} */ (get(pathOf("names", publisher, label))),

@@ -59,7 +59,7 @@ export function link(route, ...children) {
 }
 
 /**
- * @param {"deployment" | "purse" | "program"} kind
+ * @param {"asset" | "deployment" | "purse" | "program"} kind
  * @param {string} hash
  */
 export function hashLink(kind, hash) {

@@ -4,7 +4,15 @@ import { card, el, fill } from "./dom.js";
 import { Feed } from "./feed.js";
 import { warning } from "./outlook.js";
 import { Overview } from "./overview.js";
-import { cutPage, deploymentPage, namePage, programPage, pursePage, searchPage } from "./pages.js";
+import {
+  assetPage,
+  cutPage,
+  deploymentPage,
+  namePage,
+  programPage,
+  pursePage,
+  searchPage,
+} from "./pages.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -14,6 +22,7 @@ const FRAME_MS = 100;
 /** @type {Map<string, (...parts: string[]) => Promise<Child[]>>} */
 const PAGES = new Map(
   Object.entries({
+    asset: assetPage,
     cut: cutPage,
     deployment: deploymentPage,
     name: namePage,

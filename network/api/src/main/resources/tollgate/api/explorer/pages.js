@@ -1,6 +1,7 @@
 // A page for each thing that can be looked up.
 import { formatAddress, hexOf } from "./address.js";
 import { api, ifCurrent, ifKnown } from "./api.js";
+import { assetsCard, issueCard } from "./assets.js";
 import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
 import { Ending } from "./ending.js";
 import {
@@ -95,6 +96,12 @@ export async function programPage(hash) {
   return [heading("Program", hash), sourceCard(await api.program(hash))];
 }
 
+/** @param {string} id */
+export async function assetPage(id) {
+  const asset = await api.asset(id);
+  return [heading("Asset", id), issueCard(asset), (await historyOf(["assets", id])).card];
+}
+
 /** @param {string} address */
 export async function pursePage(address) {
   return (await describePurse(address)).parts;
@@ -122,7 +129,9 @@ async function describePurse(address) {
     isProgram(program) && el("span", `line ${line} of `, hashLink("program", program)),
     count(amount),
   ]);
-  const isUsed = purse.balance > 0 || purse.held > 0 || history.newest.length > 0;
+  const assets = await assetsCard(address);
+  const isUsed =
+    purse.balance > 0 || assets !== undefined || purse.held > 0 || history.newest.length > 0;
   const parts = [
     // A checksum on unused hexadecimal would hide a slip in it.
     heading("Purse", isUsed ? formatAddress(purse.address) : address),
@@ -132,6 +141,7 @@ async function describePurse(address) {
       figure("Held in terms", count(purse.held)),
       figure("As of cut", count(purse.height)),
     ),
+    assets,
     holdings.length > 0 &&
       card(
         "Where it is held",
@@ -228,7 +238,7 @@ export async function cutPage(height) {
 }
 
 /**
- * A height, an address, `publisher/label`, or a hash, which may be of three things.
+ * A height, an address, `publisher/label`, or a hash, which may be of four things.
  * @param {string} query
  */
 export async function searchPage(query) {
@@ -241,7 +251,10 @@ export async function searchPage(query) {
   // The validator checks it, and says whether it is mistyped or a public key.
   if (hash.startsWith("tg")) return pursePage(hash);
   const deployment = await ifCurrent(ifKnown(deploymentPage(hash)).then((parts) => ({ parts })));
-  const known = deployment?.parts ?? (await ifCurrent(ifKnown(programPage(hash))));
+  const known =
+    deployment?.parts ??
+    (await ifCurrent(ifKnown(programPage(hash)))) ??
+    (await ifCurrent(ifKnown(assetPage(hash))));
   if (known) return known;
   // Every address has a balance, so only one that has been used is taken for a purse.
   const { parts, isUsed, isCurrent } = await describePurse(hash);

@@ -1,4 +1,5 @@
 // The pieces that show receipts and programs, wherever they appear.
+import { assetLink, isToken } from "./assets.js";
 import { card, count, cutLink, el, facts, hashLink, link, table, utc } from "./dom.js";
 
 /** @import { Fault, Program, Receipt, Refusal } from "./api.js" */
@@ -9,6 +10,8 @@ const PARTIES_MAX = 2;
 const ADVICE = {
   "short-of-funds":
     "The purse could not cover what the proof reserves. Fund it, and sign a new deployment.",
+  "short-of-asset": "The purse has too little of the asset. Fund it, and sign a new deployment.",
+  frozen: "The asset's issuer has frozen the purse.",
   "queue-full":
     "Too many deployments were waiting on the purse. Sign a new one when it is quieter.",
   expired: "It was not accepted within its validity window. Sign a new one.",
@@ -61,71 +64,54 @@ function gist({ refusal, faults, events, output }, purse) {
 }
 
 /**
- * What a receipt added to each purse, or took from it.
+ * What a receipt added to each of a purse's balances, or took from it.
  * @param {Receipt} receipt
+ * @param {string} purse
  */
-function changes({ debits, credits }) {
+function change({ items = [] }, purse) {
   /** @type {Map<string, bigint>} */
   const net = new Map();
-  for (const { purse, tokens } of debits) net.set(purse, (net.get(purse) ?? 0n) - BigInt(tokens));
-  for (const { purse, tokens } of credits) net.set(purse, (net.get(purse) ?? 0n) + BigInt(tokens));
-  return net;
-}
-
-/**
- * @param {Receipt} receipt
- * @param {string} purse
- */
-function change(receipt, purse) {
-  const net = changes(receipt).get(purse) ?? 0n;
-  return net > 0 ? `+${count(net)}` : count(net);
-}
-
-/**
- * Who paid this purse, or was paid by it, the largest first. A receipt also moves tokens that
- * earlier deployments left in a contract, and does not say whose, so then it names no one.
- * @param {Receipt} receipt
- * @param {string} purse
- */
-function counterparties(receipt, purse) {
-  const all = [...changes(receipt)];
-  const payees = all.filter(([, net]) => net > 0).sort(([, a], [, b]) => Number(b - a));
-  const paid = BigInt(receipt.charge.paid);
-  if (receipt.earlierReceipts || payees.reduce((sum, [, net]) => sum + net, 0n) !== paid) return [];
-  // One that lost no more than was burnt or held may have paid only for that.
-  const unpaid = -all.reduce((sum, [, net]) => sum + net, 0n);
-  const payers = all.filter(([, net]) => -net > unpaid).sort(([, a], [, b]) => Number(a - b));
-  const isClear =
-    payees.length === 1 ||
-    all.filter(([, net]) => net < 0).length === 1 ||
-    payers.some(([, net]) => -net >= paid);
-  const [from, to] = [payers.map(([each]) => each), payees.map(([each]) => each)];
-  if (!isClear || unpaid < 0) return [];
-  return to.includes(purse) ? from : from.includes(purse) ? to : [];
-}
-
-/**
- * @param {Receipt} receipt
- * @param {string} purse
- */
-function parties(receipt, purse) {
-  const own = changes(receipt).get(purse) ?? 0n;
-  const others = counterparties(receipt, purse);
-  return el(
-    "span.parties",
-    others.length > 0 && (own > 0 ? "from" : "to"),
-    ...others.slice(0, PARTIES_MAX).flatMap((other) => [" ", hashLink("purse", other)]),
-    others.length > PARTIES_MAX && ` and ${count(others.length - PARTIES_MAX)} more`,
+  for (const { asset, amount } of items.filter((it) => it.purse === purse))
+    net.set(asset, (net.get(asset) ?? 0n) + BigInt(amount));
+  const lines = [...net].map(([asset, sum]) =>
+    el("div", signed(sum), ...(isToken(asset) ? [] : [" ", assetLink(asset)])),
   );
+  return net.size === 0 ? "0" : el("div", ...lines);
+}
+
+/** @param {number | bigint} amount */
+function signed(amount) {
+  return amount > 0 ? `+${count(amount)}` : count(amount);
+}
+
+/**
+ * Who paid this purse, and whom it paid, the largest first.
+ * @param {Receipt} receipt
+ * @param {string} purse
+ */
+function parties({ items = [] }, purse) {
+  const sides = Object.entries({ from: 1, to: -1 }).flatMap(([word, sign]) => {
+    const others = items
+      .filter((it) => it.purse === purse && sign * Number(it.amount) > 0)
+      .sort((a, b) => sign * (Number(b.amount) - Number(a.amount)))
+      .flatMap((it) => it.counterparty ?? []);
+    return [
+      others.length > 0 && ` ${word}`,
+      ...others.slice(0, PARTIES_MAX).flatMap((other) => [" ", hashLink("purse", other)]),
+      others.length > PARTIES_MAX && ` and ${count(others.length - PARTIES_MAX)} more`,
+    ];
+  });
+  return el("span.parties", ...sides);
 }
 
 /** @param {Refusal} refusal */
-export function refusalCard({ code, message, purse, demand, shortfall }) {
+export function refusalCard({ code, message, purse, asset, demand, shortfall }) {
   const why = card(
     "Why it was refused",
     el("p", el("strong", code), ". ", ADVICE[code], " It never ran, and nothing was charged."),
     facts({
       Purse: purse && hashLink("purse", purse),
+      Asset: asset && assetLink(asset),
       Needed: demand !== undefined && count(demand),
       "Short by": shortfall !== undefined && count(shortfall),
       Detail: shortfall === undefined && message,
@@ -190,11 +176,15 @@ export function effectCards(receipt) {
   const faults = parts.flatMap((part) => part.faults);
   const named = parts.flatMap((part) => part.names);
   const names = [...new Map(named.map((it) => [it.publisher + it.label, it])).values()];
-  const { output, errorOutput, events, debits, credits } = receipt.wholeRun ?? receipt;
-  const moves = [
-    ...debits.map(({ purse, tokens }) => [hashLink("purse", purse), `−${count(tokens)}`]),
-    ...credits.map(({ purse, tokens }) => [hashLink("purse", purse), `+${count(tokens)}`]),
-  ];
+  const { output, errorOutput, events } = receipt.wholeRun ?? receipt;
+  const moves = parts
+    .flatMap((part) => part.items ?? [])
+    .map(({ purse, kind, amount, asset, counterparty }) => [
+      hashLink("purse", purse),
+      kind,
+      el("span", signed(amount), " ", assetLink(asset)),
+      counterparty && hashLink("purse", counterparty),
+    ]);
   const told = events.map(({ topic, value, emitter }) => [
     emitter ? hashLink("deployment", emitter.deployment) : "unknown",
     hashLink("purse", topic),
@@ -213,7 +203,7 @@ export function effectCards(receipt) {
     errorOutput.length > 0 && card("Error output", ...errorOutput.map((line) => el("pre", line))),
     told.length > 0 && card("Events", table(["From", "To", "Value"], told)),
     called.length > 0 && card("Names", table(["Label", "Publisher"], called)),
-    moves.length > 0 && card("Movements", table(["Purse", "#Tokens"], moves)),
+    moves.length > 0 && card("Movements", table(["Purse", "For", "#Amount", "With"], moves)),
   ];
 }
 
