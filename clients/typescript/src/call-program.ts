@@ -1,6 +1,6 @@
 // Builds the atomic block that calls one method. vectors/calls.txt holds its tags and prices to
 // those of the kernel, and its bytes to the Java client's.
-import { Encoder } from "./codec.js";
+import { Encoder, HASH_BYTES } from "./codec.js";
 import { SERVICE_VERSION } from "./header.js";
 import { type Sort, SORT_TAGS } from "./program.js";
 import {
@@ -16,6 +16,10 @@ import {
 
 export const IMPORT = "service";
 
+export const ASSET_SUFFIX = ".asset";
+
+const FIRST_NAMED_ASSET = 2;
+const ASSET: Type = { kind: "Asset", bound: HASH_BYTES, parts: [] };
 const WALLET = 1;
 const MONEY = 0;
 const TERM_TICKS = 2;
@@ -54,13 +58,26 @@ const SORT_OF: Record<Type["kind"], Sort> = {
   Stack: "Nat",
 };
 
+/** The stacks that need not be of tokens. The block takes each one's asset, after all else. */
+export function stacksOfAssets({ parameters }: Signature): Signature["parameters"] {
+  return parameters.filter(({ type }) => hasStack(type) && type.bound !== 0);
+}
+
 export function callProgram(method: Signature): Uint8Array {
   const types = method.parameters.map(({ type }) => type);
   const drawn = types.flatMap((type, index) => (hasStack(type) ? [index] : []));
-  const out = writeHeader(method, drawn, new Encoder().u8(SERVICE_VERSION));
+  const stacks = stacksOfAssets(method);
+  const parameters = [
+    ...method.parameters,
+    ...stacks.map(({ name }) => ({ name: name + ASSET_SUFFIX, type: ASSET })),
+  ];
+  const out = writeHeader({ ...method, parameters }, drawn, new Encoder().u8(SERVICE_VERSION));
 
-  out.list(types, (type) => writeType(counted(type), out));
-  out.list(drawn, () => writeType({ kind: "Stack", bound: 0, parts: [] }, out));
+  out.list(parameters, ({ type }) => writeType(counted(type), out));
+  let nextAsset = FIRST_NAMED_ASSET + types.length;
+  out.list(types.filter(hasStack), (type) =>
+    writeType(type.bound === 0 ? type : { ...type, bound: nextAsset++ }, out),
+  );
   writeSignature(method, out.nat(1).nat(1)); // one method of one import
   out.bool(false); // no service
 

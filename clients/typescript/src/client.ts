@@ -1,18 +1,28 @@
 import { ProofAssembler } from "./assembler.js";
+import {
+  type Asset,
+  type AssetAccount,
+  type AssetBalances,
+  ASSETS_MAX,
+  readAsset,
+  verifyAssets,
+} from "./assets.js";
 import { Batcher, type Kind } from "./batch.js";
 import type { Bindings } from "./bindings.js";
-import { Decoder, demand, Encoder, type Hash } from "./codec.js";
+import { checkHash, Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
 import type { Data } from "./data.js";
 import type { Deployment, Import, Name, Window } from "./deployment.js";
 import { type News, pathOf, type Subject } from "./events.js";
 import { carry, delayOf, type Job } from "./failover.js";
+import { feed } from "./feed.js";
 import { Followers, type Following } from "./followers.js";
 import { Histories } from "./histories.js";
 import { type History, PAGE_ITEMS_MAX, Pages } from "./history.js";
 import { inquire, type Read } from "./inquiry.js";
+import { TOKEN } from "./items.js";
 import type { Json } from "./json.js";
-import { Method, readOffer, signatureIn } from "./method.js";
+import { Method, readOffer } from "./method.js";
 import type { Network } from "./network.js";
 import { parseJson, type Peer } from "./peer.js";
 import { Leg } from "./place.js";
@@ -26,6 +36,7 @@ import {
   verifyBalance,
   verifyReceipt,
 } from "./proofs.js";
+import type { Cut } from "./proved-cuts.js";
 import { decodeReceipt, type FinalReceipt, isFinal, type Receipt } from "./receipt.js";
 import { Roster } from "./roster.js";
 import { follows, hasEarlier, type Run, runOf } from "./run.js";
@@ -288,6 +299,70 @@ export class Client {
     });
   }
 
+  /** The same in an asset. The account may be empty. */
+  async assetBalance(
+    address: Hash,
+    asset: Hash,
+    minHeight = 0,
+  ): Promise<Certified<AssetAccount & Pick<Balance, "height" | "timeMs">>> {
+    const ask = this.#accounts(address, `asset=${checkHash(asset)}`, minHeight);
+    return this.#proved(async (...request) => {
+      const {
+        accounts: [account],
+        height,
+        timeMs,
+        proof,
+      } = await ask(...request);
+      demand(account?.asset === asset, "the account is in another asset");
+      return { ...account, height, timeMs, proof };
+    });
+  }
+
+  /**
+   * A page of a purse's accounts, each proved. Two or three validators list the same assets. While
+   * there are `more`, pass the last one's as `after`.
+   */
+  async assets(
+    address: Hash,
+    { after = TOKEN, minHeight = 0 } = {},
+  ): Promise<Certified<AssetBalances>> {
+    const ask = this.#accounts(address, `after=${checkHash(after)}`, minHeight);
+    const gistOf = ({ accounts, more }: Certified<AssetBalances>) =>
+      [more, ...accounts.map(({ asset }) => asset)].join();
+    await this.#present.recent();
+    return this.#read(ask, new Agreement(() => this.#roster.fewWitnesses, gistOf));
+  }
+
+  /** An asset's name, issuer and supply, as two or three validators give them. */
+  async asset(id: Hash, minHeight = 0): Promise<Asset> {
+    const path = `/v1/assets/${checkHash(id)}?minHeight=${minHeight}`;
+    return this.#borneOut(async (peer, signal) => {
+      const asset = readAsset(
+        parseJson(await peer.fetch({ path, accept: "application/json" }, signal)),
+      );
+      demand(
+        asset.id === id && asset.height >= minHeight,
+        "it is not the asset that was asked for",
+      );
+      return asset;
+    });
+  }
+
+  /**
+   * Every receipt of the network above a height, cut by cut. Each cut is checked against a certified
+   * checkpoint, so a liar can neither alter a receipt nor leave one out. To resume, store a cut's
+   * height together with what was made of it. It outlasts any fault, and throws only if what comes
+   * next is `pruned`.
+   */
+  feed(
+    afterHeight: number,
+    signal: AbortSignal = new AbortController().signal,
+  ): AsyncGenerator<Cut> {
+    const proved = (ask: Read<Cut[]>) =>
+      inquire({ ask, isProved: true, signal }, this.#roster, this.#options);
+    return feed(afterHeight, this.#committee, proved, this.#options.onBehind, signal);
+  }
+
   /** A name, pinned to the deployment that over a third of the committee say publishes it now. */
   async published(name: Name, minHeight = 0): Promise<Import> {
     const pin = await this.#agreedOf(name, minHeight, (json) => json.get("deployment").hash());
@@ -297,7 +372,7 @@ export class Client {
   /** A service's method, as over a third of the committee give it. Keep it while that service lives. */
   async method(service: Name, method: string, minHeight = 0): Promise<Method> {
     const offer = await this.#agreedOf(service, minHeight, readOffer);
-    return new Method(pinned(service, offer.pin), signatureIn(offer, method));
+    return new Method(pinned(service, offer.pin), offer, method);
   }
 
   /**
@@ -380,6 +455,21 @@ export class Client {
     signal: AbortSignal = new AbortController().signal,
   ): AsyncGenerator<News> {
     return this.#followers.follow(subject, new Leg(String(after), true), signal);
+  }
+
+  #accounts(address: Hash, query: string, minHeight: number): Read<Certified<AssetBalances>> {
+    const path = `${pathOf(address)}/assets?minHeight=${minHeight}&${query}`;
+    return async (peer, signal) => {
+      const page = verifyAssets(await peer.fetch({ path }, signal), this.#committee);
+      demand(
+        page.height >= minHeight &&
+          page.accounts.every((it) => it.address === toAddress(address)) &&
+          (!page.more || page.accounts.length === ASSETS_MAX),
+        "the accounts are not those that were asked for",
+      );
+      demandRecent("balance", page.timeMs);
+      return page;
+    };
   }
 
   async #agreedOf<T>(name: Name, minHeight: number, read: (json: Json) => T): Promise<T> {

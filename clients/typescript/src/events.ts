@@ -4,7 +4,7 @@ import type { Certified } from "./proofs.js";
 import type { Receipt } from "./receipt.js";
 import { toAddress } from "./text.js";
 
-/** A purse's address in either form, a published name, or a deployment's own receipts. */
+/** A purse's address in either form, an asset's id, a published name, or a deployment's own receipts. */
 export type Subject = Hash | Name | { readonly deployment: Hash };
 
 export interface News {
@@ -41,10 +41,13 @@ export function keysOf(receipt: Receipt): string[] {
   const refusal = receipt.status === "refused" ? receipt.refusal : undefined;
   return [
     keyOf({ deployment: receipt.id }),
-    ...[...receipt.debits, ...receipt.credits].map(({ purse }) => purse),
+    ...[receipt, ...receipt.assets]
+      .flatMap(({ debits, credits }) => [...debits, ...credits])
+      .map(({ purse }) => purse),
     ...receipt.events.map(({ topic }) => topic),
     ...receipt.names.map(topicOf),
-    ...(refusal?.code === "short-of-funds" ? [refusal.purse] : []),
+    ...receipt.assets.map(({ asset }) => asset),
+    ...(refusal && "purse" in refusal && refusal.code !== "queue-full" ? [refusal.purse] : []),
   ];
 }
 

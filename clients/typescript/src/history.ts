@@ -94,7 +94,7 @@ export class Pages {
   ) {
     const from = cursor === "" ? "" : `&cursor=${cursor}`;
     const order = isForward ? "&order=oldest" : "";
-    const path = `${pathOf(this.subject)}/history?limit=${limit}&waitMs=${waitMs}${order}${from}`;
+    const path = `${pathOf(this.subject)}/history?limit=${limit}&waitMs=${waitMs}${order}${from}&assets=true`;
     // The wait for room is on the clock, so a validator whose answers are dear is passed over.
     return this.peer.withRoom(this.signal, async (room) =>
       this.#checked(new Decoder(await this.peer.fetch({ path }, this.signal, room)), limit, check),

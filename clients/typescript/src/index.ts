@@ -2,6 +2,13 @@
  * A client of a Tollgate network. Tokens are always `bigint`. No receipt or balance leaves this
  * package before it has been verified against the committee in the network file.
  */
+export {
+  type Asset,
+  type AssetAccount,
+  type AssetBalances,
+  assetId,
+  verifyAssets,
+} from "./assets.js";
 export type { Bindings } from "./bindings.js";
 export { Client, type Fate, type Options } from "./client.js";
 export { type Hash, MalformedError } from "./codec.js";
@@ -11,7 +18,8 @@ export { Deployment, type Import, type Intent, type Name, type Window } from "./
 export type { News, Subject } from "./events.js";
 export type { History } from "./history.js";
 export { type PublicKey, type Signer, SigningKey } from "./key.js";
-export type { Method } from "./method.js";
+export { type AssetFlow, type Item, itemsOf, TOKEN } from "./items.js";
+export type { Method, MethodCall } from "./method.js";
 export { type Domain, type Network, parseNetwork, type Validator } from "./network.js";
 export { ApiError, type ErrorCode } from "./problem.js";
 export { type Call, Program, type Sort } from "./program.js";
@@ -23,6 +31,7 @@ export {
   verifyBalance,
   verifyReceipt,
 } from "./proofs.js";
+export type { Cut } from "./proved-cuts.js";
 export { hasEarlier, type Run } from "./run.js";
 export type { Row, RowsQuery, ServiceAnswer } from "./service.js";
 export type { ContractState, Field, StateQuery } from "./state.js";

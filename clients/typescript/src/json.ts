@@ -47,6 +47,11 @@ export class Json {
     return this.value;
   }
 
+  bool(): boolean {
+    demand(typeof this.value === "boolean", `${this.path} is not a boolean`);
+    return this.value;
+  }
+
   nat(): number {
     const number = this.value;
     const isNat = typeof number === "number" && Number.isSafeInteger(number) && number >= 0;

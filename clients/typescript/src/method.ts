@@ -1,13 +1,19 @@
-import { callProgram, IMPORT } from "./call-program.js";
-import { Decoder, demand, type Hash } from "./codec.js";
+import { hex } from "@scure/base";
+import { ASSET_SUFFIX, callProgram, IMPORT, stacksOfAssets } from "./call-program.js";
+import { checkHash, Decoder, demand, type Hash } from "./codec.js";
 import type { Deployment, Import } from "./deployment.js";
 import type { Json } from "./json.js";
 import type { Domain } from "./network.js";
 import { type Call, Program } from "./program.js";
 import { readSignature, type Signature } from "./signature.js";
 
+export interface MethodCall extends Omit<Call, "imports"> {
+  /** A stack's asset, by its name, in place of {@link Method.assets}. If it is wrong, the call aborts. */
+  readonly assets?: Readonly<Record<string, Hash>>;
+}
+
 /**
- * A method of one service, to be called by name. A `Stack` argument is a number of tokens, drawn
+ * A method of one service, to be called by name. A `Stack` argument is an amount, drawn
  * from the purse `wallet`, which is also the caller. A stack in the result goes there, and the
  * output shows its count.
  */
@@ -15,15 +21,34 @@ export class Method {
   /** The block that makes the call. It is built here. */
   readonly program: Program;
 
+  /** The asset that the service wants for each stack, by name, unless it can only be the token. */
+  readonly assets: Readonly<Record<string, Hash>>;
+
   constructor(
     readonly service: Import,
-    signature: Signature,
+    offer: Offer,
+    method: string,
   ) {
+    const signature = signatureIn(offer, method);
+    this.assets = Object.fromEntries(
+      stacksOfAssets(signature).map(({ name }) => {
+        const stack = offer.stacks.find((it) => it.method === method && it.parameter === name);
+        demand(stack !== undefined, `the validators do not say which asset ${name} is of`);
+        return [name, stack.asset];
+      }),
+    );
     this.program = Program.ofBlock(callProgram(signature));
   }
 
-  call(network: Domain, call: Omit<Call, "imports">): Deployment {
-    return this.program.call(network, { ...call, imports: { [IMPORT]: this.service } });
+  call(network: Domain, call: MethodCall): Deployment {
+    const assets = Object.entries({ ...this.assets, ...call.assets }).map(
+      ([name, id]) => [name + ASSET_SUFFIX, hex.decode(checkHash(id))] as const,
+    );
+    return this.program.call(network, {
+      ...call,
+      arguments: { ...Object.fromEntries(assets), ...call.arguments },
+      imports: { [IMPORT]: this.service },
+    });
   }
 }
 
@@ -33,6 +58,7 @@ export interface Offer {
   /** The code that runs now. */
   readonly program: Hash;
   readonly methods: readonly Signature[] | undefined;
+  readonly stacks: readonly Readonly<Record<"method" | "parameter" | "asset", string>>[];
   readonly cells: readonly Readonly<Record<"name" | "type", string>>[];
   readonly tables: readonly Readonly<Record<"name" | "key" | "row", string>>[];
 }
@@ -45,6 +71,11 @@ export function readOffer(json: Json): Offer {
     pin: json.get("deployment").hash(),
     methods: listed?.map((each) => Decoder.whole(each.get("signature").base64(), readSignature)),
     program: program.get("hash").hash(),
+    stacks: (json.find("stacks")?.list() ?? []).map((each) => ({
+      method: each.get("method").text(),
+      parameter: each.get("parameter").text(),
+      asset: each.get("asset").hash(),
+    })),
     cells: (service?.get("cells").list() ?? []).map((each) => ({
       name: each.get("name").text(),
       type: each.get("type").text(),
@@ -57,7 +88,7 @@ export function readOffer(json: Json): Offer {
   };
 }
 
-export function signatureIn({ methods }: Offer, method: string): Signature {
+function signatureIn({ methods }: Offer, method: string): Signature {
   demand(methods !== undefined, "that name is no service's");
   const signature = methods.find(({ name }) => name === method);
   demand(signature !== undefined, `the service has no method ${method}`);

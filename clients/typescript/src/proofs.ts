@@ -80,23 +80,45 @@ export function verifyBalance(proof: Uint8Array, committee: Committee): Certifie
     from.version(VERSION, "the certified balance");
     const address = from.hash();
     const key = new Encoder().hash(address).digest();
-    const branches = from.list(decodeBranch);
-    demand(
-      branches.length >= 1 && branches.length <= HASH_BYTES * FAN_OUT,
-      "the proof has too few or too many branches",
+    const { value, root } = readWay(
+      from,
+      PURSES_CHILD,
+      key,
+      () => from.tokens(),
+      (out, tokens) => out.fixed64(tokens),
     );
-    const leaf = from.list(() => ({ key: from.hash(), tokens: from.tokens() }));
-    const root = branches.reduceRight((node, { largeChildren, siblings }, level) => {
-      const out = new Encoder().u8(BRANCH_TAG + largeChildren);
-      const place = level === 0 ? PURSES_CHILD : digit(key, level - 1);
-      for (const child of siblings.toSpliced(place, 0, node)) out.hash(child);
-      return out.digest();
-    }, leafHash(leaf));
     const { stateRoot, height, timeMs } = committee.readCertified(from);
     demand(stateRoot === root, "the balance is not in its checkpoint");
-    const tokens = leaf.find((entry) => entry.key === key)?.tokens ?? 0n;
-    return { address, tokens, height, timeMs, proof };
+    return { address, tokens: value ?? 0n, height, timeMs, proof };
   });
+}
+
+/** Reads the branches and the leaf where a key belongs: its value, if any, and the root above them. */
+export function readWay<T>(
+  from: Decoder,
+  rootChild: number,
+  key: Hash,
+  read: () => T,
+  write: (out: Encoder, value: T) => unknown,
+): { value: T | undefined; root: Hash } {
+  const branches = from.list(decodeBranch);
+  demand(
+    branches.length >= 1 && branches.length <= HASH_BYTES * FAN_OUT,
+    "the proof has too few or too many branches",
+  );
+  const entries = from.list(() => ({ key: from.hash(), value: read() }));
+  const leaf = new Encoder().u8(LEAF_TAG);
+  for (const entry of entries) write(leaf.hash(entry.key), entry.value);
+  const root = branches.reduceRight(
+    (node, { largeChildren, siblings }, level) => {
+      const out = new Encoder().u8(BRANCH_TAG + largeChildren);
+      const place = level === 0 ? rootChild : digit(key, level - 1);
+      for (const child of siblings.toSpliced(place, 0, node)) out.hash(child);
+      return out.digest();
+    },
+    entries.length === 0 ? "00".repeat(HASH_BYTES) : leaf.digest(),
+  );
+  return { value: entries.find((entry) => entry.key === key)?.value, root };
 }
 
 function decodePath(from: Decoder) {
@@ -137,12 +159,6 @@ function decodeBranch(from: Decoder) {
   // A larger number would wrap the tag round to that of a leaf.
   demand(largeChildren < 1 << FAN_OUT, "a branch has four children");
   return { largeChildren, siblings: [from.hash(), from.hash(), from.hash()] };
-}
-
-function leafHash(entries: readonly { key: Hash; tokens: bigint }[]): Hash {
-  const out = new Encoder().u8(LEAF_TAG);
-  for (const { key, tokens } of entries) out.hash(key).fixed64(tokens);
-  return entries.length === 0 ? "00".repeat(HASH_BYTES) : out.digest();
 }
 
 /** Keys are read two bits at a time from the top. */

@@ -6,7 +6,7 @@ import type { Peer } from "./peer.js";
 import type { Place } from "./place.js";
 import { ApiError } from "./problem.js";
 import { leafOf, rootAfter, VERSION } from "./proofs.js";
-import { decodeReceipt, skimReceipt } from "./receipt.js";
+import { decodeReceipt, type Receipt, skimReceipt } from "./receipt.js";
 import { inTurn } from "./turns.js";
 
 /** About 30 MB. */
@@ -18,7 +18,14 @@ export const HEIGHTS_MAX = 1000;
 /** Twice such an answer still comes in time. */
 const QUICK_MS = 3_000;
 /** A request for fewer is slow from the crowd or the distance, more likely than from its size. */
-const FEW_HEIGHTS = 16;
+export const FEW_HEIGHTS = 16;
+
+/** All the receipts of one height, in their order. */
+export interface Cut {
+  readonly height: number;
+  readonly timeMs: number;
+  readonly receipts: readonly Receipt[];
+}
 
 /** Where in one cut each subject's receipts are, by the subject's key. */
 export type Contents = ReadonlyMap<string, readonly Place[]>;
@@ -55,17 +62,11 @@ export class ProvedCuts {
         throw thrown;
       });
       const tookMs = performance.now() - askedMs;
-      const steps = verify(new Decoder(bytes), committee, first, limit);
-      return await offTheClock(async () => {
-        for (;;) {
-          const step = await inTurn(() => steps.next());
-          if (step.done) {
-            this.#widen(peer, step.value.length, tookMs);
-            return this.#noted(step.value, first);
-          }
-          signal.throwIfAborted();
-        }
-      });
+      const all = await offTheClock(() =>
+        verifyCuts(bytes, committee, [first, limit], signal, contentsOf),
+      );
+      this.#widen(peer, all.length, tookMs);
+      return this.#noted(all, first);
     } finally {
       peer.cutReads.leave();
     }
@@ -98,8 +99,45 @@ export class ProvedCuts {
   }
 }
 
-/** Throws unless these are all the receipts of some heights in a row. It yields to other work. */
-function* verify(from: Decoder, committee: Committee, first: number, limit: number) {
+function contentsOf({ height, receipts }: Cut): Contents {
+  const contents = new Map<string, Place[]>();
+  for (const [index, receipt] of receipts.entries()) {
+    const place = [height, index] as const;
+    for (const key of new Set(keysOf(receipt))) {
+      if (!contents.get(key)?.push(place)) contents.set(key, [place]);
+    }
+  }
+  return contents;
+}
+
+type Heights = readonly [first: number, limit: number];
+
+/**
+ * Throws unless these are all the receipts of some heights in a row. It yields to other work.
+ *
+ * @param keep makes what is kept of a cut
+ */
+export async function verifyCuts<T>(
+  bytes: Uint8Array,
+  committee: Committee,
+  heights: Heights,
+  signal: AbortSignal,
+  keep: (cut: Cut) => T,
+): Promise<T[]> {
+  const steps = verify(new Decoder(bytes), committee, heights, keep);
+  for (;;) {
+    const step = await inTurn(() => steps.next());
+    if (step.done) return step.value;
+    signal.throwIfAborted();
+  }
+}
+
+function* verify<T>(
+  from: Decoder,
+  committee: Committee,
+  [first, limit]: Heights,
+  keep: (cut: Cut) => T,
+) {
   from.version(VERSION, "the list of cuts");
   const count = from.nat();
   demand(count > 0 && count <= limit, "there are too few or too many cuts");
@@ -115,7 +153,7 @@ function* verify(from: Decoder, committee: Committee, first: number, limit: numb
   }
   const [start, ...above] = committee.readCertifiedChain(from);
   demand(from.isAtEnd && start.height === first - 1, "the cuts are of other heights");
-  const all: Contents[] = [];
+  const all: T[] = [];
   let below = start;
   for (const receipts of cuts) {
     const own = above[all.length];
@@ -125,15 +163,12 @@ function* verify(from: Decoder, committee: Committee, first: number, limit: numb
         own.receiptsRoot === rootAfter(below.receiptsRoot, receipts.map(leafOf)),
       "the cut is not its checkpoint's",
     );
-    const contents = new Map<string, Place[]>();
-    for (const [index, bytes] of receipts.entries()) {
-      const place = [own.height, index] as const;
-      for (const key of new Set(keysOf(Decoder.whole(bytes, decodeReceipt)))) {
-        if (!contents.get(key)?.push(place)) contents.set(key, [place]);
-      }
+    const decoded = [];
+    for (const bytes of receipts) {
+      decoded.push(Decoder.whole(bytes, decodeReceipt));
       if (++steps % RECEIPTS_IN_A_STEP === 0) yield;
     }
-    all.push(contents);
+    all.push(keep({ height: own.height, timeMs: own.timeMs, receipts: decoded }));
     below = own;
   }
   return all;

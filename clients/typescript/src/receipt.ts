@@ -2,6 +2,7 @@ import type { Data } from "./data.js";
 import { parseValue, unescape } from "./value.js";
 import { type Decoder, demand, type Hash } from "./codec.js";
 import { decodeImport, decodeName, type Import, type Name } from "./deployment.js";
+import { type AssetFlow, decodeAmount, decodeMoves, type Leg } from "./items.js";
 
 const NO_ONE = "00".repeat(32);
 
@@ -18,6 +19,15 @@ export type Refusal = Readonly<
   | { code: "import-retired" | "import-missing"; import: Import }
   | { code: "type-conflict"; name: string }
   | { code: "no-room"; what: string }
+  | {
+      code: "short-of-asset";
+      asset: Hash;
+      purse: Hash;
+      demand: bigint;
+      available: bigint;
+      outstanding: bigint;
+    }
+  | { code: "frozen"; asset: Hash; purse: Hash }
 >;
 
 export interface Fault {
@@ -59,6 +69,10 @@ interface Facts {
   readonly debits: readonly Amount[];
   readonly credits: readonly Amount[];
   readonly burnt: bigint;
+  /** The same for each asset that it touched. The three above are of tokens alone. */
+  readonly assets: readonly AssetFlow[];
+  /** What the sums were for, unless they imply it. Read these with `itemsOf`. */
+  readonly legs?: readonly Leg[];
   /** As Rholang prints it, for people. */
   readonly output: readonly string[];
   readonly errorOutput: readonly string[];
@@ -94,11 +108,22 @@ export function eventsFrom(receipt: Receipt, deployment: Hash): Event[] {
 
 /** The bytes of a receipt that has yet to be proved. */
 export function skimReceipt(from: Decoder): Uint8Array {
-  return from.skim(decodeReceipt);
+  return from.skim(decodeFields);
 }
 
 /** @param itemsMax for each of its lists. Give one unless the receipt is certified */
 export function decodeReceipt(from: Decoder, itemsMax = Infinity): Receipt {
+  const receipt = decodeFields(from, itemsMax);
+  // A refusal lists whatever names its sender chose.
+  if (receipt.status === "refused" || receipt.names.at(-1)?.publisher !== NO_ONE) return receipt;
+  const [names, parts] = [[...receipt.names], [] as string[]];
+  for (let note; (note = takeNote(names, /^moves (.*)$/));) parts.push(note[1] ?? "");
+  return parts.length === 0
+    ? receipt
+    : { ...receipt, names, ...decodeMoves(parts.reverse().join(""), receipt) };
+}
+
+function decodeFields(from: Decoder, itemsMax = Infinity): Receipt {
   const version = from.u8();
   demand(
     version === 1 || version === 2,
@@ -124,6 +149,7 @@ export function decodeReceipt(from: Decoder, itemsMax = Infinity): Receipt {
     debits: from.list(decodeAmount, itemsMax),
     credits: from.list(decodeAmount, itemsMax),
     burnt: from.tokens(),
+    assets: [],
     ...decodeEffects(from, version, itemsMax),
   };
   demand(from.bool() === (status === "refused"), "only a refused receipt has a refusal");
@@ -163,8 +189,13 @@ function takeNote(names: Name[], form: RegExp): RegExpExecArray | undefined {
   return note ?? undefined;
 }
 
-function decodeAmount(from: Decoder): Amount {
-  return { purse: from.hash(), tokens: from.tokens() };
+function decodeShortage(from: Decoder) {
+  return {
+    purse: from.hash(),
+    demand: from.tokens(),
+    available: from.tokens(),
+    outstanding: from.tokens(),
+  };
 }
 
 function decodeEvent(from: Decoder, version: number): Event {
@@ -194,16 +225,16 @@ function decodeRefusal(from: Decoder): Refusal {
     "import-missing",
     "type-conflict",
     "no-room",
+    "short-of-asset",
+    "frozen",
   ] as const);
   switch (code) {
     case "short-of-funds":
-      return {
-        code,
-        purse: from.hash(),
-        demand: from.tokens(),
-        available: from.tokens(),
-        outstanding: from.tokens(),
-      };
+      return { code, ...decodeShortage(from) };
+    case "short-of-asset":
+      return { code, asset: from.hash(), ...decodeShortage(from) };
+    case "frozen":
+      return { code, asset: from.hash(), purse: from.hash() };
     case "queue-full":
       return { code, purse: from.hash() };
     case "expired":

@@ -2,7 +2,7 @@ import { type Bindings, demandFit, type MethodShape, type TableShape } from "./b
 import type { Client } from "./client.js";
 import { demand } from "./codec.js";
 import type { Import } from "./deployment.js";
-import { Method, type Offer, signatureIn } from "./method.js";
+import { Method, type MethodCall, type Offer } from "./method.js";
 import type { Call } from "./program.js";
 import type { ServiceAnswer } from "./service.js";
 import {
@@ -19,7 +19,7 @@ import {
 import { TypedCall } from "./typed-call.js";
 
 /** The purse `wallet` is the caller, and gives and gets the stacks. `payer` pays the fuel. */
-export interface CallOptions extends Omit<Call, "arguments" | "imports" | "purses"> {
+export interface CallOptions extends Omit<MethodCall, "arguments" | "purses"> {
   readonly purses?: Partial<Record<"payer" | "wallet", NonNullable<Call["purses"]>[string]>>;
 }
 
@@ -86,7 +86,7 @@ export function bind<B extends Bindings>(
   }
 
   function method(label: string, { parameters, result }: MethodShape) {
-    const untyped = new Method(name, signatureIn(offer, label));
+    const untyped = new Method(name, offer, label);
     return (values: unknown, options: CallOptions) => {
       const fields = toFields(parameters, values, label);
       const named = Object.fromEntries(parameters.map(([each], i) => [each, fields[i] ?? null]));

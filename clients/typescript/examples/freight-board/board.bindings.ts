@@ -2,9 +2,9 @@
 import type { Bindings } from "@tollgate/client";
 
 export default {
-  program: "6338f1c31fa8b095043f0ce6c5e251510c954cb669b913cf6c85df4b67da6705",
+  program: "5d580df53cebebed438901f19d9db73ac7699e691b1e59b37d6d692531c64c21",
   methods: {
-    "post": { parameters: [["route", "String<64>"], ["budget", "Stack"]], result: "Nat" },
+    "post": { parameters: [["route", "String<64>"], ["budget", "Stack<_>"]], result: "Nat" },
     "bid": { parameters: [["load", "Nat"], ["price", "Nat"]], result: [] },
     "withdraw": { parameters: [["load", "Nat"]], result: [] },
     "award": { parameters: [["load", "Nat"], ["carrier", "Address"], ["price", "Nat"]], result: [] },
@@ -16,7 +16,7 @@ export default {
     "last": "Nat",
   },
   tables: {
-    "loads": { key: "Nat", row: [["shipper", "Address"], ["route", "String<64>"], ["budget", "Stack"]] },
+    "loads": { key: "Nat", row: [["shipper", "Address"], ["route", "String<64>"], ["budget", "Stack<_>"]] },
     "bids": { key: [["load", "Nat"], ["carrier", "Address"]], row: "Nat" },
     "bidsBy": { key: [["carrier", "Address"], ["load", "Nat"]], row: "Nat" },
   },

@@ -12,11 +12,15 @@ import { ownKey } from "./own-key.js";
 
 const RETRY_MS = 1_000;
 
-const setup = (await (await fetch("setup.json")).json()) as Record<"network" | "operator", string>;
+const setup = (await (await fetch("setup.json")).json()) as Record<
+  "network" | "operator" | "dollar",
+  string
+>;
 const client = new Client(parseNetwork(setup.network));
 const operator = Purse.of(setup.operator);
 const board = await client.service(bindings, { publisher: operator.address, label: "freight" });
 const { methods, tables } = board;
+const { dollar } = setup;
 const key = await ownKey();
 const me = formatAddress(Purse.of(key).address);
 const sponsored = { signers: [key], purses: { payer: operator } } as const;
@@ -66,7 +70,7 @@ async function refresh(minHeight: number): Promise<number> {
     tables.loads.rows({ minHeight }),
     tables.bids.rows({ minHeight, limit: 1000 }),
     tables.bidsBy.rows({ minHeight, under: { carrier: me } }),
-    client.balance(me, minHeight),
+    client.assetBalance(me, dollar, minHeight),
   ]);
   const listed = loads.value.map(({ key: load, row }) => {
     const ifMine = (action: HTMLElement) => (row.shipper === me ? action : "");
@@ -89,7 +93,7 @@ async function refresh(minHeight: number): Promise<number> {
   });
   show("loads", ...listed);
   show("mine", ...own);
-  show("tokens", String(purse.tokens));
+  show("dollars", String(purse.balance));
   return Math.min(loads.height, bids.height, mine.height, purse.height);
 }
 

@@ -40,7 +40,8 @@ const bundle = await build({
   minify: true,
   write: false,
 });
-const setup = { network, operator: formatPublicKey(operator.publicKey) };
+const dollar = (await client.method(name, "post")).assets.budget;
+const setup = { network, dollar, operator: formatPublicKey(operator.publicKey) };
 const files = new Map([
   ["/", ["text/html", readFileSync(source("index.html"), "utf8")]],
   ["/page.js", ["text/javascript", bundle.outputFiles[0]?.text]],

@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import static java.util.Collections.nCopies;
 import static tollgate.kernel.Position.NONE;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Signature;
@@ -38,7 +38,14 @@ final class CallProgram {
     nextSlot = firstSlot;
   }
 
+  /** Whether the block has a parameter for this one's asset. Those follow the method's own. */
+  static boolean takesAsset(Field parameter) {
+    return parameter.type().hasStack() && !parameter.type().equals(Type.TOKENS);
+  }
+
   static VerifiedProgram of(Signature method) {
+    List<Field> parameters = new ArrayList<>(method.parameters());
+    List<Type> drawn = new ArrayList<>();
     List<Header.Draw> draws = new ArrayList<>();
     List<Term> arguments = new ArrayList<>();
     for (int i = 0; i < method.parameters().size(); i++) {
@@ -46,6 +53,13 @@ final class CallProgram {
         Linear amount = new Linear(0, List.of(new Linear.Term(1, Measure.of(i))));
         arguments.add(apply(Primitive.MOVE, List.of(new Term.Local(draws.size()))));
         draws.add(new Header.Draw(WALLET, new Header.Amount.Money(amount)));
+        Field stack = parameters.get(i);
+        if (takesAsset(stack)) {
+          drawn.add(Type.stack(Type.FIRST_NAMED_ASSET + parameters.size()));
+          parameters.add(new Field(stack.name() + ServiceMethod.ASSET_SUFFIX, Type.ASSET));
+        } else {
+          drawn.add(Type.TOKENS);
+        }
       } else {
         arguments.add(new Term.Input(i));
       }
@@ -59,7 +73,7 @@ final class CallProgram {
 
     Header header =
         new Header(
-            method.parameters().stream()
+            parameters.stream()
                 .map(it -> new Header.Parameter(it.name(), it.type().counted().sort()))
                 .toList(),
             List.of(Draft.PAYER, ServiceMethod.WALLET),
@@ -69,8 +83,8 @@ final class CallProgram {
             draws);
     Direct block =
         new Direct(
-            method.parameters().stream().map(it -> it.type().counted()).toList(),
-            nCopies(draws.size(), Type.TOKENS),
+            parameters.stream().map(it -> it.type().counted()).toList(),
+            drawn,
             List.of(List.of(method.exported())),
             null,
             new Routine(NONE, Signature.unnamed(method.result().counted()), 0, body),

@@ -14,13 +14,17 @@ import tollgate.client.http.Clock;
 import tollgate.client.http.Transport;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.AssetAccount;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
+import tollgate.schema.Asset;
+import tollgate.schema.AssetBalances;
 import tollgate.schema.ContractState;
+import tollgate.schema.Cuts;
 import tollgate.schema.History;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.ServiceAnswer;
@@ -153,6 +157,50 @@ public final class Client implements AutoCloseable {
   /** A recent balance. Pass a receipt's height as {@code minHeight} to see its effects. */
   public CompletableFuture<CertifiedBalance> balance(Hash address, long minHeight) {
     return proved(0, validator -> validator.balance(address, minHeight));
+  }
+
+  /** The same in an asset: one account, with what is held for it and whether it is frozen. */
+  public CompletableFuture<AssetBalances> balance(Hash address, Hash asset, long minHeight) {
+    return proved(0, validator -> validator.balance(address, asset, minHeight));
+  }
+
+  /**
+   * A page of a purse's accounts, each proved. Two or three validators list the same assets.
+   *
+   * @param after {@link Hash#ZERO}, or the last asset of the page before
+   */
+  public CompletableFuture<AssetBalances> assets(Hash address, Hash after, long minHeight) {
+    return readUntil(
+        validator -> validator.assets(address, after, minHeight),
+        new Agreement<>(
+            dispatch::fewWitnesses,
+            it -> List.of(it.more(), it.accounts().stream().map(AssetAccount::asset).toList()),
+            BinaryOperator.maxBy(Comparator.comparingLong(AssetBalances::height))));
+  }
+
+  /** An asset's name, issuer and supply, as two or three validators give them. */
+  public CompletableFuture<Asset> asset(Hash id, long minHeight) {
+    return borneOut(
+        validator -> validator.asset(id, minHeight),
+        it -> List.of(it.identity(), it.supply(), it.held()));
+  }
+
+  /**
+   * Every receipt of up to {@code limit} heights from {@code fromHeight}, which is at least 1. That
+   * none is altered or left out is proved, so one follower's or archive's answer will do.
+   */
+  public CompletableFuture<Cuts> cuts(long fromHeight, int limit) {
+    return proved(
+        0,
+        validator ->
+            validator
+                .cuts(fromHeight, limit)
+                .thenApply(it -> validator.believe(it, !it.receipts().isEmpty())));
+  }
+
+  /** All the network's receipts above a height, cut by cut. Pass 0 to start at the genesis. */
+  public Feed feed(long afterHeight) {
+    return new Feed(this, afterHeight);
   }
 
   /**

@@ -114,6 +114,11 @@ public final class Draft {
     return valueOf(TextForm.ADDRESS.parse(text));
   }
 
+  /** An asset's id as a value. */
+  public static Data asset(Hash id) {
+    return valueOf(id);
+  }
+
   public static Data address(Purse payee) {
     WholeText.checked(payee.label());
     return valueOf(payee.address());

@@ -1,24 +1,37 @@
 package tollgate.client;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Domain;
+import tollgate.kernel.Data;
 import tollgate.kernel.check.Refused;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Type;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
+import tollgate.schema.Terms;
 
 /**
- * A method of one service, to be called by name. A {@code Stack} argument is a number of tokens,
- * drawn from {@link #WALLET}. A stack in the result goes there, and the output shows its count.
+ * A method of one service, to be called by name. A {@code Stack} argument is an amount, drawn from
+ * {@link #WALLET}. A stack in the result goes there, and the output shows its count.
  */
 public final class ServiceMethod {
   /** The purse that calls. Left out of a draft, it is the first signer's. */
   public static final String WALLET = "wallet";
 
+  /** A stack's name with this is one more argument, its asset, unless it can only be of tokens. */
+  public static final String ASSET_SUFFIX = ".asset";
+
   private final Import service;
+  private final Map<String, Data> assets = new LinkedHashMap<>();
   private final VerifiedProgram program;
 
   /** For a signature and a pin that are trusted already. */
@@ -31,12 +44,21 @@ public final class ServiceMethod {
     }
   }
 
+  /** The same, whose drafts come with the assets that the service's terms ask for. */
+  public ServiceMethod(Name service, Terms terms, Signature signature) {
+    this(new Import(service, terms.id()), signature);
+    assets.putAll(assets(signature, terms::assetOf));
+  }
+
   /** As {@link Client#published} finds it. Keep it for as long as that service lives. */
   public static CompletableFuture<ServiceMethod> find(Client client, Name service, String method) {
     return client
         .published(service)
         .thenApply(
-            it -> new ServiceMethod(new Import(service, it.deployment()), signatureIn(it, method)));
+            it -> {
+              Signature signature = signatureIn(it, method);
+              return new ServiceMethod(service, it.terms().orElseThrow(), signature);
+            });
   }
 
   /** The block that makes the call. */
@@ -44,9 +66,27 @@ public final class ServiceMethod {
     return program;
   }
 
+  /** The block's last arguments, which a draft has already, by name and in order. */
+  public Map<String, Data> assets() {
+    return Collections.unmodifiableMap(assets);
+  }
+
+  /** The same for any method, given the asset of each of its stacks' types. */
+  public static Map<String, Data> assets(Signature method, Function<Type, Hash> assetOf) {
+    Map<String, Data> assets = new LinkedHashMap<>();
+    for (Field parameter : method.parameters()) {
+      if (CallProgram.takesAsset(parameter)) {
+        assets.put(parameter.name() + ASSET_SUFFIX, Draft.asset(assetOf.apply(parameter.type())));
+      }
+    }
+    return assets;
+  }
+
   /** A call that lacks only its signers and its arguments. */
   public Draft draft(Domain network) {
-    return new Draft(network, program).importing(CallProgram.IMPORT, service);
+    Draft draft = new Draft(network, program).importing(CallProgram.IMPORT, service);
+    assets.forEach(draft::argument);
+    return draft;
   }
 
   private static Signature signatureIn(Published found, String method) {

@@ -8,7 +8,7 @@ import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
 
 /**
- * A purse, a published name or a deployment: something that has a history.
+ * A purse, an asset, a published name or a deployment: something that has a history.
  *
  * @param topic what its events are addressed to, or a deployment's id
  */
@@ -22,6 +22,11 @@ public record Subject(String path, Hash topic) {
 
   public static Subject purse(Hash address) {
     return new Subject("/v1/purses/" + address, address);
+  }
+
+  /** Every receipt that moves, mints or burns it. */
+  public static Subject asset(Hash id) {
+    return new Subject("/v1/assets/" + id, id);
   }
 
   public static Subject name(Name name) {

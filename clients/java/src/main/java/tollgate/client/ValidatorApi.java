@@ -6,9 +6,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import tollgate.client.http.Call;
 import tollgate.client.http.Clock;
 import tollgate.client.http.Response;
@@ -20,6 +22,7 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.AssetAccount;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -30,6 +33,8 @@ import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
+import tollgate.schema.Asset;
+import tollgate.schema.AssetBalances;
 import tollgate.schema.Balances;
 import tollgate.schema.ContractState;
 import tollgate.schema.Cuts;
@@ -209,6 +214,46 @@ public final class ValidatorApi {
     Call call = Call.post("/v1/balances?minHeight=" + minHeight, Balances.encodeRequest(addresses));
     return certified(
         binary(call, 0, Balances::decode), claim -> check(claim, addresses, minHeight));
+  }
+
+  /** A purse's one account in an asset other than the token, which may be empty. */
+  public CompletableFuture<AssetBalances> balance(Hash address, Hash asset, long minHeight) {
+    return accounts(address, "&asset=" + asset, minHeight, List.of(asset)::equals);
+  }
+
+  /** A page of a purse's accounts. The first comes after {@link Hash#ZERO}. */
+  public CompletableFuture<AssetBalances> assets(Hash address, Hash after, long minHeight) {
+    return accounts(
+        address,
+        "&after=" + after,
+        minHeight,
+        ids -> ids.equals(List.copyOf(new TreeSet<>(ids).tailSet(after, false))));
+  }
+
+  private CompletableFuture<AssetBalances> accounts(
+      Hash address, String query, long minHeight, Predicate<List<Hash>> areAsked) {
+    Call call = Call.get(Subject.purse(address).path() + "/assets?minHeight=" + minHeight + query);
+    return certified(
+        binary(call, 0, AssetBalances::decode),
+        claim -> {
+          believe(
+              claim,
+              areAsked.test(claim.accounts().stream().map(AssetAccount::asset).toList())
+                  && claim.accounts().stream().allMatch(it -> it.purse().equals(address))
+                  && (!claim.more() || claim.proofs().size() == AssetBalances.ASSETS_MAX)
+                  && claim.height() >= minHeight
+                  && claim.areIncluded());
+          CertifiedCheckpoint certified = verified(claim.certified());
+          recent(certified.checkpoint(), "balance");
+          return new AssetBalances(claim.proofs(), claim.more(), certified);
+        });
+  }
+
+  /** Its name and its deployment hash to the id. The rest is this validator's word. */
+  public CompletableFuture<Asset> asset(Hash id, long minHeight) {
+    return json(Call.get(Subject.asset(id).path() + "?minHeight=" + minHeight))
+        .thenApply(Asset::fromJson)
+        .thenApply(it -> believe(it, it.id().equals(id) && it.height() >= minHeight));
   }
 
   public CompletableFuture<Holdings> holdings(Hash address, long minHeight) {
@@ -407,7 +452,7 @@ public final class ValidatorApi {
 
   private CompletableFuture<History> page(Subject subject, String query, long waitMs) {
     return certified(
-        binary(Call.get(subject.path() + query), waitMs, History::decode),
+        binary(Call.get(subject.path() + query + "&assets=true"), waitMs, History::decode),
         claim ->
             new History(
                 claim.items().stream()

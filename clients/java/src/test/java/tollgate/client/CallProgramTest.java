@@ -24,6 +24,7 @@ class CallProgramTest {
         view scalars(a: Int, b: Nat, c: Wide, d: Bool, e: Address, f: Asset): (Wide, Asset) { return (c, f) }
         view sized(a: String<300>, b: Bytes<5>, c: List<(Address, Bytes<3>), 7>, d: (Int, ())): List<(Address, Bytes<3>), 7> { return c }
         method change(n: Nat, pay: Stack<money>): Stack<money> { return pay }
+        method several(a: Stack<money>, b: Stack, c: Stack<money>) { refund(a); refund(b); refund(c) }
         method nested(a: Stack, n: Nat, b: Stack): (Stack, (Nat, Bool), (String<9>, Stack)) { return (a, (n, true), ("", b)) }
       }
       """;
