@@ -13,12 +13,14 @@ import tollgate.codec.Hash;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
+import tollgate.schema.Asset;
+import tollgate.schema.AssetBalances;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 
 /** A validator asked over its public API. */
-public record ApiWitness(ValidatorApi api) implements Witness {
+public record ApiWitness(ValidatorApi api) implements Witness, AssetWitness {
   public static List<Witness> allOf(Client client) {
     return IntStream.range(0, client.network().validators().size())
         .<Witness>mapToObj(validator -> new ApiWitness(client.validator(validator)))
@@ -60,6 +62,17 @@ public record ApiWitness(ValidatorApi api) implements Witness {
     var read = await(api.balances(purses, 0));
     List<Long> balances = read.proofs().stream().map(BalanceProof::balance).toList();
     return new Reading(read.certified().checkpoint().height(), purses, balances);
+  }
+
+  @Override
+  public Balance balance(Hash asset, Hash purse, long minHeight) throws IOException {
+    AssetBalances read = await(api.balance(purse, asset, minHeight));
+    return new Balance(read.height(), read.accounts().getFirst().balance());
+  }
+
+  @Override
+  public Asset asset(Hash id, long minHeight) throws IOException {
+    return await(api.asset(id, minHeight));
   }
 
   private static <T> T await(CompletableFuture<T> answer) throws IOException {

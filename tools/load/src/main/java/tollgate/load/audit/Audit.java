@@ -151,6 +151,7 @@ public final class Audit {
     EscrowCheck escrows = new EscrowCheck(subject, late, findings);
     PaymentCheck payments = new PaymentCheck(subject, late, findings);
     Check services = subject.usesServices() ? new ServiceCheck(subject, findings) : _ -> {};
+    AssetCheck assets = new AssetCheck(findings);
     List<Check> checks =
         List.of(
             new RefusalCheck(subject, balances, hindsight, escrows, findings),
@@ -159,7 +160,8 @@ public final class Audit {
             payments,
             balances,
             escrows,
-            services);
+            services,
+            assets);
     balances.takeReadings(base.height());
     History history = new History(sources.stream().map(witnesses::get).toList(), findings);
     history.replay(
@@ -171,6 +173,9 @@ public final class Audit {
         });
     checks.forEach(Check::finish);
     lookBack(history, top, sources);
+    if (assets.hasSeenAny()) {
+      judgeAssets(assets, history, top, sources);
+    }
     if (late.areAwaited()) {
       progress.accept("waiting for the deposits of programs that have just ended");
       long dueMs = top.timeMs() + EscrowCheck.OVERDUE_MS;
@@ -191,6 +196,27 @@ public final class Audit {
       history.replay(top, checkpoint(sources, hindsight.lastHeightRead()), hindsight::onCut);
     }
     hindsight.finish();
+  }
+
+  private void judgeAssets(
+      AssetCheck assets, History history, Checkpoint top, List<Integer> sources)
+      throws IOException {
+    Optional<Heard<Long>> read =
+        sources.stream()
+            .filter(it -> witnesses.get(it) instanceof AssetWitness)
+            .flatMap(
+                it ->
+                    ask(it, _ -> assets.read((AssetWitness) witnesses.get(it), top.height()))
+                        .stream())
+            .findFirst();
+    if (read.isEmpty()) {
+      findings.couldNotCheck("the balances in assets, which no validator gave");
+      return;
+    }
+    if (read.get().answer() > top.height()) {
+      history.replay(top, checkpoint(sources, read.get().answer()), assets::onCut);
+    }
+    assets.judge();
   }
 
   private static void readUpTo(long timeMs, Witness.Cut cut, List<Check> checks) {

@@ -10,7 +10,7 @@ public enum Promise {
   NEVER_ABORTS,
   /** A cut accepts no more than a purse held before it. */
   NO_OVERDRAFT,
-  /** Tokens neither appear nor vanish. */
+  /** Tokens neither appear nor vanish, nor does an asset but by its issuer. */
   SUPPLY_CONSERVED,
   /** Tokens spent equal reductions performed. */
   SPENT_EQUALS_REDUCTIONS,
