@@ -1,5 +1,6 @@
 package tollgate.cli;
 
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -36,6 +37,11 @@ public final class Console {
   /** A line of the readable answer. With {@code --json} it counts as progress. */
   public void say(String line) {
     (json ? err : out).println(printable(line));
+  }
+
+  /** Standard output itself, for a long answer in another format. Nothing is made printable. */
+  public OutputStream output() {
+    return out;
   }
 
   /** The answer, once: {@code object} as {@link Json} writes it, or else the text, if any. */

@@ -3,12 +3,14 @@ package tollgate.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
-import tollgate.protocol.Amount;
 import tollgate.protocol.Charge;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Item;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -23,25 +25,38 @@ public final class ReceiptText {
   private ReceiptText() {}
 
   public static String of(Receipt receipt) {
-    return of(receipt, receipt.movements(), List.of(receipt), NEVER_RAN);
+    return of(List.of(receipt), NEVER_RAN, Hash::toString);
   }
 
   /** A dry run cannot tell that a deployment never ran, since it may be on its way. */
-  public static String ofDryRun(Receipt receipt) {
-    return of(receipt, receipt.movements(), List.of(receipt), "nothing");
+  public static String ofDryRun(Receipt receipt, Function<Hash, String> assetName) {
+    return of(List.of(receipt), "nothing", assetName);
   }
 
   /** The last receipt, with the movements and effects of them all. */
   public static String of(WholeRun run) {
-    return of(
-        run.last(),
-        new Movements(run.debits(), run.credits(), run.last().reductions()),
-        run.parts(),
-        NEVER_RAN);
+    return of(run, Hash::toString);
+  }
+
+  public static String of(WholeRun run, Function<Hash, String> assetName) {
+    return of(run.parts(), NEVER_RAN, assetName);
+  }
+
+  /** Saved receipts are checked against a refusal's own text, which keeps its hexadecimal. */
+  public static String why(Refusal refusal) {
+    Hash purse =
+        switch (refusal) {
+          case Refusal.ShortOfFunds it -> it.purse();
+          case Refusal.QueueFull it -> it.purse();
+          default -> null;
+        };
+    String text = refusal.message();
+    return purse == null ? text : text.replace(purse.toString(), TextForm.ADDRESS.format(purse));
   }
 
   private static String of(
-      Receipt receipt, Movements movements, List<Receipt> parts, String ifRefused) {
+      List<Receipt> parts, String ifRefused, Function<Hash, String> assetName) {
+    Receipt receipt = parts.getLast();
     List<String> lines = new ArrayList<>();
     lines.add(Json.word(receipt.status()) + " at height " + receipt.height());
     lines.add(row("id", receipt.id()));
@@ -50,7 +65,7 @@ public final class ReceiptText {
     }
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
-      lines.add(row("why", refusal.message() + " (" + refusal.code() + ")"));
+      lines.add(row("why", why(refusal) + " (" + refusal.code() + ")"));
       String held = ". " + count(receipt.charge().held()) + " is held until its window closes";
       lines.add(row("charge", ifRefused + (receipt.charge().held() > 0 ? held : "")));
     } else if (receipt.status() == Receipt.Status.FOLLOW_UP) {
@@ -73,8 +88,7 @@ public final class ReceiptText {
     if (surcharge.fee() > 0) {
       lines.add(row("fee", count(surcharge.fee()) + " for new purses"));
     }
-    movements.debits().forEach(each -> lines.add(row("debit", describe(each))));
-    movements.credits().forEach(each -> lines.add(row("credit", describe(each))));
+    parts.forEach(part -> lines.addAll(rows(part.items(), assetName)));
     for (Receipt part : parts) {
       Effects effects = part.effects();
       effects.output().forEach(each -> lines.add(row("output", each)));
@@ -117,8 +131,24 @@ public final class ReceiptText {
         count(charge.paid()) + " paid to others");
   }
 
-  private static String describe(Amount amount) {
-    return count(amount.tokens()) + " at " + TextForm.ADDRESS.format(amount.purse());
+  /** A payment has one row, though it has an item for each of its sides. */
+  private static List<String> rows(List<Item> items, Function<Hash, String> assetName) {
+    return items.stream()
+        .map(it -> row(Json.word(it.kind()), describe(it, assetName)))
+        .distinct()
+        .toList();
+  }
+
+  /** A stranger chose the asset's name, so nothing follows that. */
+  private static String describe(Item item, Function<Hash, String> assetName) {
+    Hash from = item.amount() < 0 ? item.purse() : item.counterparty();
+    Hash to = item.amount() < 0 ? item.counterparty() : item.purse();
+    return count(Math.abs(item.amount()))
+        + (from == null ? "" : " from " + TextForm.ADDRESS.format(from))
+        + (to == null ? "" : " to " + TextForm.ADDRESS.format(to))
+        + (item.asset().equals(Movements.TOKEN)
+            ? ""
+            : ", of asset " + assetName.apply(item.asset()));
   }
 
   private static String describe(Effects.Fault fault) {

@@ -19,11 +19,16 @@ import tollgate.prover.Literals;
 /** A program's arguments as the command line gives them. */
 public final class Arguments {
   public static final String HELP =
-      "An argument: a String as it is, an Address by reference, all else as a Rholang literal.";
+      "An argument: a String as it is, an Address by reference, an Asset as PUBLISHER/LABEL/NAME, all else as a Rholang literal.";
 
   /** Finds the address that a user means. */
   public interface Addresses {
     Hash of(String reference) throws IOException;
+
+    /** The id of the asset with this {@code PUBLISHER/LABEL/NAME}. */
+    default Hash asset(String fullName) throws IOException {
+      throw new MalformedException("only a network knows an asset by such a name");
+    }
   }
 
   private Arguments() {}

@@ -27,6 +27,9 @@ import tollgate.schema.Json;
  * Tells a signer whom a block speaks for and to whom, when a service ends, and who can upgrade it.
  */
 public final class ServiceTerms {
+  public static final String FREEZING =
+      "its issuer can stop any purse from paying it or being paid it";
+
   private final Program program;
   private final @Nullable Instance instance;
 
@@ -66,6 +69,11 @@ public final class ServiceTerms {
     Service service = program.service();
     if (service != null) {
       rows.add(ReceiptText.row("ends", end(service.ending(), shown)));
+      service.assets().stream()
+          .filter(Service.Asset::isFreezable)
+          .forEach(
+              it ->
+                  rows.add(ReceiptText.row("freezable", shown.apply(it.name()) + ": " + FREEZING)));
       Service.Upgrading terms = service.upgrading();
       if (terms != null) {
         rows.add(

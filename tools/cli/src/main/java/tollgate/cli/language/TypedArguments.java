@@ -47,6 +47,8 @@ public final class TypedArguments {
       return blob(addresses.of(text));
     } else if (kind == Kind.ASSET && text.equals("token")) {
       return blob(Hash.ZERO);
+    } else if (kind == Kind.ASSET && text.contains("/")) {
+      return blob(addresses.asset(text));
     } else if (type.family() == Kind.BYTES && HEX.matcher(text).matches()) {
       return new Data.Blob(Bytes.fromHex(text));
     } else if (kind == Kind.WIDE && LONG_NUMBER.matcher(text).matches()) {

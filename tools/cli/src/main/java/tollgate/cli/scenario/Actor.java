@@ -17,6 +17,7 @@ import tollgate.client.Draft;
 import tollgate.client.PurseNames;
 import tollgate.client.ServiceMethod;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -30,12 +31,14 @@ import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
+import tollgate.schema.Terms;
 
 /** Carries out one action. A call is the very deployment that {@code tollgate call} sends. */
 final class Actor {
@@ -130,7 +133,16 @@ final class Actor {
             List.of(stage.service(service).program().hash(), method.name()),
             VerifiedProgram.class,
             () -> new ServiceMethod(pinned, method).program());
-    send(party, program, arguments, List.of(pinned), new LinkedHashMap<>());
+    Intent intent = sandbox.ledger().intent(pinned.pin()).orElse(null);
+    List<Data> all = new ArrayList<>(arguments);
+    // A call to a service that has ended is refused, whatever it draws.
+    Function<Type, Hash> assetOf =
+        intent == null
+            ? _ -> Movements.TOKEN
+            : new Terms(intent, sandbox.ledger().storedProgram(intent.program()).orElseThrow())
+                ::assetOf;
+    all.addAll(ServiceMethod.assets(method, assetOf).values());
+    send(party, program, all, List.of(pinned), new LinkedHashMap<>());
   }
 
   private void deploy(Step.Deploy deploy) {

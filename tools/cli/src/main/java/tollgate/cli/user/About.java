@@ -2,7 +2,6 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -10,7 +9,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.ReceiptText;
 import tollgate.client.Subject;
 import tollgate.codec.Hash;
-import tollgate.protocol.Amount;
+import tollgate.protocol.AssetFlow;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
@@ -36,10 +35,8 @@ final class About {
   }
 
   /** A receipt in brief: what it did to the purse, and what it had to say. */
-  String summarize(Receipt receipt, Hash address) {
-    long change =
-        sum(receipt.movements().credits(), address) - sum(receipt.movements().debits(), address);
-    String moved = (change > 0 ? "+" : "") + ReceiptText.count(change);
+  String summarize(Receipt receipt, Hash address, Session session) {
+    String moved = signed(receipt.movements().tokens().changes().getOrDefault(address, 0L));
     StringJoiner lines = new StringJoiner("\n");
     lines.add(
         "%-24s  height %-7s %-9s %s  %s"
@@ -50,9 +47,17 @@ final class About {
                 receipt.id(),
                 label == null ? moved : "")
             .stripTrailing());
+    for (AssetFlow flow : receipt.movements().assets()) {
+      long change = flow.changes().getOrDefault(address, 0L);
+      if (label == null && change != 0) {
+        lines.add(
+            ReceiptText.row(
+                "asset", signed(change) + " of " + AssetNames.shown(flow.asset(), session)));
+      }
+    }
     Refusal refusal = receipt.refusal();
     if (refusal != null) {
-      lines.add(ReceiptText.row("why", refusal.message()));
+      lines.add(ReceiptText.row("why", ReceiptText.why(refusal)));
     }
     ReceiptText.events(receipt.effects(), event -> label != null || event.topic().equals(address))
         .forEach(lines::add);
@@ -60,7 +65,7 @@ final class About {
     return lines.toString();
   }
 
-  private static long sum(List<Amount> amounts, Hash address) {
-    return amounts.stream().filter(a -> a.purse().equals(address)).mapToLong(Amount::tokens).sum();
+  private static String signed(long change) {
+    return (change > 0 ? "+" : "") + ReceiptText.count(change);
   }
 }

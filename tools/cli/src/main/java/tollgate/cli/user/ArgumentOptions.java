@@ -25,7 +25,13 @@ final class ArgumentOptions extends ArgumentTexts {
     return text;
   }
 
-  void addTo(Draft draft, Program program, Recipients recipients) throws IOException {
+  /** For an argument that need not be given. */
+  void orElse(String name, String text) throws IOException {
+    given().putIfAbsent(name, text);
+  }
+
+  void addTo(Draft draft, Program program, Recipients recipients, Target target)
+      throws IOException {
     Header header = program.header();
     Map<String, String> given = given();
     List<String> declared = header.parameters().stream().map(Header.Parameter::name).toList();
@@ -43,20 +49,22 @@ final class ArgumentOptions extends ArgumentTexts {
     if (!missing.isEmpty()) {
       throw Failure.usage("give " + String.join(" ", missing) + ". " + list(program));
     }
-    List<Data> values = Arguments.parse(program, given, recipients::address);
+    List<Data> values =
+        Arguments.parse(program, given, new AssetNames(target, recipients::address));
     for (int i = 0; i < values.size(); i++) {
       draft.argument(declared.get(i), values.get(i));
     }
   }
 
   /** Those that are given, by name. */
-  Map<String, Data> values(Program program) throws IOException {
+  Map<String, Data> values(Program program, Target target) throws IOException {
     Map<String, Data> values = new LinkedHashMap<>();
     for (int i = 0; i < program.header().parameters().size(); i++) {
       String name = program.header().parameters().get(i).name();
       String text = given().get(name);
       if (text != null) {
-        values.put(name, Arguments.parse(program, i, text, References::address));
+        values.put(
+            name, Arguments.parse(program, i, text, new AssetNames(target, References::address)));
       }
     }
     return values;

@@ -17,16 +17,35 @@ import tollgate.cli.Console;
 import tollgate.client.Holdings;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.kernel.service.AssetAccount;
 import tollgate.protocol.CertifiedBalance;
+import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Movements;
+import tollgate.schema.AssetBalances;
 import tollgate.schema.Shapes;
 
-@Command(name = "balance", description = "Shows a purse's balance, and what of it is held where.")
+@Command(
+    name = "balance",
+    description = "Shows a purse's tokens and assets, and what of them is held.")
 final class BalanceCommand implements Action {
+
   @Parameters(paramLabel = "ADDRESS", description = References.ADDRESS_HELP)
   String purse;
 
   @Option(names = "--min-height", paramLabel = "H", description = "Accept nothing older.")
   long minHeight;
+
+  @Option(
+      names = "--asset",
+      paramLabel = "ASSET",
+      description = "Only this one: " + AssetNames.HELP)
+  @Nullable String asset;
+
+  @Option(
+      names = "--after",
+      paramLabel = "ID",
+      description = "List the assets that follow this one.")
+  @Nullable String after;
 
   @Mixin Target target;
 
@@ -34,7 +53,14 @@ final class BalanceCommand implements Action {
   public int run(Console console) throws IOException {
     Hash address = References.address(purse);
     try (var _ = target) {
-      Holdings holdings = Session.await(target.session().client().holdings(address, minHeight));
+      Session session = target.session();
+      Hash only = asset == null ? Movements.TOKEN : AssetNames.idOf(asset, target);
+      if (!only.equals(Movements.TOKEN)) {
+        showOne(
+            Session.await(session.client().balance(address, only, minHeight)), session, console);
+        return OK;
+      }
+      Holdings holdings = Session.await(session.client().holdings(address, minHeight));
       CertifiedBalance balance = holdings.balance();
       Map<String, @Nullable Object> json = Shapes.of(balance);
       json.put("held", holdings.held());
@@ -61,8 +87,46 @@ final class BalanceCommand implements Action {
       if (holdings.unlisted() > 0) {
         lines.add(row("", count(holdings.unlisted()) + " in places that are not listed"));
       }
+      Checkpoint at = balance.certified().checkpoint();
+      if (asset == null && at.rules() >= AssetBalances.FIRST_RULES) {
+        Hash last = after == null ? Hash.ZERO : References.id(after);
+        AssetBalances assets = Session.await(session.client().assets(address, last, at.height()));
+        json.put("assets", assets.proofs().isEmpty() ? null : assets.toJson());
+        lines.addAll(rows(assets, session));
+      }
       console.result(json, String.join("\n", lines));
     }
     return OK;
+  }
+
+  private static void showOne(AssetBalances one, Session session, Console console) {
+    AssetAccount account = one.accounts().getFirst();
+    String name = AssetNames.shown(Session.await(session.asset(account.asset())));
+    console.result(
+        one.toJson(),
+        String.join(
+            "\n",
+            describe(account, name),
+            row("address", TextForm.ADDRESS.format(account.purse())),
+            row("height", one.height() + ", verified here")));
+  }
+
+  private static List<String> rows(AssetBalances assets, Session session) {
+    List<String> rows = new ArrayList<>();
+    for (AssetAccount account : assets.accounts()) {
+      rows.add(row("asset", describe(account, AssetNames.shown(account.asset(), session))));
+    }
+    if (assets.more()) {
+      rows.add("For its other assets, add: --after " + assets.accounts().getLast().asset());
+    }
+    return rows;
+  }
+
+  private static String describe(AssetAccount account, String name) {
+    return count(account.balance())
+        + (account.isFrozen() ? ", frozen," : "")
+        + (account.held() > 0 ? " and " + count(account.held()) + " held in services," : "")
+        + " of "
+        + name;
   }
 }

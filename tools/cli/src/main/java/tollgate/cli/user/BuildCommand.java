@@ -77,7 +77,7 @@ final class BuildCommand implements Action {
 
   /** A network is asked for its supply only if that matters. */
   private BuiltConditions conditionsOf(BuiltProgram built) throws IOException {
-    Map<String, Data> given = linking.arguments.values(built.program().program());
+    Map<String, Data> given = linking.arguments.values(built.program().program(), target);
     // To the day, so that building twice gives one file.
     long nowMs = Instant.now().truncatedTo(ChronoUnit.DAYS).toEpochMilli();
     var anywhere = Inspection.clearance(built.program(), given, Checks.SUPPLY_MAX, nowMs);

@@ -2,6 +2,7 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -13,17 +14,21 @@ import tollgate.cli.Console;
 import tollgate.client.Draft;
 import tollgate.client.Published;
 import tollgate.client.ServiceMethod;
+import tollgate.kernel.Data;
+import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
 import tollgate.kernel.service.Signature;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
-import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 
 @Command(
     name = "call",
     description = "Calls a service's method, and waits for its certified receipt.",
-    footer = "A Stack argument is a number of tokens. Exits with 1 if it is refused or aborts.")
+    footer = {
+      "A Stack argument is an amount, of the asset that the service wants. To name that: --arg NAME.asset=ASSET.",
+      "Exits with 1 if it is refused or aborts, or if a message that it sent faults."
+    })
 final class CallCommand implements Action {
   @Mixin PublishedName published;
 
@@ -52,11 +57,14 @@ final class CallCommand implements Action {
       Signature wanted =
           LiveService.member(
               "method", method, LiveService.declaredBy(found).published(), Signature::name);
-      ServiceMethod callee = new ServiceMethod(new Import(name, found.deployment()), wanted);
+      ServiceMethod callee = new ServiceMethod(name, found.terms().orElseThrow(), wanted);
+      for (Map.Entry<String, Data> asset : callee.assets().entrySet()) {
+        arguments.orElse(asset.getKey(), Notation.of(asset.getValue()));
+      }
       Program program = callee.program().program();
 
       Draft draft = signing.draft(callee.draft(target.network().domain()), party);
-      arguments.addTo(draft, program, signing.recipients);
+      arguments.addTo(draft, program, signing.recipients, target);
       Deployment deployment = draft.build();
       Call call = Call.of(deployment.intent(), callee.program()).orThrow();
       PayableHex hex = new PayableHex(program, List.of(Optional.empty()));

@@ -19,6 +19,8 @@ public final class Commands {
           new Entry("receipt", ReceiptCommand.class),
           new Entry("verify", VerifyCommand.class),
           new Entry("balance", BalanceCommand.class),
+          new Entry("asset", AssetCommand.class),
+          new Entry("statement", StatementCommand.class),
           new Entry("history", HistoryCommand.class),
           new Entry("events", EventsCommand.class),
           new Entry("name", NameCommand.class),

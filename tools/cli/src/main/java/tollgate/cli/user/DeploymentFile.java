@@ -87,7 +87,9 @@ final class DeploymentFile {
     return Admitted.program(deployment).then(code -> Call.of(deployment.intent(), code)).orThrow();
   }
 
-  static void show(Console console, Path file, Deployment deployment) throws IOException {
+  /** {@code powers} are the rows from {@link Powers}. */
+  static void show(Console console, Path file, Deployment deployment, List<String> powers)
+      throws IOException {
     Call call = callOf(deployment);
     Optional<Long> deposit = depositIn(file);
     Intent intent = deployment.intent();
@@ -111,6 +113,10 @@ final class DeploymentFile {
             intent.imports(),
             "demand",
             call.demand(),
+            "assetDemand",
+            call.instance().assetDemand(),
+            "cautions",
+            powers.stream().map(it -> it.strip().replaceFirst(" +", ": ")).toList(),
             "deposit",
             deposit,
             "canHold",
@@ -127,11 +133,15 @@ final class DeploymentFile {
             ? "All have signed. Next: tollgate submit " + file
             : "Each signer who is awaited runs: tollgate sign " + file + " --key KEY";
     console.result(
-        json, String.join("\n", describe(call, deposit, lockups, awaited)) + "\n" + next);
+        json, String.join("\n", describe(call, deposit, lockups, awaited, powers)) + "\n" + next);
   }
 
   private static List<String> describe(
-      Call call, Optional<Long> deposit, List<Lockup> lockups, List<PublicKey> awaited) {
+      Call call,
+      Optional<Long> deposit,
+      List<Lockup> lockups,
+      List<PublicKey> awaited,
+      List<String> powers) {
     Intent intent = call.intent();
     List<String> lines = new ArrayList<>(List.of("deployment " + call.id()));
     lines.add(row("network", intent.domain().networkId()));
@@ -154,6 +164,7 @@ final class DeploymentFile {
                   + " from "
                   + TextForm.ADDRESS.format(amount.purse())));
     }
+    lines.addAll(powers);
     lines.add(DepositQuote.describe(deposit, call));
     if (deposit.isPresent()) {
       lines.add(

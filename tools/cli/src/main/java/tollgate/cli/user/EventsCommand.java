@@ -52,7 +52,7 @@ final class EventsCommand implements Action {
                   + page.retainedFromHeight());
         }
         for (History.Item item : page.items()) {
-          String text = about.summarize(item.receipt().receipt(), address);
+          String text = about.summarize(item.receipt().receipt(), address, session);
           if (!console.stream(item.toJson(), text) || --count == 0) {
             return OK;
           }

@@ -34,9 +34,11 @@ final class HistoryCommand implements Action {
     Failure.checkRange("--limit", limit, 1, LIMIT_MAX);
     Hash address = about.address();
     try (var _ = target) {
-      History all = gather(target.session(), about.subject(address), console);
+      Session session = target.session();
+      History all = gather(session, about.subject(address), console);
       StringJoiner lines = new StringJoiner("\n").setEmptyValue("no receipts");
-      all.items().forEach(item -> lines.add(about.summarize(item.receipt().receipt(), address)));
+      all.items()
+          .forEach(item -> lines.add(about.summarize(item.receipt().receipt(), address, session)));
       if (all.more()) {
         lines.add("For older ones, add: --cursor " + all.cursor());
       } else if (all.retainedFromHeight() > 1) {

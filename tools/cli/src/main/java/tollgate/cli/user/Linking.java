@@ -74,7 +74,7 @@ final class Linking {
         throw Failure.of("bad-arguments", "the program has no import " + name);
       }
     }
-    arguments.addTo(draft, built.program().program(), recipients);
+    arguments.addTo(draft, built.program().program(), recipients, target);
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
       String[] given = publishers.getOrDefault(label.name(), "").split(BEFORE_PIN, 2);

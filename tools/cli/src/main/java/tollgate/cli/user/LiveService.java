@@ -79,10 +79,23 @@ record LiveService(Name name, Hash id, Service declared, long minHeight, Session
     return services;
   }
 
-  /** Who can replace the code of a service that is about to be called, or of any that it calls. */
+  /**
+   * Who can replace the code of a service that is about to be called, or of any that it calls, and
+   * what it can freeze.
+   */
   static List<String> upgradeRowsThrough(String label, Published called, Session session) {
     List<String> rows = upgradeRows(Shown.quoted(label) + ": ", called);
     if (isService(called)) {
+      for (Service.Asset asset : declaredBy(called).assets()) {
+        if (asset.isFreezable()) {
+          rows.add(
+              row(
+                  "freezable",
+                  "%s issues %s, and %s"
+                      .formatted(
+                          Shown.quoted(label), Shown.name(asset.name()), ServiceTerms.FREEZING)));
+        }
+      }
       reachedFrom(importsOf(called), session)
           .forEach(
               (name, it) ->

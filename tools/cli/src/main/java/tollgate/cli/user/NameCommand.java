@@ -101,6 +101,21 @@ final class NameCommand implements Action {
         .find("bornAtHeight")
         .ifPresent(it -> lines.add(row("born at", "height " + it.nat())));
     lines.add(first.rows());
+    found
+        .running()
+        .map(it -> it.program().service())
+        .ifPresent(
+            service ->
+                service
+                    .assets()
+                    .forEach(
+                        it ->
+                            lines.add(
+                                row(
+                                    "asset",
+                                    Shown.name(it.name())
+                                        + ", with the id "
+                                        + it.idIn(found.deployment())))));
     LiveService.upgradeRows("now ", found).forEach(lines::add);
     if (found.type().isUpgradable()) {
       lines.add(row("upgradable", "its publisher can replace its code, and so take what it holds"));

@@ -3,6 +3,8 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,11 +37,11 @@ final class ReceiptCommand implements Action {
   @Mixin Target target;
 
   @Override
-  public int run(Console console) throws IOException, InterruptedException {
+  public int run(Console console) throws IOException {
     Hash wanted = References.id(id);
     try (var _ = target) {
       Session session = target.session();
-      CertifiedReceipt proof = latest(wanted, session);
+      CertifiedReceipt proof = latest(wanted, session, waits);
       if (proof.receipt().status() == Receipt.Status.FOLLOW_UP) {
         throw Failure.of(
                 "pruned",
@@ -52,7 +54,7 @@ final class ReceiptCommand implements Action {
     }
   }
 
-  private CertifiedReceipt latest(Hash wanted, Session session) throws InterruptedException {
+  static CertifiedReceipt latest(Hash wanted, Session session, boolean waits) {
     long endMs = System.currentTimeMillis() + (waits ? session.timeoutMs() : 0);
     // A wait has used up the timeout, but its last answer must have time to come.
     long spareMs = waits ? LAST_ANSWER_MS : session.timeoutMs() + LAST_ANSWER_MS;
@@ -72,7 +74,7 @@ final class ReceiptCommand implements Action {
           return Optional.ofNullable(running).orElseThrow(() -> failureOf(problem, wanted));
         }
       }
-      Thread.sleep(PAUSE_MS);
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MS));
     }
   }
 

@@ -3,6 +3,12 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tollgate.cli.Action;
@@ -11,7 +17,9 @@ import tollgate.cli.Failure;
 import tollgate.cli.ReceiptText;
 import tollgate.client.Fate;
 import tollgate.client.Options;
+import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
+import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Finality;
 import tollgate.protocol.Receipt;
@@ -47,12 +55,15 @@ final class Sending {
   }
 
   int dryRun(Deployment deployment, Console console) throws IOException {
-    Receipt receipt = Session.await(target.session().client().dryRun(deployment));
+    Session session = target.session();
+    Receipt receipt = Session.await(session.client().dryRun(deployment));
     String verdict =
         receipt.status() == Receipt.Status.RUNNING ? CANNOT_TELL : "dry run: would be ";
     console.result(
         Shapes.ofDryRun(receipt),
-        verdict + ReceiptText.ofDryRun(receipt) + sites(receipt, target.session(), console));
+        verdict
+            + ReceiptText.ofDryRun(receipt, id -> AssetNames.shown(id, session))
+            + sites(receipt, session, console));
     return exitCode(receipt);
   }
 
@@ -90,16 +101,36 @@ final class Sending {
     }
   }
 
+  /** Shows a receipt, and then waits for those of the messages that its methods sent. */
   static int report(CertifiedReceipt proof, Session session, Console console) {
+    StringJoiner text = new StringJoiner("\n\na sent message: ");
+    Map<String, @Nullable Object> json = add(proof, text, session, console);
+    int exitCode = exitCode(proof.receipt());
+    List<Object> messages = new ArrayList<>();
+    for (Hash id : SentMessages.idsIn(proof.receipt())) {
+      CertifiedReceipt message = SentMessages.await(id, proof.receipt(), session);
+      messages.add(add(message, text, session, console));
+      exitCode = Math.max(exitCode, exitCode(message.receipt()));
+    }
+    json.put("messages", messages.isEmpty() ? null : messages);
+    boolean isHalfDone = exitCode != exitCode(proof.receipt());
+    console.result(
+        json, text + (isHalfDone ? "\nThe call itself has run, and is not undone." : ""));
+    return exitCode;
+  }
+
+  private static Map<String, @Nullable Object> add(
+      CertifiedReceipt proof, StringJoiner text, Session session, Console console) {
     String sites = sites(proof.receipt(), session, console);
-    session
-        .runOf(proof, console)
-        .ifPresentOrElse(
-            run ->
-                console.result(
-                    Shapes.of(run), ReceiptText.of(run.whole()) + sites + certified(proof)),
-            () -> console.result(Shapes.of(proof), describe(proof) + sites));
-    return exitCode(proof.receipt());
+    Optional<CertifiedRun> run = session.runOf(proof, console);
+    text.add(
+        run.map(
+                it ->
+                    ReceiptText.of(it.whole(), id -> AssetNames.shown(id, session))
+                        + sites
+                        + certified(proof))
+            .orElseGet(() -> describe(proof) + sites));
+    return run.map(Shapes::of).orElseGet(() -> Shapes.of(proof));
   }
 
   private static String sites(Receipt receipt, Session session, Console console) {

@@ -28,7 +28,7 @@ import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 
 /** What {@code state} shows of a service: all its cells, or a page of one table. */
-record ServiceState(LiveService service, Console console) {
+record ServiceState(LiveService service, Console console, AssetNames names) {
   void showCells() {
     ServiceAnswer answer = service.ask(new ServiceQuery.Cells(List.of()));
     StringJoiner lines = StateCommand.heading(answer.deployment(), answer.height());
@@ -85,14 +85,14 @@ record ServiceState(LiveService service, Console console) {
         lines.toString());
   }
 
-  private static List<Data> fieldsOf(List<String> texts, Type key) throws IOException {
+  private List<Data> fieldsOf(List<String> texts, Type key) throws IOException {
     List<Type> types = key.kind() == Type.Kind.TUPLE ? key.parts() : List.of(key);
     if (texts.size() > types.size()) {
       throw Failure.usage("give --key at most once for each field of " + key);
     }
     List<Data> fields = new ArrayList<>();
     for (String text : texts) {
-      fields.add(TypedArguments.read(types.get(fields.size()), text, References::address));
+      fields.add(TypedArguments.read(types.get(fields.size()), text, names));
     }
     return fields;
   }

@@ -1,6 +1,8 @@
 package tollgate.cli.user;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,6 +21,7 @@ import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Name;
+import tollgate.schema.Asset;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
@@ -29,6 +32,7 @@ final class Session implements AutoCloseable {
   private final Client client;
   private final NetworkFile network;
   private final Options options;
+  private final Map<Hash, CompletableFuture<Asset>> assets = new HashMap<>();
 
   Session(NetworkFile network, Options options) {
     this.client = Client.open(network, options);
@@ -60,6 +64,11 @@ final class Session implements AutoCloseable {
     try (Client all = Client.open(network, options.withOnly(List.of()))) {
       return await(all.published(name));
     }
+  }
+
+  /** Whose an asset is, asked once. Its supply changes with each cut, and is not borne out. */
+  CompletableFuture<Asset> asset(Hash id) {
+    return assets.computeIfAbsent(id, _ -> client.borneOut(it -> it.asset(id, 0), Asset::identity));
   }
 
   /** The tokens at the genesis. */

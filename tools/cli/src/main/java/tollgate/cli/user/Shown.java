@@ -13,6 +13,7 @@ import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
 import tollgate.kernel.Notation;
 import tollgate.kernel.service.Type;
+import tollgate.protocol.Movements;
 
 /** What a stranger wrote, as a signer is shown it: no two values look alike. */
 public final class Shown {
@@ -38,7 +39,11 @@ public final class Shown {
           data instanceof Data.Blob(Bytes bytes)
               ? new BigInteger(bytes.array()).toString()
               : of(data);
-      case ASSET, BYTES -> inJson(data);
+      case ASSET -> {
+        Hash id = Hash.read(((Data.Blob) data).value().array(), 0);
+        yield id.equals(Movements.TOKEN) ? "token" : "asset " + id;
+      }
+      case BYTES -> inJson(data);
       case LIST -> joined("[", items, item -> of(item, type.item()), "]");
       case TUPLE ->
           IntStream.range(0, items.size())
@@ -85,7 +90,7 @@ public final class Shown {
     return items.stream().map(inner).collect(Collectors.joining(", ", opener, closer));
   }
 
-  private static String escaped(String text) {
+  static String escaped(String text) {
     return MISLEADING
         .matcher(text)
         .replaceAll(

@@ -16,7 +16,7 @@ import tollgate.protocol.Deployment;
 @Command(
     name = "sign",
     description =
-        "Shows what a deployment file would take from which purse, and signs it. Offline.")
+        "Shows what a deployment file would take from which purse, and signs it. A network, if given, says who can upgrade its services or freeze its assets.")
 final class SignCommand implements Action {
   @Parameters(paramLabel = "FILE", description = "Written by deploy or transfer with --out.")
   Path file;
@@ -34,13 +34,18 @@ final class SignCommand implements Action {
   List<String> sponsors = List.of();
 
   @Mixin SponsorLimit sponsorLimit;
+  @Mixin Target target;
 
   @Override
   public int run(Console console) throws IOException, InterruptedException {
     Deployment deployment = DeploymentFile.read(file);
     DeploymentFile.requireRunnable(deployment);
     boolean onlyLooks = keys.isEmpty() && sponsors.isEmpty();
-    DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment));
+    try (var _ = target) {
+      List<String> powers =
+          Powers.rows(DeploymentFile.callOf(deployment), target, target.path != null);
+      DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment), powers);
+    }
     return OK;
   }
 

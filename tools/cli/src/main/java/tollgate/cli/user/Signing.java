@@ -183,13 +183,15 @@ final class Signing {
     Call call = DeploymentFile.callOf(deployment);
     Optional<Long> deposit = DepositQuote.of(deployment, call, sending.target);
     if (out == null) {
+      Powers.assetRows(call, sending.target.session()).forEach(console::progress);
       if (deposit.isEmpty() || deposit.get() > 0) {
         console.progress(DepositQuote.describe(deposit, call));
       }
       return sending.sendNew(deployment, console);
     }
+    List<String> powers = Powers.rows(call, sending.target, false);
     DeploymentFile.create(out, deployment, deposit);
-    DeploymentFile.show(console, out, deployment);
+    DeploymentFile.show(console, out, deployment, powers);
     return Action.OK;
   }
 

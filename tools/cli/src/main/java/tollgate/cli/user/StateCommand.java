@@ -85,7 +85,9 @@ final class StateCommand implements Action {
 
   private ServiceState service(Console console) throws IOException {
     return new ServiceState(
-        LiveService.find(published.name(), minHeight, target.session()), console);
+        LiveService.find(published.name(), minHeight, target.session()),
+        console,
+        new AssetNames(target, References::address));
   }
 
   /** Empty if the name is a service's. */

@@ -13,10 +13,20 @@ import tollgate.client.Draft;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.load.workload.Example;
+import tollgate.protocol.Movements;
+import tollgate.prover.Prover;
 
-@Command(name = "transfer", description = "Moves tokens from one purse to another.")
+@Command(name = "transfer", description = "Moves tokens, or an asset, from one purse to another.")
 final class TransferCommand implements Action {
-  @Parameters(paramLabel = "TOKENS", description = "The fuel comes on top.")
+  private static final String OF_ASSET =
+      """
+      param to: Address, amount: Nat, money: Asset
+      purse wallet
+
+      atomic { deposit(draw<money>(wallet, amount), to) }
+      """;
+
+  @Parameters(paramLabel = "AMOUNT", description = "The fuel comes on top.")
   long tokens;
 
   @Option(
@@ -32,21 +42,30 @@ final class TransferCommand implements Action {
       description = References.PURSE_HELP + " It also pays the fuel, unless --payer does.")
   @Nullable String from;
 
+  @Option(
+      names = "--asset",
+      paramLabel = "ASSET",
+      description = AssetNames.HELP + " Default: token.")
+  String asset = "token";
+
   @Mixin Signing signing;
 
   @Override
   public int run(Console console) throws IOException {
     if (tokens <= 0) {
-      throw Failure.usage("TOKENS must be above 0");
+      throw Failure.usage("AMOUNT must be above 0");
     }
-    try (var _ = signing.sending.open()) {
+    try (Target target = signing.sending.open()) {
       Hash recipient = signing.recipients.address(to);
       Signing.Party party = signing.gatherWithWallet(from);
+      Hash money = AssetNames.idOf(asset, target);
       Draft draft =
-          signing
-              .draft(Example.TRANSFER.program(), party)
-              .argument("to", TextForm.ADDRESS.format(recipient))
-              .argument("amount", tokens);
+          money.equals(Movements.TOKEN)
+              ? signing.draft(Example.TRANSFER.program(), party)
+              : signing
+                  .draft(Prover.prove(OF_ASSET).orThrow().program(), party)
+                  .argument("money", Draft.asset(money));
+      draft.argument("to", TextForm.ADDRESS.format(recipient)).argument("amount", tokens);
       return signing.finish(draft.build(), party, console);
     }
   }

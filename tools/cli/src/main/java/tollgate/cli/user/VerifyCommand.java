@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +29,7 @@ import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.CertifiedRun;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptForm;
+import tollgate.schema.AssetBalances;
 import tollgate.schema.Balances;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
@@ -46,6 +48,8 @@ final class VerifyCommand implements Action {
           "earlierReceipts",
           "rules",
           "form",
+          "assets",
+          "items",
           "wholeRun");
 
   @Parameters(paramLabel = "FILE", description = "What --json or the API printed.")
@@ -178,7 +182,17 @@ final class VerifyCommand implements Action {
     if (saved.find("balance").isPresent()) {
       CertifiedBalance proof = Decoder.whole(bytes, CertifiedBalance::decode);
       String text = describe(proof.proof(), proof.certified());
-      return new Claim(proof.isValid(committee), Shapes.of(proof), text);
+      Optional<Claim> assets =
+          saved.find("assets").map(it -> claimOfAssets(it.get("proof").base64(), committee));
+      Map<String, @Nullable Object> json = Shapes.of(proof);
+      json.put("assets", assets.map(Claim::json));
+      return new Claim(
+          proof.isValid(committee) && assets.stream().allMatch(Claim::holds),
+          json,
+          text + assets.map(it -> "\n" + it.text()).orElse(""));
+    }
+    if (saved.find("accounts").isPresent()) {
+      return claimOfAssets(bytes, committee);
     }
     if (saved.find("balances").isPresent()) {
       Balances all = Decoder.whole(bytes, Balances::decode);
@@ -189,6 +203,18 @@ final class VerifyCommand implements Action {
     String text =
         "state " + proof.checkpoint().stateRoot() + " at height " + proof.checkpoint().height();
     return new Claim(proof.isValid(committee), Shapes.of(proof), text);
+  }
+
+  private static Claim claimOfAssets(byte[] bytes, Committee committee) {
+    AssetBalances all = Decoder.whole(bytes, AssetBalances::decode);
+    String text =
+        all.accounts().stream()
+            .map(
+                it ->
+                    "%s held %d of asset %s at height %d"
+                        .formatted(it.purse(), it.balance(), it.asset(), all.height()))
+            .collect(Collectors.joining("\n"));
+    return new Claim(all.areIncluded() && all.certified().isValid(committee), all.toJson(), text);
   }
 
   private static String describe(BalanceProof proof, CertifiedCheckpoint at) {

@@ -67,7 +67,9 @@ final class ViewCommand implements Action {
     List<Data> values = new ArrayList<>();
     for (Field it : wanted.parameters()) {
       String text = Objects.requireNonNull(given.get(it.name()));
-      values.add(TypedArguments.parse(it.name(), it.type(), text, References::address));
+      values.add(
+          TypedArguments.parse(
+              it.name(), it.type(), text, new AssetNames(target, References::address)));
     }
     return values;
   }

@@ -1,0 +1,81 @@
+package tollgate.cli.statement;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.protocol.Item;
+import tollgate.protocol.Movements;
+import tollgate.schema.Json;
+
+/**
+ * A statement's CSV. What strangers chose, a label or an asset's name, comes after its publisher's
+ * address. So no cell begins with their text, and none can be read as a formula, number or date.
+ */
+final class Sheet {
+  private static final CSVFormat FORMAT =
+      CSVFormat.RFC4180
+          .builder()
+          .setQuoteMode(QuoteMode.NON_NUMERIC)
+          .setHeader(
+              "time,height,receipt,status,asset,asset_id,kind,amount,balance,counterparty,contract,note"
+                  .split(","))
+          .get();
+
+  /**
+   * Where the separator is a semicolon or a tab, one would begin a cell. And a file in ASCII reads
+   * the same in every code page.
+   */
+  private static final Pattern UNSAFE = Pattern.compile("[^ -~]|[;\\\\]");
+
+  private final CSVPrinter printer;
+  private final Function<Hash, String> nameOf;
+
+  Sheet(Appendable out, Function<Hash, String> nameOf) throws IOException {
+    this.printer = new CSVPrinter(out, FORMAT);
+    this.nameOf = nameOf;
+  }
+
+  void item(Posting posting, Item item, long balance) throws IOException {
+    Hash other = item.counterparty();
+    printer.printRecord(
+        Instant.ofEpochMilli(posting.timeMs()),
+        posting.height(),
+        posting.id(),
+        posting.status(),
+        name(item.asset()),
+        id(item.asset()),
+        Json.word(item.kind()),
+        item.amount(),
+        balance,
+        other == null ? null : TextForm.ADDRESS.format(other),
+        escaped(posting.contract()),
+        null);
+  }
+
+  /** A row that moves nothing. */
+  void mark(String kind, @Nullable Instant time, Hash asset, @Nullable Long balance, String note)
+      throws IOException {
+    printer.printRecord(
+        time, null, null, null, name(asset), id(asset), kind, null, balance, null, null, note);
+  }
+
+  private String name(Hash asset) {
+    return asset.equals(Movements.TOKEN) ? "token" : escaped(nameOf.apply(asset));
+  }
+
+  /** The token's is all zeros, which would become a number. */
+  private static @Nullable Hash id(Hash asset) {
+    return asset.equals(Movements.TOKEN) ? null : asset;
+  }
+
+  private static String escaped(String text) {
+    return UNSAFE.matcher(text).replaceAll(it -> "\\\\u{%X}".formatted(it.group().codePointAt(0)));
+  }
+}

@@ -1,0 +1,211 @@
+package tollgate.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tollgate.cli.Call;
+import tollgate.cli.statement.Anchor;
+import tollgate.cli.statement.Statement;
+import tollgate.client.Client;
+import tollgate.client.Feed;
+import tollgate.codec.Hash;
+import tollgate.codec.TextForm;
+import tollgate.launch.Devnet;
+import tollgate.launch.Lease;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Movements;
+import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
+
+/** Assets, statements and what signers are told, against four real validators. */
+@Timeout(1800)
+class BooksTest {
+  /** A spreadsheet would run it, split it, or garble it. */
+  private static final String LABEL = "=1+1;@\"é\",/x";
+
+  private static final String DOLLAR = "dev:0/" + LABEL + "/dollar";
+  private static final String BANK =
+      """
+      param owner: Address, label: String<32>
+      service "" ++ label ends never upgradable<2> by owner after 5000 {
+        freezable asset dollar
+        table kept: Address -> Stack<dollar>
+        method issue(to: Address, amount: Nat) { deposit(mint(dollar, amount), to) }
+        method keep(pay: Stack<dollar>) { kept.put(caller(), pay) }
+        method leave() { kept.remove(caller()) }
+        method block(who: Address) { freeze(dollar, who, true) }
+      }""";
+
+  @TempDir static Path folder;
+  private static Desk desk;
+  private static Lease lease;
+  private static NetworkFile network;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    desk = new Desk(folder);
+    Devnet devnet = Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
+    lease = devnet.lease();
+    devnet.up(_ -> {});
+    network = devnet.network();
+    Files.writeString(folder.resolve("bank.rho"), BANK);
+    send("deploy bank.rho --arg owner=dev:0 --arg label=" + LABEL);
+  }
+
+  @AfterAll
+  static void stop() {
+    lease.close();
+  }
+
+  @Test
+  void anAssetIsPaidHeldShownAndFrozen() throws IOException {
+    issue(1, 500);
+    Call paid = send("transfer 120 --from dev:1 --to dev:2 --asset " + DOLLAR);
+    assertThat(paid.err()).contains("up to 120 of asset", "freezable");
+    assertThat(paid.out())
+        .containsOnlyOnce("120 from %s to %s, of asset".formatted(address(1), address(2)));
+    send("call dev:0 " + LABEL + " keep --from dev:1 --arg pay=30");
+    send("call dev:0 " + LABEL + " block --arg who=dev:1");
+
+    assertThat(desk.type("tollgate balance dev:1", false))
+        .contains("350, frozen, and 30 held in services, of " + address(0));
+    desk.type("tollgate balance dev:1 --json > frozen.json", false);
+    assertThat(desk.type("tollgate verify frozen.json", false)).contains("held 350 of asset");
+    Path saved = folder.resolve("frozen.json");
+    Files.writeString(saved, Files.readString(saved).replace("\"balance\":350", "\"balance\":351"));
+    assertThat(desk.run("verify frozen.json").err()).contains("is not what the proof says");
+
+    assertThat(desk.run("transfer 1 --from dev:1 --to dev:2 --asset " + DOLLAR).out())
+        .contains("(frozen)");
+    assertThat(desk.run("transfer 121 --from dev:2 --to dev:3 --asset " + DOLLAR).out())
+        .contains("is 1 short", "(short-of-asset)");
+    assertThat(desk.run("asset " + DOLLAR).out()).contains("freezable   yes");
+    assertThat(desk.run("asset " + DOLLAR + "s").err()).contains("no asset dollars. It has dollar");
+  }
+
+  @Test
+  void aStatementLeadsFromASavedBalanceToTodaysAndKeepsTextAsText() throws IOException {
+    issue(4, 70);
+    desk.type("tollgate balance dev:4 --json > before.json", false);
+    long fromMs = send("transfer 9 --from dev:4 --to dev:5 --json").json().get("timeMs").nat();
+    send("call dev:0 " + LABEL + " keep --from dev:4 --arg pay=30");
+    JsonValue last = send("transfer 40 --from dev:4 --to dev:5 --json --asset " + DOLLAR).json();
+
+    String text =
+        desk.type(
+            "tollgate statement dev:4 --against before.json --from %s --before %s"
+                .formatted(
+                    Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(last.get("timeMs").nat())),
+            false);
+    List<CSVRecord> rows =
+        CSVParser.parse(text, CSVFormat.RFC4180.builder().setHeader().get()).getRecords();
+    assertThat(rows)
+        .filteredOn(it -> !it.get("asset").equals("token"))
+        .map(it -> it.get("kind") + " " + it.get("amount") + " " + it.get("balance"))
+        .containsExactly("opening  70", "hold -30 40", "closing  40");
+    assertThat(rows)
+        .filteredOn(it -> it.get("asset").equals("token"))
+        .map(it -> it.get("kind") + it.get("counterparty"))
+        .containsExactly("opening", "fuel", "payment" + address(5), "fuel", "deposit", "closing");
+    assertThat(rows.getFirst().get("balance")).isEqualTo("" + DevelopmentPurses.BALANCE);
+    assertThat(rows.getLast().get("note"))
+        .contains("reconciles with the certified 0 at", "and 70 at");
+    assertThat(rows.getLast().get("asset"))
+        .isEqualTo(address(0) + "/=1+1\\u{3B}@\"\\u{E9}\",/x/dollar");
+    assertThat(desk.run("statement dev:5 --against before.json").err())
+        .contains("no certified balance of this purse");
+  }
+
+  @Test
+  void aStatementFailsIfTheReceiptsDoNotLeadFromAnEarlierBalance() throws IOException {
+    Hash purse = DevelopmentPurses.purse(6, 0).address();
+    send("transfer 9 --from dev:6 --to dev:7");
+    try (Client client = Client.open(network);
+        Statement statement = new Statement(client, purse, 0, Long.MAX_VALUE)) {
+      Anchor other = new Anchor(purse, Movements.TOKEN, 0, DevelopmentPurses.BALANCE + 1);
+      assertThatThrownBy(() -> statement.gather(List.of(other), 0))
+          .hasMessageContaining("left out");
+    }
+  }
+
+  @Test
+  void aCoSignerIsToldWhoCanUpgradeAndFreezeOrThatNoOneWasAsked() throws IOException {
+    desk.type(
+        "tollgate call dev:0 " + LABEL + " keep --arg pay=3 --signer dev:8 --out keep.json", false);
+    assertThat(desk.run("sign keep.json --network net").out())
+        .contains("5000 ms after posting new code", "up to 3 of asset " + address(0), "freezable")
+        .doesNotContain("unchecked");
+    assertThat(desk.run("sign keep.json").out()).contains("up to 3 of asset", "unchecked");
+  }
+
+  @Test
+  void aCallFailsIfItsMessageFaultsButNotForAnEventThatLooksLikeOne() throws IOException {
+    Files.writeString(
+        folder.resolve("till.rho"),
+        "new till, out(`rho:io:stdout`) in { publish till | contract till(@n: Nat) = { out!(8 / n) } }");
+    Files.writeString(
+        folder.resolve("shop.rho"),
+        """
+        import till
+        service "shop" ends never {
+          method ring(n: Nat) { till!(n); emit(("sent", caller())) }
+        }""");
+    send("deploy till.rho --key dev:9 --allow-faults");
+    send("deploy shop.rho --key dev:9");
+
+    assertThat(send("call dev:9 shop ring --arg n=2").out())
+        .containsOnlyOnce("a sent message: executed");
+    Call faulted = desk.run("call dev:9 shop ring --arg n=0");
+    assertThat(faulted.out())
+        .startsWith("executed")
+        .contains("a sent message: faulted", "is not undone");
+    assertThat(faulted.exitCode()).isOne();
+  }
+
+  @Test
+  void aFeedHasEveryReceiptOnceThoughItIsResumedAtEachPage() throws IOException {
+    long top = issue(10, 1).json().get("height").nat();
+    try (Client client = Client.open(network)) {
+      long receipts = 0;
+      for (long height = 0; height < top + 3; ) {
+        for (Feed.Cut cut : client.feed(height).next().join()) {
+          receipts += cut.receipts().size();
+          assertThat(cut.checkpoint().height()).isEqualTo(++height);
+          assertThat(cut.checkpoint().receiptCount()).isEqualTo(receipts);
+        }
+      }
+      assertThat(receipts).isGreaterThan(1);
+    }
+  }
+
+  private static Call issue(int user, long amount) throws IOException {
+    return send(
+        "call dev:0 %s issue --json --arg to=dev:%d --arg amount=%d"
+            .formatted(LABEL, user, amount));
+  }
+
+  /** It returns once every validator has the receipt. */
+  private static Call send(String words) throws IOException {
+    Call call = desk.run(words + " --timeout 600");
+    assertThat(call.exitCode()).as(call.out() + call.err()).isZero();
+    desk.type("tollgate balance dev:0 --asset token", false);
+    return call;
+  }
+
+  private static String address(int user) {
+    return TextForm.ADDRESS.format(DevelopmentPurses.purse(user, 0).address());
+  }
+}
