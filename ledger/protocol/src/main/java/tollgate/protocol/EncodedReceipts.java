@@ -4,6 +4,8 @@ import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.stream.IntStream;
+import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
@@ -15,12 +17,38 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
   private final List<Receipt> receipts;
   private final byte[][] runs;
   private final Hash[] leaves;
+  private final int[] sizes;
 
   public EncodedReceipts(List<Receipt> receipts, Workers workers) {
     this.receipts = receipts;
     this.runs = new byte[Math.ceilDiv(receipts.size(), RECEIPTS_IN_A_JOB)][];
     this.leaves = new Hash[receipts.size()];
+    this.sizes = new int[receipts.size()];
     workers.forEach(runs.length, job -> runs[job] = Encoder.bytesOf(out -> encodeRun(job, out)));
+  }
+
+  /**
+   * Reads what {@link #encode} wrote. Hashing those bytes costs far less than making them again.
+   */
+  public EncodedReceipts(byte[] encoded) {
+    Decoder in = new Decoder(encoded);
+    Receipt[] read = new Receipt[in.count(in.remaining() / Hash.BYTES)];
+    this.runs = new byte[][] {Arrays.copyOfRange(encoded, in.position(), encoded.length)};
+    this.leaves = new Hash[read.length];
+    this.sizes = new int[read.length];
+    for (int i = 0; i < read.length; i++) {
+      int from = in.position();
+      read[i] = Receipt.decode(in);
+      leaves[i] = in.hashSince(from, ReceiptTree.LEAF_TAG);
+      sizes[i] = in.position() - from;
+    }
+    in.finish();
+    this.receipts = Arrays.asList(read);
+  }
+
+  /** Encodes them, unless they have been. */
+  public static EncodedReceipts of(List<Receipt> receipts, Workers workers) {
+    return receipts instanceof EncodedReceipts it ? it : new EncodedReceipts(receipts, workers);
   }
 
   /** As a list, however they are held. */
@@ -39,6 +67,11 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     return new ReceiptTree(previousRoot, Arrays.asList(leaves), workers);
   }
 
+  /** Of each, in bytes. */
+  public IntStream sizes() {
+    return Arrays.stream(sizes);
+  }
+
   @Override
   public Receipt get(int index) {
     return receipts.get(index);
@@ -54,6 +87,7 @@ public final class EncodedReceipts extends AbstractList<Receipt> implements Rand
     int end = Math.min(leaves.length, (job + 1) * RECEIPTS_IN_A_JOB);
     for (int i = job * RECEIPTS_IN_A_JOB; i < end; i++) {
       leaves[i] = receipts.get(i).encode(leaf.reset().u8(ReceiptTree.LEAF_TAG)).digest();
+      sizes[i] = leaf.size() - 1;
       leaf.writeTo((bytes, size) -> run.raw(bytes, 1, size - 1));
     }
   }

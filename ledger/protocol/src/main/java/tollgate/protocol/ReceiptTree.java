@@ -41,7 +41,7 @@ public final class ReceiptTree {
   }
 
   public static ReceiptTree of(Hash previousRoot, List<Receipt> receipts, Workers workers) {
-    return new EncodedReceipts(receipts, workers).tree(previousRoot, workers);
+    return EncodedReceipts.of(receipts, workers).tree(previousRoot, workers);
   }
 
   public static Hash leaf(byte[] encodedReceipt) {

@@ -89,6 +89,14 @@ class CertifiedReceiptTest {
   void theBytesThatAreKeptAreThoseOfThePlainList() {
     for (int count : new int[] {0, 1, 32, 33, 100}) {
       List<Receipt> kept = new EncodedReceipts(receipts(count), Workers.NONE);
+      byte[] stored = new Encoder().list(kept, Receipt::encode).toArray();
+      EncodedReceipts read = new EncodedReceipts(stored);
+      assertThat(read).isEqualTo(kept);
+      assertThat(EncodedReceipts.encode(read, new Encoder()).toArray()).isEqualTo(stored);
+      assertThat(read.sizes())
+          .isEqualTo(kept.stream().map(it -> it.encode(new Encoder()).size()).toList());
+      assertThat(ReceiptTree.of(Hash.ZERO, read).root())
+          .isEqualTo(ReceiptTree.of(Hash.ZERO, kept).root());
       assertThat(EncodedReceipts.encode(kept, new Encoder()).toArray())
           .isEqualTo(new Encoder().list(receipts(count), Receipt::encode).toArray());
     }

@@ -42,7 +42,7 @@ public record CutRecord(
   }
 
   static CutRecord decode(Decoder in) {
-    return decodeHead(in).withReceiptsFrom(in);
+    return decodeHead(in).withReceipts(in.list(in.remaining(), Receipt::decode));
   }
 
   Encoder encode(Encoder out) {
@@ -58,8 +58,8 @@ public record CutRecord(
         in.bool() ? Votes.decode(in) : null);
   }
 
-  CutRecord withReceiptsFrom(Decoder in) {
-    return new CutRecord(checkpoint, previous, in.list(in.remaining(), Receipt::decode), votes);
+  CutRecord withReceipts(List<Receipt> others) {
+    return new CutRecord(checkpoint, previous, others, votes);
   }
 
   Encoder encodeHead(Encoder out) {

@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
+import tollgate.codec.Workers;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.ReceiptTree;
 import tollgate.protocol.Window;
@@ -182,9 +183,9 @@ public final class Lookups {
   }
 
   private static int weightOf(List<Receipt> receipts) {
-    Encoder scratch = new Encoder(USUAL_RECEIPT_BYTES);
-    return receipts.stream()
-        .mapToInt(each -> 1 + each.encode(scratch.reset()).size() / USUAL_RECEIPT_BYTES)
+    return EncodedReceipts.of(receipts, Workers.NONE)
+        .sizes()
+        .map(bytes -> 1 + bytes / USUAL_RECEIPT_BYTES)
         .sum();
   }
 

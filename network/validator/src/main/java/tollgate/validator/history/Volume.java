@@ -17,6 +17,7 @@ import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
+import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
 import tollgate.validator.files.Deflation;
@@ -95,8 +96,8 @@ final class Volume {
     boolean isPacked =
         receipts.length > PACKED.length
             && Arrays.equals(receipts, 0, PACKED.length, PACKED, 0, PACKED.length);
-    return Decoder.whole(
-        isPacked ? Deflation.unpack(receipts, PACKED.length) : receipts, record::withReceiptsFrom);
+    return record.withReceipts(
+        new EncodedReceipts(isPacked ? Deflation.unpack(receipts, PACKED.length) : receipts));
   }
 
   static Volume openSealed(Disk disk, long serial) {
