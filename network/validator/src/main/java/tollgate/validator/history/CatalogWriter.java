@@ -1,7 +1,6 @@
 package tollgate.validator.history;
 
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -15,7 +14,8 @@ final class CatalogWriter {
   static final class Source {
     private final long blocks;
     private final LongFunction<long[]> read;
-    private LongBuffer entries = LongBuffer.allocate(0);
+    private long[] entries = {};
+    private int at;
     private long nextBlock;
 
     Source(long blocks, LongFunction<long[]> read) {
@@ -24,24 +24,29 @@ final class CatalogWriter {
     }
 
     private boolean hasNext() {
-      while (!entries.hasRemaining() && nextBlock < blocks) {
-        entries = LongBuffer.wrap(read.apply(nextBlock++));
+      return at < entries.length || refill();
+    }
+
+    private boolean refill() {
+      while (at == entries.length && nextBlock < blocks) {
+        entries = read.apply(nextBlock++);
+        at = 0;
       }
-      return entries.hasRemaining();
+      return at < entries.length;
     }
 
     private long peek() {
-      return entries.get(entries.position());
+      return entries[at];
     }
   }
 
   private final FramedFile file;
-  private final List<Source> sources;
+  private final Source[] sources;
   private long blocks;
 
   CatalogWriter(Disk disk, long number, List<Source> sources) {
     this.file = new FramedFile(disk, Catalog.NAMES.of(number) + FramedFile.UNSEALED);
-    this.sources = sources;
+    this.sources = sources.toArray(Source[]::new);
   }
 
   /** Writes up to so many blocks, and says whether that was all. */
@@ -49,7 +54,7 @@ final class CatalogWriter {
     for (int i = 0; i < blocksMax; i++) {
       ByteBuffer block = ByteBuffer.allocate(Catalog.BLOCK_ENTRIES * Long.BYTES);
       for (Source next = least(); next != null && block.hasRemaining(); next = least()) {
-        block.putLong(next.entries.get());
+        block.putLong(next.entries[next.at++]);
       }
       if (block.position() == 0) {
         return true;

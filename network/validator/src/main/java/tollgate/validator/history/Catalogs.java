@@ -34,6 +34,12 @@ final class Catalogs {
   /** For each height that is added: 128 KiB, which is about a millisecond. */
   private static final int BLOCKS_PER_STEP = 32;
 
+  /**
+   * And a block more for so many of its receipts. Each brings about four entries, which every level
+   * writes again.
+   */
+  private static final int RECEIPTS_PER_BLOCK = 16;
+
   /** What is being merged: volumes or catalogs. */
   private record Merge(
       long number, long salt, List<Volume> volumes, List<Catalog> catalogs, CatalogWriter writer) {}
@@ -97,15 +103,16 @@ final class Catalogs {
     return Stream.concat(listed.stream(), loose.values().stream());
   }
 
-  /** Does a little of the merging that is due. */
-  void advance() {
+  /** Does a little of the merging that is due, after a height with so many receipts. */
+  void advance(int receipts) {
     if (merge == null && mayMerge) {
       merge = nextMerge().orElse(null);
       mayMerge = merge != null;
     }
     Merge current = merge;
     try {
-      if (current != null && current.writer().write(BLOCKS_PER_STEP)) {
+      if (current != null
+          && current.writer().write(BLOCKS_PER_STEP + receipts / RECEIPTS_PER_BLOCK)) {
         finish(current);
       }
     } catch (MalformedException damage) {

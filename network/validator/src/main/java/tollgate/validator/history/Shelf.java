@@ -194,7 +194,7 @@ final class Shelf {
       settled.clear();
     }
     prune();
-    catalogs.advance();
+    catalogs.advance(record.receipts().size());
   }
 
   void sync() {
