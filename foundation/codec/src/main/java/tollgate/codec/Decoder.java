@@ -5,7 +5,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -134,7 +133,7 @@ public final class Decoder {
     }
   }
 
-  /** Most lists have no item or one, and those take the form that {@link List#copyOf} keeps. */
+  /** In the form that {@link List#copyOf} keeps, which for up to two items is one object. */
   public <T> List<T> list(int countMax, Function<Decoder, T> readItem) {
     int count = count(countMax);
     itemsLeft -= count;
@@ -144,11 +143,14 @@ public final class Decoder {
     if (count <= 1) {
       return count == 0 ? List.of() : List.of(readItem.apply(this));
     }
+    if (count == 2) {
+      return List.of(readItem.apply(this), readItem.apply(this));
+    }
     List<T> items = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       items.add(readItem.apply(this));
     }
-    return Collections.unmodifiableList(items);
+    return List.copyOf(items);
   }
 
   public void skip(int length) {

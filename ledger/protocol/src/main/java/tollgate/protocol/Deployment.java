@@ -61,13 +61,14 @@ public final class Deployment {
     Intent intent = Intent.decode(in);
     // An intent has only one encoding, so these are the bytes that it would write.
     Hash id = in.hashSince(start, Intent.HASH_TAG);
-    List<Bytes> signatures = new ArrayList<>(intent.signers().size());
-    for (int i = 0; i < intent.signers().size(); i++) {
-      signatures.add(in.bool() ? Bytes.wrap(in.raw(PublicKey.SIGNATURE_BYTES)) : Bytes.EMPTY);
+    Bytes[] signatures = new Bytes[intent.signers().size()];
+    for (int i = 0; i < signatures.length; i++) {
+      signatures[i] = in.bool() ? Bytes.wrap(in.raw(PublicKey.SIGNATURE_BYTES)) : Bytes.EMPTY;
     }
-    Bytes programBytes = Bytes.wrap(in.bytes(BYTES_MAX));
+    byte[] program = in.bytes(BYTES_MAX);
     Require.that(in.position() - start <= BYTES_MAX, "a deployment has at most 65,536 bytes");
-    return new Deployment(intent, signatures, programBytes, id);
+    return new Deployment(
+        intent, List.of(signatures), program.length == 0 ? Bytes.EMPTY : Bytes.wrap(program), id);
   }
 
   public Encoder encode(Encoder out) {

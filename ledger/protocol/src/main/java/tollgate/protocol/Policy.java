@@ -76,10 +76,9 @@ public record Policy(int threshold, List<PublicKey> keys, @Nullable Hash program
   }
 
   static Policy decode(Decoder in, List<PublicKey> known) {
-    return new Policy(
-        in.natUpTo(KEYS_MAX),
-        in.list(KEYS_MAX, next -> decodeKey(next, known)),
-        in.bool() ? in.hash() : null);
+    int threshold = in.natUpTo(KEYS_MAX);
+    List<PublicKey> keys = in.list(KEYS_MAX, next -> decodeKey(next, known));
+    return new Policy(threshold, keys.equals(known) ? known : keys, in.bool() ? in.hash() : null);
   }
 
   private static PublicKey decodeKey(Decoder in, List<PublicKey> known) {

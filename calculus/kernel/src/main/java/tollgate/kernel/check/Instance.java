@@ -38,9 +38,9 @@ public final class Instance implements Instantiation {
   private final long bound;
   private final long[] drawAmounts;
   private final Cost directCost;
-  private final List<Claim> demand = new ArrayList<>(2);
+  private final List<Claim> demand;
   private List<AssetClaim> assetDemand = List.of();
-  private final List<String> labels = new ArrayList<>(0);
+  private final List<String> labels;
 
   Instance(VerifiedProgram program, List<Data> arguments, List<Hash> purses, long startMs) {
     this.program = program;
@@ -58,7 +58,8 @@ public final class Instance implements Instantiation {
       DirectArguments.check(this, direct);
     }
     fuel = add(unwrapSteps, evaluate(program.program().fuel()));
-    claim(purses.getFirst(), fuel);
+    List<Claim> claims = new ArrayList<>(2);
+    claim(purses.getFirst(), fuel, claims);
 
     long total = fuel;
     long fuelInAll = fuel;
@@ -73,10 +74,11 @@ public final class Instance implements Instantiation {
       }
       total = add(total, drawAmounts[i]);
       fuelInAll += draw.amount() instanceof Amount.Fuel ? drawAmounts[i] : 0;
-      claim(purses.get(draw.purse()), drawAmounts[i]);
+      claim(purses.get(draw.purse()), drawAmounts[i], claims);
     }
     bound = fuelInAll;
-    header.publications().forEach(this::label);
+    demand = List.copyOf(claims);
+    labels = labelsOf(header.publications());
     directCost = direct == null ? Cost.ZERO : direct.cost(arguments);
   }
 
@@ -148,12 +150,12 @@ public final class Instance implements Instantiation {
    * Fuel and draws of tokens together, one positive claim for each purse. Their sum fits in a long.
    */
   public List<Claim> demand() {
-    return Collections.unmodifiableList(demand);
+    return demand;
   }
 
   /** The whole label of each publication. They are distinct. */
   public List<String> labels() {
-    return Collections.unmodifiableList(labels);
+    return labels;
   }
 
   private long weighArguments(List<Header.Parameter> parameters) {
@@ -232,7 +234,7 @@ public final class Instance implements Instantiation {
     return isRow && column < row.size() ? row.children().get(column) : Data.NIL;
   }
 
-  private void claim(Hash purse, long amount) {
+  private static void claim(Hash purse, long amount, List<Claim> demand) {
     for (int i = 0; i < demand.size(); i++) {
       if (demand.get(i).purse().equals(purse)) {
         demand.set(i, new Claim(purse, demand.get(i).amount() + amount));
@@ -260,7 +262,17 @@ public final class Instance implements Instantiation {
     assetDemand = List.copyOf(claims);
   }
 
-  private void label(Header.Publication publication) {
+  private List<String> labelsOf(List<Header.Publication> publications) {
+    List<String> all = new ArrayList<>(publications.size());
+    for (Header.Publication publication : publications) {
+      String label = labelOf(publication);
+      Refuse.unless(!all.contains(label), Cause.ARGUMENTS, "a label is published twice");
+      all.add(label);
+    }
+    return List.copyOf(all);
+  }
+
+  private String labelOf(Header.Publication publication) {
     int suffix = publication.suffixParameter();
     String label = publication.label();
     if (suffix != Header.Publication.NO_SUFFIX) {
@@ -269,8 +281,7 @@ public final class Instance implements Instantiation {
         throw bad(suffix, "makes a label of over " + Limits.LABEL_BYTES_MAX + " bytes");
       }
     }
-    Refuse.unless(!labels.contains(label), Cause.ARGUMENTS, "a label is published twice");
-    labels.add(label);
+    return label;
   }
 
   /** A sum below {@link Long#MAX_VALUE}, which is what a form gives when it overflows. */
