@@ -1,15 +1,12 @@
 package tollgate.runtime;
 
-import java.util.ArrayList;
 import java.util.List;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.kernel.Data;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.Term;
-import tollgate.kernel.service.Type;
 import tollgate.runtime.value.Value;
 import tollgate.runtime.value.ValueCodec;
 
@@ -28,14 +25,13 @@ record Bindings(
     List<Hash> imports) {
   static Bindings of(DirectCall call) {
     Instance instance = call.instance();
-    List<Type> types = Scope.directOf(instance.program()).parameters();
-    List<Data> given = instance.inputs();
-    List<Value> inputs = new ArrayList<>(given.size());
-    for (int i = 0; i < given.size(); i++) {
-      inputs.add(Value.of(given.get(i), i < types.size() ? types.get(i) : Type.INT));
-    }
     return new Bindings(
-        call.id(), call.signer(), instance.labels(), inputs, instance.purses(), call.imports());
+        call.id(),
+        call.signer(),
+        instance.labels(),
+        call.inputs(),
+        instance.purses(),
+        call.imports());
   }
 
   static Bindings decode(Decoder in) {

@@ -26,11 +26,18 @@ final class Catalog {
   /** A charter over this is weighed like a program of its own. */
   private static final int SMALL_CHARTER_BYTES = 2048;
 
+  private static final byte[] RETIRED = {1};
+
   /** It has no program, which would keep that in memory past its own cache. */
   private record Decoded(Charter charter, OrderedMap state) {}
 
   private final Records records;
   private final OrderedMap retirements;
+
+  // Written so that the compiler keeps the loads that only warm the cache.
+  @SuppressWarnings("UnusedVariable")
+  private long loaded;
+
   private final Recent<Hash, VerifiedProgram> programs =
       new Recent<>(PROGRAM_CACHE_BYTES, program -> program.bytes().length);
 
@@ -83,7 +90,15 @@ final class Catalog {
       keys.add(Family.CHARTER.key(id));
       keys.add(Family.STATE.key(id));
     }
-    records.prefetch(keys);
+    long sum = 0;
+    for (Object known : records.prefetch(keys)) {
+      if (known instanceof Decoded(Charter charter, _)) {
+        sum += charter.bindings().id().w3() + charter.program().w3();
+      } else if (known instanceof Listing listing) {
+        sum += listing.id().w3() + listing.size().id();
+      }
+    }
+    loaded = sum;
   }
 
   @Nullable VerifiedProgram program(Hash hash) {
@@ -128,7 +143,7 @@ final class Catalog {
     records.remove(Family.LABEL.key(gone.charter().labelKey()));
     release(gone.charter().program());
     releaseUpgrade(gone);
-    records.add(retiredKey(gone.id()), 1);
+    records.put(retiredKey(gone.id()), RETIRED);
     Encoder key = new Encoder().fixed64(timeMs + RETIRED_MEMORY_MS).hash(gone.id());
     retirements.put(key.toArray(), new byte[0]);
   }

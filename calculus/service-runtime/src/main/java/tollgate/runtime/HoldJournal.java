@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -29,9 +30,6 @@ final class HoldJournal {
 
   /** A cut with fewer changes also lets go of its groups that have fewer. */
   private static final int FEW = 64;
-
-  /** A change is a purse, a service, and the tokens above a bit that marks a deposit. */
-  private static final int WORDS = 9;
 
   /** The record of one cut: the groups that it let go, and its changes to the others. */
   private record Turnover(long number, long groupsLetGo, List<Hold> kept) {
@@ -57,8 +55,8 @@ final class HoldJournal {
     }
   }
 
-  private final long[][] groups = new long[GROUPS][0];
-  private final int[] sizes = new int[GROUPS];
+  private final Holds[] groups =
+      Stream.generate(() -> new Holds(0)).limit(GROUPS).toArray(Holds[]::new);
 
   /** The number of the next record. It starts again whenever the journal is empty. */
   private long next;
@@ -73,12 +71,7 @@ final class HoldJournal {
   }
 
   void forEachOf(Hash purse, Consumer<Hold> action) {
-    int group = groupOf(purse);
-    for (int i = 0; i < sizes[group]; i++) {
-      if (groups[group][WORDS * i] == purse.w0() && read(group, i).purse().equals(purse)) {
-        action.accept(read(group, i));
-      }
-    }
+    groups[groupOf(purse)].forEachOf(purse, action);
   }
 
   /**
@@ -89,8 +82,8 @@ final class HoldJournal {
   List<Outcome.Change> turnOver(List<Hold> fresh, Consumer<Hold> letGo) {
     long going = groupsToLetGo(fresh);
     for (int group = 0; group < GROUPS; group++) {
-      for (int i = 0; has(going, group) && i < sizes[group]; i++) {
-        letGo.accept(read(group, i));
+      if (has(going, group)) {
+        groups[group].forEach(letGo);
       }
     }
     List<Hold> kept = new ArrayList<>(fresh.size());
@@ -103,7 +96,7 @@ final class HoldJournal {
     }
     Turnover turnover = new Turnover(next, going, kept);
     apply(turnover);
-    if (Arrays.stream(sizes).anyMatch(size -> size > 0)) {
+    if (!Arrays.stream(groups).allMatch(Holds::isEmpty)) {
       return List.of(Outcome.Change.of(keyOf(turnover.number()), turnover.toBytes()));
     }
     next = 0;
@@ -115,12 +108,13 @@ final class HoldJournal {
   private long groupsToLetGo(List<Hold> fresh) {
     int largest = 0;
     for (int group = 1; group < GROUPS; group++) {
-      largest = sizes[group] > sizes[largest] ? group : largest;
+      largest = groups[group].size() > groups[largest].size() ? group : largest;
     }
-    long going = 1L << (next % GROUPS) | (sizes[largest] > GROUP_CHANGES_MAX ? 1L << largest : 0);
+    long going =
+        1L << (next % GROUPS) | (groups[largest].size() > GROUP_CHANGES_MAX ? 1L << largest : 0);
     for (int i = 0; fresh.size() < FEW && i < fresh.size(); i++) {
       int group = groupOf(fresh.get(i).purse());
-      going |= sizes[group] < FEW ? 1L << group : 0;
+      going |= groups[group].size() < FEW ? 1L << group : 0;
     }
     return going;
   }
@@ -129,30 +123,11 @@ final class HoldJournal {
     for (int group = 0; group < GROUPS; group++) {
       if (has(turnover.groupsLetGo(), group)) {
         // Room for as many again, so that a burst's memory comes back.
-        groups[group] = new long[WORDS * Math.min(sizes[group], GROUP_CHANGES_MAX)];
-        sizes[group] = 0;
+        groups[group] = new Holds(Math.min(groups[group].size() * 5 / 4, GROUP_CHANGES_MAX));
       }
     }
-    turnover.kept().forEach(this::append);
+    turnover.kept().forEach(change -> groups[groupOf(change.purse())].add(change));
     next = turnover.number() + 1;
-  }
-
-  private void append(Hold change) {
-    int group = groupOf(change.purse());
-    int at = WORDS * sizes[group]++;
-    if (at == groups[group].length) {
-      groups[group] = Arrays.copyOf(groups[group], WORDS * (sizes[group] * 3 / 2));
-    }
-    change.purse().write(groups[group], at);
-    change.service().write(groups[group], at + 4);
-    groups[group][at + 8] = change.tokens() << 1 | (change.isDeposit() ? 1 : 0);
-  }
-
-  private Hold read(int group, int index) {
-    long[] words = groups[group];
-    int at = WORDS * index;
-    return new Hold(
-        Hash.read(words, at), words[at + 8] >> 1, Hash.read(words, at + 4), has(words[at + 8], 0));
   }
 
   private static int groupOf(Hash purse) {

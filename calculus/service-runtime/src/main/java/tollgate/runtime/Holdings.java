@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +51,7 @@ final class Holdings {
 
   private final Records records;
   private final HoldJournal journal;
-  private final List<Hold> fresh = new ArrayList<>();
+  private Holds fresh = new Holds(0);
 
   Holdings(Records records, RecordSource source) {
     this.records = records;
@@ -95,7 +94,7 @@ final class Holdings {
     Map<Place, Long> sums = LinkedHashMap.newLinkedHashMap(fresh.size());
     List<Outcome.Change> changes =
         journal.turnOver(fresh, change -> sums.merge(Place.of(change), change.tokens(), Long::sum));
-    fresh.clear();
+    fresh = new Holds(fresh.size() * 5 / 4);
     sums.values().removeIf(sum -> sum == 0);
     List<Hash> roots = sums.keySet().stream().map(place -> rootOf(place.purse())).toList();
     records.prefetch(roots);
@@ -109,13 +108,13 @@ final class Holdings {
   }
 
   void discard() {
-    fresh.clear();
+    fresh = fresh.isEmpty() ? fresh : new Holds(0);
   }
 
   /** Only a dry run asks before its cut is finished, so there are few fresh ones. */
   private void forEachChange(Hash purse, Consumer<Hold> action) {
     journal.forEachOf(purse, action);
-    fresh.stream().filter(change -> change.purse().equals(purse)).forEach(action);
+    fresh.forEachOf(purse, action);
   }
 
   private static Holding holding(Decoder key, long tokens) {

@@ -84,6 +84,12 @@ public final class ServiceCut {
     this.world = world;
   }
 
+  /** Makes room for so many calls at once. */
+  public void expect(int calls) {
+    touched.reserve(3 * calls);
+    loaded.reserve(calls);
+  }
+
   /** Fires timers and ends services until none is due, or the cut has so many ticks. */
   public List<Result> runDue(long ticksMax) {
     List<Result> results = new ArrayList<>();

@@ -28,12 +28,12 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
 
   public HashIndex(int expectedSize) {
     int capacity = Math.max(expectedSize, 4);
-    cells = new long[Integer.highestOneBit(capacity + capacity / 2) * 2];
+    cells = new long[cellsFor(capacity)];
     words = new long[4 * capacity];
   }
 
   /** A hash code that users cannot predict. */
-  private static int spread(Hash key) {
+  public static int spread(Hash key) {
     long mixed =
         fold(key.w0() ^ SALT_0, key.w1() ^ SALT_1) + fold(key.w2() ^ SALT_2, key.w3() ^ SALT_3);
     return (int) (mixed ^ (mixed >>> 32));
@@ -66,6 +66,16 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
       numbers[i] = number(keys[i], spreads[i]);
     }
     return numbers;
+  }
+
+  /** Grows now, so that it need not while it holds up to so many. */
+  public void reserve(int count) {
+    if (4 * count > words.length) {
+      words = Arrays.copyOf(words, 4 * count);
+    }
+    if (cellsFor(count) > cells.length) {
+      moveTo(cellsFor(count));
+    }
   }
 
   /** The key's number, or -1 if it has none. */
@@ -144,14 +154,18 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
     }
     key.write(words, at);
     if (++size > cells.length / 4 * 3) {
-      doubleCells();
+      moveTo(2 * cells.length);
     }
     return size - 1;
   }
 
-  private void doubleCells() {
+  private static int cellsFor(int count) {
+    return Integer.highestOneBit(count + count / 2) * 2;
+  }
+
+  private void moveTo(int cellCount) {
     long[] old = cells;
-    cells = new long[2 * old.length];
+    cells = new long[cellCount];
     int mask = cells.length - 1;
     for (long cell : old) {
       if (cell != 0) {

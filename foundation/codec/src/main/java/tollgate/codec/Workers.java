@@ -17,14 +17,30 @@ public interface Workers {
 
   /** The same for jobs of a microsecond or so, which are handed out several at a time. */
   default void forEachSmall(int count, IntConsumer job) {
-    int together = 16;
-    forEach(
-        Math.ceilDiv(count, together),
-        group -> {
-          int end = Math.min(count, (group + 1) * together);
-          for (int i = group * together; i < end; i++) {
+    forEachRange(
+        count,
+        16,
+        (from, to) -> {
+          for (int i = from; i < to; i++) {
             job.accept(i);
           }
         });
+  }
+
+  /** Covers the numbers below a count with ranges of up to so many, and runs a job for each. */
+  default void forEachRange(int count, int together, RangeJob job) {
+    forEach(
+        Math.ceilDiv(count, together),
+        range -> job.run(range * together, Math.min(count, (range + 1) * together)));
+  }
+
+  /** Runs two jobs, either of which may hand out more. */
+  default void both(Runnable first, Runnable second) {
+    forEach(2, job -> (job == 0 ? first : second).run());
+  }
+
+  /** A job for the numbers from one up to, but without, another. */
+  interface RangeJob {
+    void run(int from, int to);
   }
 }

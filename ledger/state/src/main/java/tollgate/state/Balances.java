@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tollgate.codec.Hash;
@@ -65,16 +66,16 @@ public final class Balances implements Purses {
    */
   public void move(List<Receipt> receipts) {
     int known = purses.size();
-    int amounts = 0;
+    List<Amount> taken = new ArrayList<>(2 * receipts.size());
+    List<Amount> given = new ArrayList<>(3 * receipts.size());
     for (Receipt receipt : receipts) {
-      amounts += receipt.movements().credits().size() + receipt.movements().debits().size();
+      taken.addAll(receipt.movements().debits());
+      given.addAll(receipt.movements().credits());
     }
-    long[] debits = new long[known + amounts];
-    long[] credits = new long[known + amounts];
-    for (Receipt receipt : receipts) {
-      add(receipt.movements().debits(), debits);
-      add(receipt.movements().credits(), credits);
-    }
+    int[] payers = numbersOf(taken);
+    int[] payees = numbersOf(given);
+    long[] debits = sums(taken, payers);
+    long[] credits = sums(given, payees);
     findKeysFrom(known);
     int moved = 0;
     for (int purse = 0; purse < purses.size(); purse++) {
@@ -87,11 +88,20 @@ public final class Balances implements Purses {
     store.moveAllAt(Arrays.copyOf(keys, moved), debits, credits, workers);
   }
 
-  private void add(List<Amount> amounts, long[] sums) {
-    for (int i = 0; i < amounts.size(); i++) {
-      int purse = purses.number(amounts.get(i).purse());
-      sums[purse] = Math.addExact(sums[purse], amounts.get(i).tokens());
+  private int[] numbersOf(List<Amount> amounts) {
+    List<Hash> addresses = new ArrayList<>(amounts.size());
+    for (Amount amount : amounts) {
+      addresses.add(amount.purse());
     }
+    return purses.numberAll(addresses);
+  }
+
+  private long[] sums(List<Amount> amounts, int[] numbers) {
+    long[] sums = new long[purses.size()];
+    for (int i = 0; i < numbers.length; i++) {
+      sums[numbers[i]] = Math.addExact(sums[numbers[i]], amounts.get(i).tokens());
+    }
+    return sums;
   }
 
   private void readFrom(int first) {

@@ -25,6 +25,7 @@ import tollgate.runtime.DirectCall;
  * A deployment before the merge.
  *
  * @param need absent for a direct call, whose proof tells its room
+ * @param ready present for a direct call
  * @param demand the proved demand, with the deposit. Its {@link AssetDraws} come last
  * @param sinceMs the time of the cut that brought it
  * @param origin absent if that was an earlier cut
@@ -32,6 +33,8 @@ import tollgate.runtime.DirectCall;
 record Candidate(
     Call call,
     @Nullable Need need,
+    @Nullable DirectCall ready,
+    List<Wanted> imports,
     Deposit deposit,
     Demand demand,
     long cutsWaited,
@@ -52,16 +55,15 @@ record Candidate(
     return call.isDirect() ? null : machine.needOf(call.instance(), call.intent()::toBytes);
   }
 
-  /** What a direct call would keep of its intent. */
-  static Bytes keptIntent(Call call) {
-    return call.program().program().service() == null ? Bytes.EMPTY : call.intent().toBytes();
-  }
-
-  /** For a direct one whose imports the merge has found. */
-  DirectCall directCall(Hash id) {
-    List<Hash> pins = new ArrayList<>(call.intent().imports().size());
-    call.intent().imports().forEach(wanted -> pins.add(wanted.pin()));
-    return new DirectCall(id, call.instance(), call.caller(), pins, keptIntent(call));
+  /** Only a service keeps its intent. */
+  static DirectCall directCall(Call call, Hash id) {
+    List<Import> imports = call.intent().imports();
+    Hash[] pins = new Hash[imports.size()];
+    for (int i = 0; i < pins.length; i++) {
+      pins[i] = imports.get(i).pin();
+    }
+    Bytes kept = call.program().program().service() == null ? Bytes.EMPTY : call.intent().toBytes();
+    return new DirectCall(id, call.instance(), call.caller(), List.of(pins), kept);
   }
 
   /** The part of its demand that is tokens. */
@@ -77,10 +79,10 @@ record Candidate(
   }
 
   /** For one whose imports the merge has found. */
-  Accepted accepted(Hash id, Imports imports) {
-    List<Publication> found = new ArrayList<>(call.intent().imports().size());
-    for (Import wanted : call.intent().imports()) {
-      found.add(Objects.requireNonNull(imports.published(wanted.name())));
+  Accepted accepted(Hash id, Imports known) {
+    List<Publication> found = new ArrayList<>(imports.size());
+    for (Wanted wanted : imports) {
+      found.add(Objects.requireNonNull(known.published(wanted.key())));
     }
     Hash company = call.intent().isJoint() ? call.parties().payer() : null;
     boolean isBound = false;

@@ -60,7 +60,7 @@ final class CutRun {
     this.cut = cut;
     this.previous = previous;
     this.workers = workers;
-    this.pricing = new Pricing(books, new Balances(books.store(), workers, entries), cut.timeMs());
+    this.pricing = new Pricing(books, workers, entries, cut.timeMs());
     this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
     this.writer = new Receipts(cut.height(), cut.timeMs(), direct);
     this.started = HashMap.newHashMap(entries);
@@ -70,7 +70,7 @@ final class CutRun {
     books.judged().beginCut(cut.timeMs());
     books.machine().beginCut();
     if (books.has(RATIONS_DELAYED_IMPORTS)) {
-      books.delayed().rationImports(cut.height(), pricing.imports());
+      books.delayed().rationImports(cut.height(), pricing.imports(), books.rules().edition());
     }
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     List<Candidate> fair =
@@ -177,29 +177,34 @@ final class CutRun {
     if (ruling != Ruling.Plain.DUPLICATE && ruling != Ruling.Plain.CROWDED_OUT) {
       books.programs().noteUse(candidate.call().program(), cut.timeMs());
     }
-    switch (ruling) {
-      case Ruling.Plain.ACCEPT -> {
-        markJudged(candidate);
-        started.put(candidate.id(), candidate);
-        KeptId kept = candidate.deposit().keptId();
-        if (kept != null && candidate.call().isDirect()) {
-          idsToKeep.add(kept);
-        }
-      }
-      case Ruling.Refuse refuse -> refuse(candidate, refuse.refusal(), remainders);
-      case Ruling.Plain.DELAY -> {
+    if (ruling instanceof Ruling.Refuse refuse) {
+      refuse(candidate, refuse.refusal(), remainders);
+      return;
+    }
+    switch ((Ruling.Plain) ruling) {
+      case ACCEPT -> accept(candidate);
+      case DELAY -> {
         if (origin != null) {
           books.delayed().add(candidate, cut.height(), position);
         }
       }
-      case Ruling.Plain.CROWDED_OUT -> {
+      case CROWDED_OUT -> {
         Objects.requireNonNull(origin, "one that waits already keeps its place");
         dropped.add(new Dropped(origin.lane(), origin.entry(), Dropped.Reason.CROWDED_OUT));
       }
-      case Ruling.Plain.DUPLICATE -> {
+      case DUPLICATE -> {
         Objects.requireNonNull(origin, "a delayed id is not judged, and comes first");
         dropped.add(new Dropped(origin.lane(), origin.entry(), Dropped.Reason.DUPLICATE));
       }
+    }
+  }
+
+  private void accept(Candidate candidate) {
+    markJudged(candidate);
+    started.put(candidate.id(), candidate);
+    KeptId kept = candidate.deposit().keptId();
+    if (kept != null && candidate.call().isDirect()) {
+      idsToKeep.add(kept);
     }
   }
 

@@ -68,8 +68,7 @@ final class CutStanding implements LedgerView<Candidate> {
       return DELAY;
     }
 
-    List<Import> imports = candidate.call().intent().imports();
-    for (int i = 0; i < imports.size(); i++) {
+    for (int i = 0; i < candidate.imports().size(); i++) {
       Ruling ruling = examineImport(i, candidate);
       if (ruling != ACCEPT) {
         return ruling;
@@ -86,7 +85,7 @@ final class CutStanding implements LedgerView<Candidate> {
     if (candidate.call().isDirect()) {
       return ACCEPT;
     }
-    Hash payer = candidate.call().parties().payer();
+    Hash payer = candidate.call().payer();
     return vacancies == 0 || books.machine().isBehind(payer) ? DELAY : ACCEPT;
   }
 
@@ -97,38 +96,44 @@ final class CutStanding implements LedgerView<Candidate> {
   }
 
   private Ruling examineImport(int index, Candidate importer) {
-    Import wanted = importer.call().intent().imports().get(index);
+    Wanted wanted = importer.imports().get(index);
     Direct direct =
         header(importer).imports().get(index).isSentOn()
             ? null
             : importer.call().program().program().direct();
-    boolean isPlain = direct == null && pricing.imports().published(wanted.name()) != null;
-    Deployed service = isPlain ? null : pricing.imports().service(wanted.name());
+    boolean isPlain = direct == null && pricing.imports().published(wanted.key()) != null;
+    Deployed service = isPlain ? null : pricing.imports().service(wanted.key());
     if (service != null && service.id().equals(wanted.pin())) {
       if (timeMs >= service.endMs()) {
-        return refuse(new Refusal.ImportRetired(wanted));
+        return refuse(new Refusal.ImportRetired(importOf(importer, index)));
       }
       return acceptIf(
-          direct != null && service.service().allows(direct.imports().get(index)), wanted);
+          direct != null && service.service().allows(direct.imports().get(index)), importer, index);
     }
-    Publication found = pricing.imports().published(wanted.name());
+    Publication found = pricing.imports().published(wanted.key());
     if (found != null && found.deployment().equals(wanted.pin())) {
       ChannelType assumed = header(importer).imports().get(index).type();
-      return acceptIf(direct == null && allowsSends(found.type(), assumed), wanted);
+      return acceptIf(direct == null && allowsSends(found.type(), assumed), importer, index);
     }
     // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.
     if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {
-      return refuse(new Refusal.ImportRetired(wanted));
+      return refuse(new Refusal.ImportRetired(importOf(importer, index)));
     }
     return timeMs - importer.sinceMs() < IMPORT_WAIT_MS_MAX
         ? DELAY
-        : refuse(new Refusal.ImportMissing(wanted));
+        : refuse(new Refusal.ImportMissing(importOf(importer, index)));
   }
 
-  private static Ruling acceptIf(boolean isAsAssumed, Import wanted) {
+  private static Import importOf(Candidate importer, int index) {
+    return importer.call().intent().imports().get(index);
+  }
+
+  private static Ruling acceptIf(boolean isAsAssumed, Candidate importer, int index) {
     return isAsAssumed
         ? ACCEPT
-        : refuse(new Refusal.TypeConflict("the name \"" + wanted.name().label() + "\""));
+        : refuse(
+            new Refusal.TypeConflict(
+                "the name \"" + importOf(importer, index).name().label() + "\""));
   }
 
   private boolean hasEnded(Hash id) {

@@ -17,6 +17,7 @@ import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Machine;
 import tollgate.machine.Need;
+import tollgate.machine.edition.Edition;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 import tollgate.state.store.RecordKind;
@@ -28,7 +29,13 @@ import tollgate.state.store.Store;
  */
 final class DelayedQueue {
   /** The height and position in the merge order at which it was first delayed. */
-  private record Waiting(long height, int position, long sinceMs, Call call, @Nullable Need need) {}
+  private record Waiting(
+      long height,
+      int position,
+      long sinceMs,
+      Call call,
+      @Nullable Need need,
+      List<Wanted> imports) {}
 
   private final Store store;
   private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
@@ -46,12 +53,12 @@ final class DelayedQueue {
   }
 
   /** Passes over those whose imports this cut has no time to load. */
-  void rationImports(long height, Imports imports) {
+  void rationImports(long height, Imports imports, Edition edition) {
     List<Waiting> order = new ArrayList<>(queue.values());
     Collections.rotate(order, -ImportAllowance.firstOf(order.size(), height));
-    ImportAllowance allowance = new ImportAllowance(imports, height);
+    ImportAllowance allowance = new ImportAllowance(imports, height, edition);
     for (Waiting waiting : order) {
-      if (!allowance.take(waiting.call())) {
+      if (!allowance.take(waiting.imports(), height - waiting.height())) {
         imports.passOver(waiting.call().id());
       }
     }
@@ -62,7 +69,8 @@ final class DelayedQueue {
     for (Waiting waiting : queue.values()) {
       long cuts = height - waiting.height();
       candidates.add(
-          pricing.candidate(waiting.call(), waiting.need(), cuts, waiting.sinceMs(), null));
+          pricing.candidate(
+              waiting.call(), waiting.need(), waiting.imports(), cuts, waiting.sinceMs(), null));
     }
     return candidates;
   }
@@ -70,7 +78,13 @@ final class DelayedQueue {
   void add(Candidate candidate, long height, int position) {
     queue.put(
         candidate.id(),
-        new Waiting(height, position, candidate.sinceMs(), candidate.call(), candidate.need()));
+        new Waiting(
+            height,
+            position,
+            candidate.sinceMs(),
+            candidate.call(),
+            candidate.need(),
+            candidate.imports()));
     Encoder out = new Encoder(2048);
     out.nat(height).nat(position).nat(candidate.sinceMs());
     candidate.call().intent().encode(out).bytes(candidate.call().program().bytes());
@@ -99,6 +113,12 @@ final class DelayedQueue {
     long sinceMs = in.nat();
     Call call =
         Call.of(Intent.decode(in), checker.apply(in.bytes(Limits.PROGRAM_BYTES_MAX))).orThrow();
-    return new Waiting(height, position, sinceMs, call, Candidate.needOf(call, machine));
+    return new Waiting(
+        height,
+        position,
+        sinceMs,
+        call,
+        Candidate.needOf(call, machine),
+        Wanted.allOf(call.intent().imports()));
   }
 }

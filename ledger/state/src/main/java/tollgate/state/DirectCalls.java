@@ -47,6 +47,7 @@ final class DirectCalls implements Elsewhere {
   private final Balances balances;
   private final ServiceCut cut;
   private final Post post;
+  private final Lookahead lookahead = new Lookahead();
   private final long height;
   private final long timeMs;
   private final boolean isCold;
@@ -100,20 +101,25 @@ final class DirectCalls implements Elsewhere {
    * that it has no time for, or else the end of the order.
    */
   int run(List<Candidate> order, List<Ruling> rulings, long priorTicks) {
+    cut.expect(order.size());
     if (isCold) {
       cut.countDisk();
     }
     cut.runDue(fullTicks / DUE_SHARE).forEach(result -> due.add(noted(result)));
     long ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + Budget.SURE_TICKS);
     for (int position = 0; position < rulings.size(); position++) {
+      if (position % Lookahead.BATCH == 0) {
+        lookahead.starts(order, position, Math.min(rulings.size(), position + Lookahead.BATCH));
+      }
       Candidate candidate = order.get(position);
+      DirectCall call = candidate.ready();
       if (rulings.get(position) != Ruling.Plain.ACCEPT) {
         continue;
       }
-      if (!candidate.call().isDirect()) {
+      if (call == null) {
         ticksMax -= PLAIN_TICKS;
       } else if (cut.ticks() + (calls.isEmpty() ? 0 : candidate.call().work()) < ticksMax) {
-        calls.add(noted(cut.run(candidate.directCall(candidate.id()))));
+        calls.add(noted(cut.run(call)));
       } else {
         return position;
       }

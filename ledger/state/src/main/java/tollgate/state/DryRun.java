@@ -25,7 +25,7 @@ final class DryRun {
   DryRun(Books books, Checkpoint last) {
     this.books = books;
     this.timeMs = last.timeMs();
-    this.pricing = new Pricing(books, new Balances(books.store(), Workers.NONE, 1), timeMs);
+    this.pricing = new Pricing(books, Workers.NONE, 1, timeMs);
     this.direct = new DirectCalls(books, pricing, last.height() + 1, timeMs);
     this.writer = new Receipts(last.height() + 1, timeMs, direct);
   }
@@ -34,7 +34,12 @@ final class DryRun {
 
     Candidate impatient =
         pricing.candidate(
-            call, pricing.needOf(call), 0, timeMs - CutStanding.IMPORT_WAIT_MS_MAX, null);
+            call,
+            pricing.needOf(call),
+            Wanted.allOf(call.intent().imports()),
+            0,
+            timeMs - CutStanding.IMPORT_WAIT_MS_MAX,
+            null);
     AssetDraws draws = new AssetDraws(books.services().assets(), List.of(impatient));
     CutStanding standing = new CutStanding(books, pricing, draws, timeMs);
     if (standing.examine(impatient) instanceof Ruling.Refuse refuse) {
@@ -52,7 +57,7 @@ final class DryRun {
     }
     if (call.isDirect()) {
       Progress progress =
-          direct.dryRun(impatient.directCall(unusedId(call)), writer.height(), timeMs);
+          direct.dryRun(Candidate.directCall(call, unusedId(call)), writer.height(), timeMs);
       return receipt(impatient, progress);
     }
     standing.onAccepted(impatient);

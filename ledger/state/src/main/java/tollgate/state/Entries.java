@@ -15,14 +15,11 @@ import tollgate.codec.Workers;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
-import tollgate.machine.CutSize;
 import tollgate.machine.Need;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Call;
-import tollgate.protocol.Import;
-import tollgate.protocol.Name;
 import tollgate.protocol.Verdict;
 import tollgate.protocol.Window;
 
@@ -38,6 +35,8 @@ final class Entries {
   private final Books books;
   private final CheckedCut cut;
   private final Pricing pricing;
+  private final Intake intake;
+  private final Lookahead lookahead = new Lookahead();
   private final List<Dropped> tooNew = new ArrayList<>();
   private final List<CheckedCut.Entry> entries = new ArrayList<>();
   private final Map<Hash, VerifiedProgram> attached = new HashMap<>();
@@ -47,6 +46,7 @@ final class Entries {
   private final @Nullable Need[] needs;
   private final @Nullable Candidate[] direct;
   private final Hash[] @Nullable [] purses;
+  private final Wanted[] @Nullable [] published;
   private final int[] laneIndexes;
   private final Dropped.@Nullable Reason[] reasons;
 
@@ -54,6 +54,8 @@ final class Entries {
     this.books = books;
     this.cut = withoutTooNew(cut);
     this.pricing = pricing;
+    Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
+    this.intake = new Intake(this::program, pricing.imports(), lot, books.rules().cutSize());
     int lastIndex = -1;
     for (CheckedCut.Lane lane : this.cut.lanes()) {
       Invariant.check(lane.index() > lastIndex, "a cut's lanes ascend");
@@ -69,6 +71,7 @@ final class Entries {
     this.needs = new Need[entries.size()];
     this.direct = new Candidate[entries.size()];
     this.purses = new Hash[entries.size()][];
+    this.published = new Wanted[entries.size()][];
     this.laneIndexes = new int[entries.size()];
     int at = 0;
     for (CheckedCut.Lane lane : this.cut.lanes()) {
@@ -102,15 +105,16 @@ final class Entries {
   /** The candidates of each lane that has any. The other entries are added to a list. */
   List<List<Candidate>> candidates(Workers workers, List<Dropped> dropped) {
     dropped.addAll(tooNew);
-    CutSize size = books.rules().cutSize();
-    new EntryLookahead().warm(entries.subList(0, Math.min(entries.size(), size.deploymentsMax())));
-    Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
-    BitSet crowdedOut =
-        new Intake(this::program, pricing.imports(), lot, size)
-            .crowdedOut(entries, cut.height(), workers);
-    workers.forEachSmall(
+    BitSet crowdedOut = intake.crowdedOut(entries, cut.height(), workers);
+    workers.forEachRange(
         entries.size(),
-        at -> reasons[at] = crowdedOut.get(at) ? Dropped.Reason.CROWDED_OUT : admit(at));
+        Lookahead.BATCH,
+        (from, to) -> {
+          lookahead.calls(entries, from, to);
+          for (int at = from; at < to; at++) {
+            reasons[at] = crowdedOut.get(at) ? Dropped.Reason.CROWDED_OUT : admit(at);
+          }
+        });
     findNeeds();
     prefetchLabels();
     List<List<Candidate>> lanes = new ArrayList<>(cut.lanes().size());
@@ -129,6 +133,7 @@ final class Entries {
         }
       }
       if (!candidates.isEmpty()) {
+        lookahead.claims(candidates);
         lanes.add(candidates);
       }
     }
@@ -142,7 +147,7 @@ final class Entries {
     List<Hash> all = new ArrayList<>(3 * calls.length);
     for (int at = 0; at < calls.length; at++) {
       Call call = calls[at];
-      Need need = call == null ? null : pricing.needOf(call);
+      Need need = call == null || direct[at] != null ? null : pricing.needOf(call);
       needs[at] = need;
       if (need != null) {
         all.addAll(need.payees());
@@ -154,7 +159,7 @@ final class Entries {
 
   private Candidate priced(Call call, int at) {
     Candidate.Origin origin = new Candidate.Origin(laneIndexes[at], entries.get(at).authorized());
-    return pricing.candidate(call, needs[at], 0, cut.timeMs(), origin);
+    return pricing.candidate(call, needs[at], intake.importsAt(at), 0, cut.timeMs(), origin);
   }
 
   private static Hash[] pursesOf(Call call) {
@@ -181,18 +186,26 @@ final class Entries {
 
   /** A run reads each label that it publishes, to see that it is free. Those reads overlap too. */
   private void prefetchLabels() {
-    List<Name> names = new ArrayList<>();
-    List<Import> services = new ArrayList<>();
-    for (Call call : calls) {
-      if (call != null && call.publishes()) {
-        names.addAll(call.names().subList(call.intent().imports().size(), call.names().size()));
-        if (call.isDirect()) {
-          services.add(new Import(names.getLast(), call.id()));
+    List<Wanted> names = new ArrayList<>();
+    List<Wanted> services = new ArrayList<>();
+    for (int at = 0; at < published.length; at++) {
+      Wanted[] own = published[at];
+      if (own != null) {
+        Collections.addAll(names, own);
+        if (direct[at] != null) {
+          services.add(names.getLast());
         }
       }
     }
     pricing.imports().prefetch(names);
     pricing.imports().prefetchServices(services);
+  }
+
+  private static Wanted[] publishedBy(Call call) {
+    int imports = call.intent().imports().size();
+    Wanted[] names = new Wanted[call.names().size() - imports];
+    Arrays.setAll(names, i -> new Wanted(Imports.keyOf(call.names().get(imports + i)), call.id()));
+    return names;
   }
 
   /** Makes the call of an entry, or says why not. Any thread may. */
@@ -219,6 +232,7 @@ final class Entries {
     Call call = admitted.call();
     calls[at] = call;
     purses[at] = pursesOf(call);
+    published[at] = call.publishes() ? publishedBy(call) : null;
     // Its price rests on no state.
     direct[at] = call.isDirect() ? priced(call, at) : null;
     return null;

@@ -1,10 +1,11 @@
 package tollgate.state;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Directory.ProgramSize;
-import tollgate.protocol.Call;
-import tollgate.protocol.Import;
 
 /**
  * The programs that one cut may load for the imports of delayed deployments, which are looked at in
@@ -16,12 +17,24 @@ final class ImportAllowance {
   /** In one cut of so many, the first to ask may import any amount. */
   private static final int CUTS_PER_EXCEPTION = 16;
 
+  /** A crowd that waits for deployments which were shed took a fifth of every cut. */
+  private static final Gate RATIONS_LOOK_UPS = Gate.since(6);
+
+  /**
+   * Of those that have waited for more than so many cuts, a cut looks up the imports of so many.
+   */
+  private static final int PROMPT_CUTS = 16;
+
+  private static final int STALE_MAX = 128;
+
   private final Imports imports;
   private final Set<ProgramSize> taken = new HashSet<>();
   private long bytesLeft = BYTES_MAX;
   private boolean hasException;
+  private int staleLeft;
 
-  ImportAllowance(Imports imports, long height) {
+  ImportAllowance(Imports imports, long height, Edition edition) {
+    this.staleLeft = edition.has(RATIONS_LOOK_UPS) ? STALE_MAX : Integer.MAX_VALUE;
     this.imports = imports;
     this.hasException = height % CUTS_PER_EXCEPTION == 0;
   }
@@ -31,10 +44,13 @@ final class ImportAllowance {
     return count == 0 ? 0 : (int) (((height * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) % count);
   }
 
-  boolean take(Call call) {
+  boolean take(List<Wanted> all, long cutsWaited) {
+    if (!all.isEmpty() && cutsWaited > PROMPT_CUTS && staleLeft-- <= 0) {
+      return false;
+    }
     Set<ProgramSize> more = new HashSet<>();
-    for (Import wanted : call.intent().imports()) {
-      imports.programBehind(wanted.name()).filter(it -> !taken.contains(it)).ifPresent(more::add);
+    for (Wanted wanted : all) {
+      imports.programBehind(wanted.key()).filter(it -> !taken.contains(it)).ifPresent(more::add);
     }
     long bytes = more.stream().mapToLong(ProgramSize::bytes).sum();
     if (bytes > bytesLeft && !hasException) {

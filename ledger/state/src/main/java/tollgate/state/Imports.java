@@ -1,18 +1,16 @@
 package tollgate.state;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 import tollgate.machine.Machine;
 import tollgate.machine.Publication;
 import tollgate.machine.state.Directory;
-import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.runtime.Deployed;
 import tollgate.runtime.Listing;
@@ -30,21 +28,30 @@ final class Imports {
     /** Whether the machine has read it, so that asking there first costs nothing. */
     boolean isPrefetched;
 
+    boolean isServicePrefetched;
+    @Nullable Listing listing;
     @Nullable Deployed service;
 
-    Label(Name name) {
-      key = Directory.labelKey(name.publisher(), name.label());
+    Label(Hash key) {
+      this.key = key;
     }
   }
 
   private final Machine machine;
   private final Services services;
-  private final Map<Name, Label> labels = new HashMap<>();
+  private final HashIndex keys;
+  private final List<Label> labels = new ArrayList<>();
   private final Set<Hash> passedOver = new HashSet<>();
 
-  Imports(Machine machine, Services services) {
+  Imports(Machine machine, Services services, int expected) {
+    this.keys = new HashIndex(expected);
     this.services = services;
     this.machine = machine;
+  }
+
+  /** What all methods here know a name by. */
+  static Hash keyOf(Name name) {
+    return Directory.labelKey(name.publisher(), name.label());
   }
 
   /** Has a delayed deployment's imports left alone in this cut. */
@@ -53,53 +60,57 @@ final class Imports {
   }
 
   boolean mayLoadFor(Hash deployment) {
-    return !passedOver.contains(deployment);
+    return passedOver.isEmpty() || !passedOver.contains(deployment);
   }
 
   /** Overlaps the reads that some names will need. */
-  void prefetch(List<Name> names) {
-    List<Hash> keys = new ArrayList<>(names.size());
-    for (Name name : names) {
+  void prefetch(List<Wanted> names) {
+    List<Hash> unread = new ArrayList<>(names.size());
+    for (Wanted name : names) {
       int known = labels.size();
-      Label label = labelOf(name);
+      Label label = labelOf(name.key());
       if (labels.size() > known) {
         label.isPrefetched = true;
-        keys.add(label.key);
+        unread.add(label.key);
       }
     }
-    machine.prefetch(keys);
+    machine.prefetch(unread);
   }
 
   /** The same for the services that direct calls import. */
-  void prefetchServices(List<Import> wanted) {
-    List<Hash> keys = new ArrayList<>(wanted.size());
+  void prefetchServices(List<Wanted> wanted) {
+    List<Hash> unread = new ArrayList<>(wanted.size());
     List<Hash> pins = new ArrayList<>(wanted.size());
-    for (Import each : wanted) {
-      keys.add(labelOf(each.name()).key);
-      pins.add(each.pin());
+    for (Wanted each : wanted) {
+      Label label = labelOf(each.key());
+      if (!label.isServicePrefetched) {
+        label.isServicePrefetched = true;
+        unread.add(label.key);
+        pins.add(each.pin());
+      }
     }
-    services.prefetch(keys, pins);
+    services.prefetch(unread, pins);
   }
 
   /** The program that {@link #published} or {@link #service} would have to load. */
-  Optional<Directory.ProgramSize> programBehind(Name name) {
-    Label label = labelOf(name);
+  Optional<Directory.ProgramSize> programBehind(Hash key) {
+    Label label = labelOf(key);
     return label.isPrefetched
         ? machine.programBehind(label.key).or(() -> listing(label).map(Listing::size))
         : listing(label).map(Listing::size).or(() -> machine.programBehind(label.key));
   }
 
   /** The service under a name, even if it has ended. */
-  @Nullable Deployed service(Name name) {
-    Label label = labelOf(name);
+  @Nullable Deployed service(Hash key) {
+    Label label = labelOf(key);
     if (label.service == null) {
       label.service = listing(label).map(services::find).orElse(null);
     }
     return label.service;
   }
 
-  @Nullable Publication published(Name name) {
-    Label label = labelOf(name);
+  @Nullable Publication published(Hash key) {
+    Label label = labelOf(key);
     if (label.publication == null) {
       label.publication = machine.published(label.key).orElse(null);
     }
@@ -107,10 +118,17 @@ final class Imports {
   }
 
   private Optional<Listing> listing(Label label) {
-    return Optional.ofNullable(services.listing(label.key));
+    if (label.listing == null) {
+      label.listing = services.listing(label.key);
+    }
+    return Optional.ofNullable(label.listing);
   }
 
-  private Label labelOf(Name name) {
-    return labels.computeIfAbsent(name, Label::new);
+  private Label labelOf(Hash key) {
+    int number = keys.number(key);
+    if (number == labels.size()) {
+      labels.add(new Label(key));
+    }
+    return labels.get(number);
   }
 }

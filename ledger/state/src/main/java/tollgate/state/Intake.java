@@ -24,9 +24,7 @@ import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
 import tollgate.machine.CutSize;
 import tollgate.machine.state.Directory.ProgramSize;
-import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
-import tollgate.protocol.Name;
 
 /**
  * Chooses the entries that a cut has time to judge. If it holds more, every payer gets the same
@@ -78,6 +76,8 @@ final class Intake {
 
   private final @Nullable Hash lot;
   private final Imports imports;
+  private final Lookahead lookahead = new Lookahead();
+  private Weighed[] weighed = {};
 
   /** With no room for outsized entries, as under rules 4. */
   Intake(Function<Hash, @Nullable VerifiedProgram> programs, Imports imports) {
@@ -96,27 +96,32 @@ final class Intake {
     this.imports = imports;
   }
 
+  /** What follows from an entry and its program alone. */
+  private record Weighed(
+      int weight, boolean isDirect, @Nullable ProgramSize own, List<Wanted> imports) {}
+
+  /** Those of the entry at a position in the last {@link #crowdedOut}. Any thread may ask. */
+  List<Wanted> importsAt(int position) {
+    return weighed[position].imports();
+  }
+
   /** The entries that must come again, by their position in the cut. */
   BitSet crowdedOut(List<CheckedCut.Entry> entries, long height, Workers workers) {
-    @Nullable VerifiedProgram[] owns = new VerifiedProgram[entries.size()];
-    int[] weights = new int[entries.size()];
-    workers.forEachSmall(
-        owns.length,
-        i -> {
-          Intent intent = entries.get(i).authorized().deployment().intent();
-          owns[i] = programs.apply(intent.program());
-          weights[i] = weigh(intent, owns[i]);
-        });
-    prefetch(entries.subList(0, Math.min(entries.size(), weightMax)), owns);
-    List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
-    Set<ProgramSize> distinct = new HashSet<>();
+    weighed = new Weighed[entries.size()];
+    workers.forEachRange(weighed.length, Lookahead.BATCH, (from, to) -> weigh(entries, from, to));
+    int[] weights = new int[weighed.length];
     long total = 0;
     for (int i = 0; i < weights.length; i++) {
-      Intent intent = entries.get(i).authorized().deployment().intent();
-      needs.add(
-          programsOf(owns[i], i < WEIGHED_CUTS_MAX * weightMax ? intent.imports() : List.of()));
-      distinct.addAll(needs.getLast());
+      weights[i] = weighed[i].weight();
       total += weights[i];
+    }
+    prefetch();
+    List<List<ProgramSize>> needs = new ArrayList<>(entries.size());
+    Set<ProgramSize> distinct = new HashSet<>();
+    for (int i = 0; i < weights.length; i++) {
+      boolean countsImports = i < WEIGHED_CUTS_MAX * weightMax;
+      needs.add(programsOf(weighed[i].own(), countsImports ? weighed[i].imports() : List.of()));
+      distinct.addAll(needs.getLast());
     }
     long programWeight = weigh(distinct);
     if (total + programWeight <= weightMax || entries.size() == 1) {
@@ -209,29 +214,42 @@ final class Intake {
     return BYTE_TICKS * bytes + (long) UNRUN_TICKS * (order.size() - accepted);
   }
 
-  private void prefetch(List<CheckedCut.Entry> entries, @Nullable VerifiedProgram[] owns) {
-    List<Name> names = new ArrayList<>(entries.size());
-    List<Import> services = new ArrayList<>(entries.size());
-    for (int i = 0; i < entries.size() && names.size() < LOOKUPS_PER_WEIGHT * weightMax; i++) {
+  private void weigh(List<CheckedCut.Entry> entries, int from, int to) {
+    lookahead.intents(entries, from, to);
+    for (int i = from; i < to; i++) {
       Intent intent = entries.get(i).authorized().deployment().intent();
-      VerifiedProgram own = owns[i];
-      if (own == null || own.program().direct() == null) {
-        intent.imports().forEach(wanted -> names.add(wanted.name()));
+      VerifiedProgram own = programs.apply(intent.program());
+      weighed[i] =
+          new Weighed(
+              weigh(intent, own),
+              own != null && own.program().direct() != null,
+              own == null ? null : ProgramSize.of(own),
+              Wanted.allOf(intent.imports()));
+    }
+  }
+
+  private void prefetch() {
+    int count = Math.min(weighed.length, weightMax);
+    List<Wanted> names = new ArrayList<>(count);
+    List<Wanted> services = new ArrayList<>(count);
+    for (int i = 0; i < count && names.size() < LOOKUPS_PER_WEIGHT * weightMax; i++) {
+      if (!weighed[i].isDirect()) {
+        names.addAll(weighed[i].imports());
       } else if (services.size() < weightMax) {
-        services.addAll(intent.imports());
+        services.addAll(weighed[i].imports());
       }
     }
     imports.prefetch(names);
     imports.prefetchServices(services);
   }
 
-  private List<ProgramSize> programsOf(@Nullable VerifiedProgram own, List<Import> wanted) {
+  private List<ProgramSize> programsOf(@Nullable ProgramSize own, List<Wanted> wanted) {
     List<ProgramSize> needed = new ArrayList<>(1 + wanted.size());
     if (own != null) {
-      needed.add(ProgramSize.of(own));
+      needed.add(own);
     }
-    for (Import each : wanted) {
-      imports.programBehind(each.name()).ifPresent(needed::add);
+    for (Wanted each : wanted) {
+      imports.programBehind(each.key()).ifPresent(needed::add);
     }
     return needed;
   }

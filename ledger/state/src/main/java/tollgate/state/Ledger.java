@@ -141,7 +141,9 @@ public final class Ledger {
     Invariant.check(cut.height() == checkpoint.height() + 1, "cuts are applied in order");
     Invariant.check(cut.timeMs() >= checkpoint.timeMs(), "cut time never goes back");
     commons.store().beginHeight(cut.height());
+    commons.store().prefetchWith(workers);
     Applied applied = engine().apply(checkpoint, cut, workers).under(rules.version());
+    commons.store().prefetchWith(Workers.NONE);
     checkpoint = applied.checkpoint();
     storageUse = engine().storageUse();
     return applied;
@@ -185,6 +187,11 @@ public final class Ledger {
         .assets()
         .map(it -> it.accountsOf(purse, afterAsset, countMax))
         .orElse(List.of());
+  }
+
+  /** The same for each, sooner than one by one. */
+  public long[] balances(List<Hash> addresses) {
+    return commons.store().balances(addresses);
   }
 
   public BalanceProof prove(Hash address) {

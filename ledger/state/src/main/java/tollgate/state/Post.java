@@ -51,13 +51,14 @@ final class Post {
   /** As {@link tollgate.runtime.World#whyNot}. */
   @Nullable Fault whyNot(Letter letter, int earlier, LongConsumer ticks) {
     Import wanted = importOf(letter);
+    Hash key = Imports.keyOf(wanted.name());
     if (loaded.add(wanted.name())) {
       pricing
           .imports()
-          .programBehind(wanted.name())
+          .programBehind(key)
           .ifPresent(it -> ticks.accept(Cost.ofLoadingProgram(it.bytes())));
     }
-    Publication found = pricing.imports().published(wanted.name());
+    Publication found = pricing.imports().published(key);
     if (found == null || !found.deployment().equals(wanted.pin())) {
       return new Fault(Fault.Reason.NO_CONTRACT, "that name has retired");
     }

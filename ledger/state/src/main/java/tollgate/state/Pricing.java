@@ -2,8 +2,10 @@ package tollgate.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Workers;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Deposit;
 import tollgate.machine.KeptId;
@@ -13,7 +15,6 @@ import tollgate.machine.value.Growth;
 import tollgate.merge.Demand;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
-import tollgate.protocol.Import;
 import tollgate.protocol.Refusal;
 import tollgate.protocol.Window;
 import tollgate.runtime.DirectCall;
@@ -27,11 +28,11 @@ final class Pricing {
   private final long usedBytes;
   private final long timeMs;
 
-  Pricing(Books books, Balances balances, long timeMs) {
+  Pricing(Books books, Workers workers, int deployments, long timeMs) {
     this.books = books;
     this.timeMs = timeMs;
-    this.balances = balances;
-    this.imports = new Imports(books.machine(), books.services());
+    this.balances = new Balances(books.store(), workers, deployments);
+    this.imports = new Imports(books.machine(), books.services(), deployments);
     this.tariff = books.machine().tariff();
     // What is lent past the limit is cheap, so it must not crowd out those who pay.
     long unpaidBytes = books.machine().usage().unpaidUnits() * Tariff.UNIT_BYTES;
@@ -58,10 +59,15 @@ final class Pricing {
   Candidate candidate(
       Call call,
       @Nullable Need need,
+      List<Wanted> wanted,
       long cutsWaited,
       long sinceMs,
       Candidate.@Nullable Origin origin) {
-    Deposit deposit = need == null ? directDeposit(call) : plainDeposit(call, need);
+    DirectCall ready = need == null ? Candidate.directCall(call, call.id()) : null;
+    Deposit deposit =
+        ready != null
+            ? directDeposit(ready)
+            : plainDeposit(call, Objects.requireNonNull(need), wanted);
     Window window = call.intent().window();
     if (window.takesDepositAt(timeMs)) {
       long tokens = tariff.tokensFor(KeptId.UNITS);
@@ -78,13 +84,14 @@ final class Pricing {
       Stream<Amount> parts = call.instance().assetDemand().stream().map(AssetDraws::partOf);
       demand = Stream.concat(demand.stream(), parts).toList();
     }
-    return new Candidate(call, need, deposit, Demand.of(demand), cutsWaited, sinceMs, origin);
+    return new Candidate(
+        call, need, ready, wanted, deposit, Demand.of(demand), cutsWaited, sinceMs, origin);
   }
 
-  private Deposit plainDeposit(Call call, Need need) {
-    List<Growth> growths = new ArrayList<>(call.intent().imports().size());
-    for (Import wanted : call.intent().imports()) {
-      Publication found = imports.mayLoadFor(call.id()) ? imports.published(wanted.name()) : null;
+  private Deposit plainDeposit(Call call, Need need, List<Wanted> all) {
+    List<Growth> growths = new ArrayList<>(all.size());
+    for (Wanted wanted : all) {
+      Publication found = imports.mayLoadFor(call.id()) ? imports.published(wanted.key()) : null;
       if (found != null && found.deployment().equals(wanted.pin())) {
         growths.add(found.growth());
       }
@@ -95,8 +102,8 @@ final class Pricing {
         payee -> balances.balance(payee) == 0 && !books.machine().hasEmptyPurse(payee));
   }
 
-  private Deposit directDeposit(Call call) {
-    long units = DirectCall.depositUnits(call.instance(), Candidate.keptIntent(call));
+  private Deposit directDeposit(DirectCall call) {
+    long units = DirectCall.depositUnits(call.instance(), call.intent());
     return new Deposit(units, tariff.tokensFor(units), 0, Growth.NONE, null);
   }
 

@@ -109,6 +109,38 @@ class MergeLoadsTest {
   }
 
   @Test
+  void aCrowdThatHasLongWaitedForItsImportsTakesLittleOfACut() {
+    var imports = List.of(new Header.Import("c", ChannelType.PLAIN));
+    Header header =
+        new Header(List.of(), List.of("payer"), imports, List.of(), List.of(), List.of());
+    var program =
+        Checker.check(ProgramCodec.encode(new Program(header, Linear.ZERO, Proc.NIL, "")))
+            .orThrow();
+    Hash publisher = Exchange.main(1).address();
+    CheckedCut.Entry late = exchange.deploy(1, "new c in { publish c | contract c() = { Nil } }");
+    List<CheckedCut.Entry> crowd = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      Import wanted = new Import(publisher, i == 0 ? "c" : "c" + i, late.authorized().id());
+      crowd.add(exchange.deploy(2 + i % 6, program, it -> it.importing(wanted)));
+    }
+    exchange.cut(crowd.toArray(CheckedCut.Entry[]::new));
+    exchange.cut();
+    exchange.cut();
+    long promptTicks = exchange.cut().workTicks();
+    for (int i = 0; i < 16; i++) {
+      exchange.cut();
+    }
+
+    assertThat(exchange.ledger.sizes().delayed()).isEqualTo(crowd.size());
+    assertThat(exchange.cut().workTicks()).isLessThan(promptTicks * 2 / 3);
+    exchange.cut(late);
+    for (int i = 0; i < 8; i++) {
+      exchange.cut();
+    }
+    assertThat(exchange.fate(crowd.getFirst())).isEqualTo("executed");
+  }
+
+  @Test
   void askingWhetherANameIsPublishedLoadsNoProgram() {
     String text = "x".repeat(60_000);
     exchange.cut(

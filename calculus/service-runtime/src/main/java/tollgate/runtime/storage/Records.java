@@ -2,9 +2,7 @@ package tollgate.runtime.storage;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +18,7 @@ import tollgate.machine.state.RecordSource;
 public final class Records {
   private static final long CACHE_BYTES = 24 << 20;
   private static final int SLOT_BYTES = 128;
+  private static final int LINE_BYTES = 64;
 
   /** A decoded record counts as so many times its bytes. */
   private static final int DECODED_WEIGHT = 3;
@@ -34,7 +33,7 @@ public final class Records {
   private record Overwritten(Slot slot, byte[] bytes) {}
 
   private final RecordSource source;
-  private final Map<Hash, Slot> slots = new HashMap<>();
+  private final Slots slots = new Slots();
 
   /** Every slot. One that was used since it was last at the front goes round again. */
   private final ArrayDeque<Slot> clock = new ArrayDeque<>();
@@ -46,6 +45,10 @@ public final class Records {
   private long weight;
 
   private @Nullable HashIndex visitedNodes;
+
+  // Written so that the compiler keeps the loads that only warm the cache.
+  @SuppressWarnings("UnusedVariable")
+  private int loaded;
 
   public Records(RecordSource source) {
     this.source = source;
@@ -66,21 +69,51 @@ public final class Records {
     return type.cast(slot.decoded);
   }
 
-  /** Overlaps the reads of those records that are not in memory. */
-  public void prefetch(List<Hash> keys) {
+  /**
+   * Overlaps the reads of those records that are not in memory, and the processor's cache misses on
+   * the others. Returns what those of them decode to that have been {@link #decoded}.
+   */
+  public List<Object> prefetch(List<Hash> keys) {
     List<Hash> missing = new ArrayList<>();
-    for (Hash key : keys) {
-      if (!slots.containsKey(key)) {
-        missing.add(key);
+    List<Slot> present = new ArrayList<>(keys.size());
+    @Nullable Slot[] found = slots.getAll(keys);
+    for (int i = 0; i < found.length; i++) {
+      Slot slot = found[i];
+      if (slot == null) {
+        missing.add(keys.get(i));
+      } else {
+        present.add(slot);
       }
     }
+    List<Object> decoded = touch(present);
     source.prefetch(
         missing,
         (key, bytes) -> {
-          if (!slots.containsKey(key)) {
+          if (slots.get(key) == null) {
             admit(key, bytes);
           }
         });
+    return decoded;
+  }
+
+  private List<Object> touch(List<Slot> present) {
+    List<Object> decoded = new ArrayList<>(present.size());
+    int sum = 0;
+    for (Slot slot : present) {
+      slot.isUsed = true;
+      if (slot.decoded != null) {
+        decoded.add(slot.decoded);
+      } else {
+        sum += slot.bytes.length;
+      }
+    }
+    for (Slot slot : present) {
+      for (int at = 0; slot.decoded == null && at < slot.bytes.length; at += LINE_BYTES) {
+        sum += slot.bytes[at];
+      }
+    }
+    loaded = sum;
+    return decoded;
   }
 
   public void put(Hash key, byte[] bytes) {
@@ -133,7 +166,7 @@ public final class Records {
     List<Outcome.Change> changes = new ArrayList<>(written.size());
     for (Slot slot : written) {
       if (slot.bytes != slot.stored && slot.bytes != UNREAD) {
-        changes.add(Outcome.Change.of(slot.key, slot.bytes.length == 0 ? null : slot.bytes));
+        changes.add(Outcome.Change.of(slot.key(), slot.bytes.length == 0 ? null : slot.bytes));
       }
     }
     endWrites();
@@ -164,7 +197,7 @@ public final class Records {
 
   Slot again(Slot kept) {
     kept.isUsed = true;
-    return kept.isEvicted || kept.bytes == UNREAD ? slot(kept.key) : kept;
+    return kept.isEvicted || kept.bytes == UNREAD ? slot(kept.key()) : kept;
   }
 
   void put(Slot slot, byte[] bytes) {
@@ -196,7 +229,7 @@ public final class Records {
   private Slot admit(Hash key, byte @Nullable [] bytes) {
     trim();
     Slot slot = new Slot(key, bytes == null ? ABSENT : bytes);
-    slots.put(key, slot);
+    slots.add(slot);
     clock.add(slot);
     weigh(slot);
     return slot;
@@ -216,7 +249,7 @@ public final class Records {
         slot.isUsed = false;
         clock.add(slot);
       } else {
-        slots.remove(slot.key);
+        slots.remove(slot);
         slot.isEvicted = true;
         set(slot, ABSENT);
         weigh(slot);

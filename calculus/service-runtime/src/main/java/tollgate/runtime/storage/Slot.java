@@ -2,10 +2,19 @@ package tollgate.runtime.storage;
 
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.codec.HashIndex;
 
 /** One record's place in memory. Whoever keeps it reaches the record without a search. */
 final class Slot {
-  final Hash key;
+  // Its key.
+  private final long w0;
+  private final long w1;
+  private final long w2;
+  private final long w3;
+
+  // Its place in the {@link Slots}.
+  final int spread;
+  @Nullable Slot next;
 
   /** Empty if there is no such record. */
   byte[] bytes;
@@ -23,7 +32,19 @@ final class Slot {
   boolean isEvicted;
 
   Slot(Hash key, byte[] bytes) {
-    this.key = key;
+    this.w0 = key.w0();
+    this.w1 = key.w1();
+    this.w2 = key.w2();
+    this.w3 = key.w3();
+    this.spread = HashIndex.spread(key);
     this.bytes = bytes;
+  }
+
+  Hash key() {
+    return new Hash(w0, w1, w2, w3);
+  }
+
+  boolean has(Hash key) {
+    return w3 == key.w3() && w0 == key.w0() && w1 == key.w1() && w2 == key.w2();
   }
 }

@@ -36,6 +36,7 @@ public final class Store {
 
   private long purseTotal;
   private long height;
+  private Workers readers = Workers.NONE;
   private boolean wasReadWhole;
   private long committedChangedBytes;
 
@@ -177,20 +178,32 @@ public final class Store {
     }
   }
 
+  /** Says who shares the work of each {@link #prefetch} from now on. */
+  public void prefetchWith(Workers workers) {
+    readers = workers;
+  }
+
   /** Loads the pages of some records together, and hands over those records that lie in them. */
   public void prefetch(
       RecordKind kind, List<Hash> keys, BiConsumer<Hash, byte @Nullable []> found) {
     Hash[] treeKeys = new Hash[keys.size()];
-    Arrays.setAll(treeKeys, i -> new Part(kind, keys.get(i), 0).treeKey());
+    readers.forEachSmall(
+        treeKeys.length, i -> treeKeys[i] = new Part(kind, keys.get(i), 0).treeKey());
+    boolean[] isKnown = new boolean[treeKeys.length];
+    byte[] @Nullable [] values = new byte[treeKeys.length][];
     batch(RECORDS, treeKeys)
         .read(
-            Workers.NONE,
+            readers,
             (page, i) -> {
               int at = page.find(treeKeys[i]);
-              if (at < 0 || !page.hasChild(at)) {
-                found.accept(keys.get(i), at < 0 ? null : Entry.inlineValue(page.body, at));
-              }
+              isKnown[i] = at < 0 || !page.hasChild(at);
+              values[i] = at >= 0 && isKnown[i] ? Entry.inlineValue(page.body, at) : null;
             });
+    for (int i = 0; i < values.length; i++) {
+      if (isKnown[i]) {
+        found.accept(keys.get(i), values[i]);
+      }
+    }
   }
 
   /**
@@ -230,17 +243,24 @@ public final class Store {
       Function<T, byte @Nullable []> valueOf,
       Workers workers) {
     Write[] writes = new Write[all.size()];
+    Hash[] keys = new Hash[writes.length];
     workers.forEachSmall(
         writes.length,
-        i ->
-            writes[i] =
-                Write.of(new Part(kind, keyOf.apply(all.get(i)), 0), valueOf.apply(all.get(i))));
-    Hash[] keys = new Hash[writes.length];
-    Arrays.setAll(keys, i -> writes[i].treeKey());
-    boolean[] wasFollowed = new boolean[writes.length];
-    batch(RECORDS, keys).change(workers, (page, i) -> wasFollowed[i] = writeIn(page, writes[i]));
+        i -> {
+          T each = all.get(i);
+          writes[i] = Write.of(new Part(kind, keyOf.apply(each), 0), valueOf.apply(each));
+          keys[i] = writes[i].treeKey();
+        });
+    boolean[] hasRest = new boolean[writes.length];
+    workers.both(
+        () ->
+            batch(RECORDS, keys)
+                .change(workers, (page, i) -> hasRest[i] = writeIn(page, writes[i])),
+        () -> Arrays.asList(writes).forEach(write -> write.noteIn(journal)));
     for (int i = 0; i < writes.length; i++) {
-      writeRest(writes[i], wasFollowed[i]);
+      if (hasRest[i]) {
+        write(writes[i].rest());
+      }
     }
   }
 
@@ -335,25 +355,20 @@ public final class Store {
 
   /** Replaces one piece, and then those after it. */
   private void write(Write write) {
-    boolean[] wasFollowed = {false};
-    tree.change(RECORDS, write.treeKey(), height, page -> wasFollowed[0] = writeIn(page, write));
-    writeRest(write, wasFollowed[0]);
+    boolean[] hasRest = {false};
+    tree.change(RECORDS, write.treeKey(), height, page -> hasRest[0] = writeIn(page, write));
+    write.noteIn(journal);
+    if (hasRest[0]) {
+      write(write.rest());
+    }
   }
 
-  /** Returns whether more pieces followed the one that was there. */
+  /** Returns whether more pieces follow this one, or followed the one that was there. */
   private static boolean writeIn(Page page, Write write) {
     int at = page.find(write.treeKey());
     boolean wasFollowed = at >= 0 && page.isFollowedAt(at);
     page.set(at, write.entry());
-    return wasFollowed;
-  }
-
-  private void writeRest(Write write, boolean wasFollowed) {
-    write.noteIn(journal);
-    boolean isFollowed = write.value() != null && write.first().isFollowedIn(write.value());
-    if (isFollowed || wasFollowed) {
-      write(Write.of(write.first().next(), isFollowed ? write.value() : null));
-    }
+    return wasFollowed || write.isFollowed();
   }
 
   private void collect(Branch parent, int digit, RecordKind kind, List<Piece> pieces) {

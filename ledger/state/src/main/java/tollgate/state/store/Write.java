@@ -13,6 +13,15 @@ record Write(Part first, Hash treeKey, byte @Nullable [] value, @Nullable Entry 
     return new Write(first, treeKey, value, value == null ? null : first.entry(treeKey, value));
   }
 
+  boolean isFollowed() {
+    return value != null && first.isFollowedIn(value);
+  }
+
+  /** That of the next piece, which removes it if this is the last. */
+  Write rest() {
+    return of(first.next(), isFollowed() ? value : null);
+  }
+
   void noteIn(Journal journal) {
     if (entry == null) {
       journal.notePiece(treeKey, NOTHING, 0, 0);
