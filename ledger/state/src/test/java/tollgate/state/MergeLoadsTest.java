@@ -137,7 +137,7 @@ class MergeLoadsTest {
     for (int i = 0; i < 8; i++) {
       exchange.cut();
     }
-    assertThat(exchange.fate(crowd.getFirst())).isEqualTo("executed");
+    assertThat(exchange.fate(crowd.getFirst())).isEqualTo("EXECUTED");
   }
 
   @Test
