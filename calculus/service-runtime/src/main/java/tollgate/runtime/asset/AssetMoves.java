@@ -1,6 +1,7 @@
 package tollgate.runtime.asset;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,19 +41,28 @@ public final class AssetMoves {
     return amount;
   }
 
-  /** Opens the accounts that the moves so far need, and returns each new one's asset. */
+  /** Opens the accounts in which the moves so far leave something, and returns each one's asset. */
   public List<Hash> open() {
-    List<Hash> opened = new ArrayList<>();
+    Map<Hash, AssetMove> unopened = new LinkedHashMap<>();
+    Map<Hash, Long> gains = new HashMap<>();
+    Map<Hash, Long> freezes = new HashMap<>();
     for (; movesWithAccounts < moves.size(); movesWithAccounts++) {
       AssetMove move = moves.get(movesWithAccounts);
-      if (move.kind() != Kind.ISSUE
-          && move.amount() > 0
-          && !cut.isOpen(move.asset(), move.purse())
-          && opening.put(AssetAccount.recordKey(move.asset(), move.purse()), move) == null) {
-        opened.add(move.asset());
+      if (move.kind() != Kind.ISSUE && !cut.isOpen(move.asset(), move.purse())) {
+        Hash key = AssetAccount.recordKey(move.asset(), move.purse());
+        unopened.put(key, move);
+        if (move.kind() == Kind.FREEZE) {
+          freezes.put(key, move.amount());
+        } else {
+          gains.merge(key, move.amount(), Long::sum);
+        }
       }
     }
-    return opened;
+    unopened
+        .keySet()
+        .removeIf(key -> gains.getOrDefault(key, 0L) == 0 && freezes.getOrDefault(key, 0L) <= 0);
+    opening.putAll(unopened);
+    return unopened.values().stream().map(AssetMove::asset).toList();
   }
 
   public void savepoint() {

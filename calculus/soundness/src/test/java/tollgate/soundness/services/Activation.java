@@ -15,10 +15,12 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 import tollgate.soundness.services.Values.Coins;
 import tollgate.soundness.services.Values.Failure;
+import tollgate.soundness.services.Values.Holder;
 import tollgate.soundness.services.Values.Tuple;
 
 /** One call in the {@link Model}: the meaning of each {@link Term}. */
@@ -63,16 +65,16 @@ final class Activation {
 
   private Object call(Model.Party party, Routine routine, List<Object> arguments, Hash caller) {
     steps++;
-    requireFit(routine, arguments);
     Frame outer = frame;
     frame = new Frame(party, caller, Arrays.copyOf(arguments.toArray(), routine.slots()));
+    requireFit(routine, arguments);
     Object result;
     try {
       result = eval(routine.body());
     } catch (Exit exit) {
       result = exit.result;
     }
-    require(result != null && Values.fits(routine.signature().result(), result));
+    require(result != null && fits(routine.signature().result(), result));
     frame = outer;
     return result;
   }
@@ -89,9 +91,9 @@ final class Activation {
       case Term.Assign it -> assign(it.place(), step(eval(it.value())));
       case Term.Fit it -> {
         Object value = eval(it.value());
-        yield orElse(Values.fits(it.type(), value) ? value : Failure.FAILED, it.otherwise());
+        yield orElse(fits(it.type(), value) ? value : Failure.FAILED, it.otherwise());
       }
-      case Term.Blank it -> Values.blank(it.type());
+      case Term.Blank it -> Values.blank(it.type(), party);
       case Term.Select it -> Values.items(eval(it.tuple())).get(it.index());
       case Term.If it -> eval((Boolean) step(eval(it.condition())) ? it.then() : it.otherwise());
       case Term.Each it -> each(it);
@@ -146,7 +148,7 @@ final class Activation {
 
   private Object assign(Term place, Object value) {
     if (place instanceof Term.Cell(int index)) {
-      require(Values.fits(frame.party().service.cells().get(index).type(), value));
+      require(fits(frame.party().service.cells().get(index).type(), value));
       frame.party().cells.set(index, value);
     } else {
       frame.slots()[((Term.Local) place).slot()] = value;
@@ -185,28 +187,67 @@ final class Activation {
         yield Values.UNIT;
       }
       case EMIT, ANNOUNCE -> {
-        boolean isHeard = op == Primitive.ANNOUNCE || Values.fits(Type.ADDRESS, values.getFirst());
+        boolean isHeard = op == Primitive.ANNOUNCE || fits(Type.ADDRESS, values.getFirst());
         events += isHeard ? 1 : 0;
         yield isHeard ? Values.UNIT : Failure.FAILED;
       }
-      case COLLECT -> collect(party.address);
-      case ESTATE -> estate(hash(values.get(1)), (BigInteger) values.get(2), hash(values.get(3)));
+      case COLLECT -> collect(hash(values.getFirst()), party.address);
+      case ISSUED -> Values.of(party.issued(((BigInteger) values.getFirst()).intValue()));
+      case MINT -> mint(new Holder(hash(values.get(0)), party.address), values.get(1));
+      case FREEZE -> freeze(hash(values.get(0)), values.get(1), (Boolean) values.get(2));
+      case ESTATE ->
+          estate(
+              hash(values.get(0)),
+              hash(values.get(1)),
+              (BigInteger) values.get(2),
+              hash(values.get(3)));
       default -> Values.apply(op, values);
     };
   }
 
   /** The model does not say in which cut a service goes, so it knows only ids that never lived. */
-  private Object estate(Hash id, BigInteger birth, Hash heir) {
+  private Object estate(Hash asset, Hash id, BigInteger birth, Hash heir) {
     if (birth.signum() < 0 || birth.compareTo(BigInteger.valueOf(model.height)) >= 0) {
       return Failure.FAILED;
     }
     Hash address = Model.address(id, birth.longValue(), heir);
-    give(collect(address), heir);
+    if (isBarred(new Coins(asset, 1, address), heir)) {
+      return Failure.FAILED;
+    }
+    give(collect(asset, address), heir);
     return Values.of(address);
   }
 
-  private Coins collect(Hash address) {
-    return new Coins(Objects.requireNonNullElse(model.collectable.remove(address), 0L), address);
+  private Coins collect(Hash asset, Hash address) {
+    Long count = model.collectable.remove(new Holder(asset, address));
+    return new Coins(asset, Objects.requireNonNullElse(count, 0L), address);
+  }
+
+  private Object mint(Holder issuer, Object amount) {
+    long count = Values.clamp(amount, ServiceLimits.SUPPLY_MAX - model.supply(issuer.asset()));
+    if (!amount.equals(BigInteger.valueOf(count)) || (count > 0 && model.frozen.contains(issuer))) {
+      return Failure.FAILED;
+    }
+    model.worth.merge(issuer, count, Long::sum);
+    return new Coins(issuer.asset(), count, issuer.address());
+  }
+
+  private Object freeze(Hash asset, Object address, boolean isFrozen) {
+    if (!fits(Type.ADDRESS, address)) {
+      return Failure.FAILED;
+    } else if (isFrozen) {
+      model.frozenNext.add(new Holder(asset, hash(address)));
+    } else {
+      model.frozenNext.remove(new Holder(asset, hash(address)));
+    }
+    return Values.UNIT;
+  }
+
+  private boolean isBarred(Coins stack, Hash to) {
+    return stack.count() > 0
+        && !stack.home().equals(to)
+        && (model.frozen.contains(stack.holder())
+            || model.frozen.contains(new Holder(stack.asset(), to)));
   }
 
   private static Hash hash(Object bytes) {
@@ -218,7 +259,16 @@ final class Activation {
     return switch (op) {
       case COUNT -> Values.counted(stack);
       case HOME -> stack.count() == 0 ? Failure.FAILED : Values.of(stack.home());
-      case ASSET -> Values.of(Hash.ZERO);
+      case ASSET -> Values.of(stack.asset());
+      case BURN -> {
+        if (!stack.asset().equals(frame.party().issued(0))
+            || (stack.count() > 0 && model.frozen.contains(stack.holder()))) {
+          yield Failure.FAILED;
+        }
+        model.worth.merge(
+            stack.holder(), -take(places.getFirst(), stack.count()).count(), Long::sum);
+        yield Values.UNIT;
+      }
       case MOVE -> take(places.getFirst(), stack.count());
       case SPLIT -> {
         long count = Values.clamp(operand, stack.count());
@@ -226,32 +276,39 @@ final class Activation {
         yield hasEnough ? take(places.getFirst(), count) : Failure.FAILED;
       }
       default -> {
-        if (!Values.fits(Type.ADDRESS, operand)) {
+        if (!fits(Type.ADDRESS, operand)) {
           yield Failure.FAILED;
         }
         Hash home = hash(operand);
+        if (all(places.subList(0, op.places())).stream()
+            .map(Coins.class::cast)
+            .anyMatch(it -> isBarred(it, home) || !it.asset().equals(stack.asset()))) {
+          yield Failure.FAILED;
+        }
         long count = 0;
         for (Term place : places.subList(0, op.places())) {
           count += give(take(place, ((Coins) eval(place)).count()), home).count();
         }
-        yield op == Primitive.DEPOSIT ? Values.UNIT : new Coins(count, home);
+        yield op == Primitive.DEPOSIT ? Values.UNIT : new Coins(stack.asset(), count, home);
       }
     };
   }
 
   private Coins take(Term place, long count) {
     Coins stack = (Coins) eval(place);
-    assign(place, new Coins(stack.count() - count, stack.home()));
-    return new Coins(count, stack.home());
+    assign(place, new Coins(stack.asset(), stack.count() - count, stack.home()));
+    return new Coins(stack.asset(), count, stack.home());
   }
 
   private Coins give(Coins stack, Hash home) {
-    model.worth.merge(stack.home(), -stack.count(), Long::sum);
-    model.worth.merge(home, stack.count(), Long::sum);
-    if (stack.count() > 0 && model.purses.add(home)) {
-      model.worth.merge(payer, -Market.UNIT_TOKENS, Long::sum);
+    require(!isBarred(stack, home));
+    Coins given = new Coins(stack.asset(), stack.count(), home);
+    model.worth.merge(stack.holder(), -stack.count(), Long::sum);
+    model.worth.merge(given.holder(), stack.count(), Long::sum);
+    if (stack.count() > 0 && stack.asset().equals(Values.TOKEN) && model.purses.add(home)) {
+      model.gainTokens(payer, -Market.UNIT_TOKENS);
     }
-    return new Coins(stack.count(), home);
+    return given;
   }
 
   private Object giveAll(Object value, Hash home) {
@@ -264,7 +321,7 @@ final class Activation {
 
   private Object put(int table, Object key, Object value) {
     Service.Table declared = frame.party().service.tables().get(table);
-    require(Values.fits(declared.key(), key) && Values.fits(declared.value(), value));
+    require(fits(declared.key(), key) && fits(declared.value(), value));
     remove(table, key);
     Hash depositor = depositors.getOrDefault(new RowId(frame.party().address, table, key), payer);
     frame.party().tables.get(table).put(key, new Model.Row(value, depositor));
@@ -297,7 +354,7 @@ final class Activation {
     Object after = scan.after() == null ? null : eval(scan.after());
     steps++;
     Type keyType = frame.party().service.tables().get(scan.table()).key();
-    require(after == null || Values.fits(keyType, after));
+    require(after == null || fits(keyType, after));
     Map<Object, Model.Row> table = frame.party().tables.get(scan.table());
     List<Tuple> rows =
         table.keySet().stream()
@@ -335,9 +392,10 @@ final class Activation {
     requireFit(method, arguments);
     long dueMs = Values.clamp(time, Long.MAX_VALUE);
     long price = Model.tokens(Prices.timer(method.signature()));
-    if (!Values.fits(Type.INT, time)
+    if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
         || (timer.fuel() != null && model.timeMs >= frame.party().endMs)
+        || (timer.fuel() != null && !fits(Type.TOKENS, eval(timer.fuel())))
         || (timer.fuel() != null && ((Coins) eval(timer.fuel())).count() < price)) {
       return Failure.FAILED;
     }
@@ -346,11 +404,15 @@ final class Activation {
     return Values.UNIT;
   }
 
-  private static void requireFit(Routine routine, List<Object> arguments) {
+  private void requireFit(Routine routine, List<Object> arguments) {
     List<Field> parameters = routine.signature().parameters();
     for (int i = 0; i < parameters.size(); i++) {
-      require(Values.fits(parameters.get(i).type(), arguments.get(i)));
+      require(fits(parameters.get(i).type(), arguments.get(i)));
     }
+  }
+
+  private boolean fits(Type type, Object value) {
+    return Values.fits(type, value, frame.party());
   }
 
   private static void require(boolean holds) {

@@ -2,6 +2,7 @@ package tollgate.soundness.services;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,12 @@ import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
 import tollgate.machine.Progress;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.DirectCall;
 import tollgate.runtime.Result;
+import tollgate.runtime.asset.AssetMove;
 
 class GeneratedServicesTest {
   private static final int SEEDS = Integer.getInteger("tollgate.seeds", 150);
@@ -35,17 +38,36 @@ class GeneratedServicesTest {
     long calls = 0;
     long aborted = 0;
     long later = 0;
+    Map<AssetMove.Kind, Integer> moves = new EnumMap<>(AssetMove.Kind.class);
     for (long seed = 0; seed < SEEDS; seed++) {
       for (Result result : seeded(seed, it -> new Story(it).run(40).windUp()).market.results) {
         boolean isLater = result.progress().phase() == Progress.Phase.LATER;
         later += isLater && result.progress().reductions() > 0 ? 1 : 0;
+        result.assets().forEach(it -> moves.merge(it.kind(), 1, Integer::sum));
         calls += isLater ? 0 : 1;
         aborted += isLater ? 0 : result.progress().notices().size();
       }
     }
-    System.out.printf("%d calls, %d aborted; %d timers and ends%n", calls, aborted, later);
+    System.out.printf(
+        "%d calls, %d aborted; %d timers and ends; %s%n", calls, aborted, later, moves);
+    assertThat(moves.values()).hasSize(AssetMove.Kind.values().length).allMatch(it -> it > SEEDS);
     assertThat(aborted).isBetween(calls / 20, calls * 2 / 3);
     assertThat(later).isGreaterThan(SEEDS);
+  }
+
+  @Test
+  void aRestartAfterEveryCutChangesNoRecord() {
+    for (long seed = 0; seed < SEEDS / 15; seed++) {
+      Story never = new Story(seed);
+      Story always = new Story(seed);
+      never.restartsInFour = 0;
+      always.restartsInFour = 4;
+      for (int cut = 0; cut < 30; cut++) {
+        assertThat(always.run(1).market.state())
+            .as("seed %d", seed)
+            .isEqualTo(never.run(1).market.state());
+      }
+    }
   }
 
   @Test
@@ -59,7 +81,7 @@ class GeneratedServicesTest {
   }
 
   @Test
-  void noMutatedServiceMakesOrLosesATokenOrPassesItsConstants() {
+  void noMutatedServiceMakesOrLosesATokenOrAnAssetOrPassesItsConstants() {
     long ran = 0;
     for (long seed = 0; seed < SEEDS / 5; seed++) {
       ran += seeded(seed, it -> runMutants(new Story(it).run(4)));
@@ -88,15 +110,14 @@ class GeneratedServicesTest {
       Story story, Model.Party party, Signature method, LongFunction<Cost> ration) {
     Market market = story.market;
     market.cut(0, List.of());
-    Term money = new Term.Apply(0, Primitive.MOVE, List.of(new Term.Local(0)), null);
     List<Term> arguments =
         method.parameters().stream()
-            .map(it -> it.type().hasStack() ? money : new Term.Blank(it.type()))
+            .map(it -> it.type().hasStack() ? drawOf(it.type()) : new Term.Blank(it.type()))
             .toList();
     Term entry = new Term.Block(List.of(new Term.Invoke(0, 0, 0, 1, arguments), Term.UNIT));
     Map<Hash, Bytes> before = market.state();
     for (int allowed = 0; ; allowed++) {
-      var assumed = List.of(List.of(method.withCost(ration.apply(allowed))));
+      var assumed = List.of(List.of(method.exported().withCost(ration.apply(allowed))));
       Program block = ProgramGenerator.program("", assumed, null, entry);
       DirectCall call = story.sign(ProgramGenerator.verified(block), List.of(party.call.id()));
       Map<Hash, Long> balances = new HashMap<>(market.balances);
@@ -111,19 +132,25 @@ class GeneratedServicesTest {
     }
   }
 
+  private static Term drawOf(Type stack) {
+    Term drawn = new Term.Local(stack.equals(Type.TOKENS) ? 0 : 2);
+    return new Term.Apply(0, Primitive.MOVE, List.of(drawn), null);
+  }
+
   /** Mutants that are accepted breed, so the later ones differ in hundreds of bytes. */
   private static int runMutants(Story story) {
     List<Model.Party> others = story.living();
-    var assumed = others.stream().map(it -> it.service.published()).toList();
-    byte[] parent = story.programs.service(assumed, story.model.timeMs).bytes();
+    var assumed = others.stream().map(it -> ProgramGenerator.assumed(it.service)).toList();
+    byte[] parent =
+        story.programs.service(assumed, story.model.timeMs, story.random.nextBoolean()).bytes();
     int ran = 0;
     for (int i = 0; i < 2000; i++) {
       byte[] bytes = parent.clone();
       int at = story.random.nextInt(bytes.length);
       bytes[at] = (byte) (i % 2 == 0 ? bytes[at] - 1 : story.random.nextInt(56));
       if (Checker.check(bytes) instanceof VerifiedProgram mutant
-          && mutant.instantiate(story.arguments(), story.purses()) instanceof Instance
-          && mutant.program().direct().parameters().equals(List.of(ProgramGenerator.NUMBERS))
+          && mutant.instantiate(story.arguments(Market.USERS), Market.USERS) instanceof Instance
+          && mutant.program().direct().parameters().equals(ProgramGenerator.PARAMETERS)
           && mutant.program().direct().imports().equals(assumed)) {
         parent = bytes;
         ran += i % 32 < 2 && deployAndCall(story, mutant.program(), "mutant " + i, others) ? 1 : 0;
@@ -144,8 +171,12 @@ class GeneratedServicesTest {
     DirectCall birth =
         story.sign(
             Checker.check(renamed).orThrow(), imports.stream().map(it -> it.call.id()).toList());
-    List<Signature> methods = mutant.service().published();
-    if (!story.market.cut(1, List.of(birth)).getFirst().progress().notices().isEmpty()
+    List<Signature> methods = ProgramGenerator.assumed(mutant.service());
+    boolean isCovered =
+        birth.instance().assetDemand().stream()
+            .allMatch(it -> it.amount() <= story.market.drawable(it.asset(), it.purse()));
+    if (!isCovered
+        || !story.market.cut(1, List.of(birth)).getFirst().progress().notices().isEmpty()
         || methods.isEmpty()) {
       return false;
     }

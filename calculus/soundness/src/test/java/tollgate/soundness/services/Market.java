@@ -7,12 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tollgate.codec.Bytes;
+import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
+import tollgate.kernel.service.AssetAccount;
 import tollgate.machine.Census;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
@@ -23,10 +26,12 @@ import tollgate.runtime.Result;
 import tollgate.runtime.ServiceCut;
 import tollgate.runtime.Services;
 import tollgate.runtime.World;
+import tollgate.runtime.asset.AssetMove;
 import tollgate.runtime.storage.Family;
+import tollgate.soundness.services.Values.Holder;
 
 /**
- * The real evaluator with the least of a ledger around it. After every cut it checks the supply
+ * The real evaluator with the least of a ledger around it. After every cut it checks each supply
  * against a recount of the state, and that the tokens spent are the steps taken.
  */
 final class Market {
@@ -58,6 +63,7 @@ final class Market {
   final List<Result> results = new ArrayList<>();
 
   private final Map<Hash, byte[]> records = new TreeMap<>();
+  private final Map<Holder, Long> assetsByResults = new HashMap<>();
   private Services services = new Services(TARIFF, RecordSource.of(records));
   private long reductions;
   private long purseDeposits;
@@ -77,6 +83,7 @@ final class Market {
     ServiceCut cut = services.begin(++height, timeMs, new Purses(balances));
     List<Result> due = cut.runDue(Long.MAX_VALUE);
     List<Result> called = calls.stream().map(cut::run).toList();
+    List<Result> refunds = cut.closeAccounts();
     cut.finish().forEach(change -> records.compute(change.key(), (_, _) -> change.value()));
     for (var opened : cut.openedPurses()) {
       assertThat(balances.put(opened.address(), 0L)).as("a purse is opened once").isNull();
@@ -85,10 +92,43 @@ final class Market {
     Map<Hash, Long> moved = new HashMap<>(balances);
     moved.replaceAll((purse, before) -> before + cut.moved(purse));
     calls.forEach(this::debit);
-    Stream.concat(due.stream(), called.stream()).forEach(this::enter);
+    Stream.of(due, called, refunds).flatMap(List::stream).forEach(this::enter);
     assertThat(balances).as("the balances that the receipts give").isEqualTo(moved);
+    assetsByResults.values().removeIf(it -> it == 0);
+    assertThat(assetBalances())
+        .as("the accounts that the receipts give")
+        .isEqualTo(assetsByResults);
     checkSupply();
     return called;
+  }
+
+  List<AssetAccount> accounts() {
+    return records.entrySet().stream()
+        .filter(it -> it.getKey().toBytes()[0] == AssetAccount.FAMILY)
+        .map(it -> Decoder.whole(it.getValue(), AssetAccount::decode))
+        .toList();
+  }
+
+  Map<Holder, Long> assetBalances() {
+    return accounts().stream()
+        .filter(it -> it.balance() > 0)
+        .collect(Collectors.toMap(it -> new Holder(it.asset(), it.purse()), AssetAccount::balance));
+  }
+
+  /** The deposits of accounts, by payer. */
+  Map<Hash, Long> lodged() {
+    return accounts().stream()
+        .collect(Collectors.toMap(AssetAccount::depositor, _ -> UNIT_TOKENS, Long::sum));
+  }
+
+  /** What the merge would let a purse draw of an asset other than the token. */
+  long drawable(Hash asset, Hash purse) {
+    AssetAccount account = services.assets().account(asset, purse);
+    return account.isFrozen() ? 0 : account.balance();
+  }
+
+  long supply(Hash asset) {
+    return services.assets().issue(asset).orElseThrow().supply();
   }
 
   /** Forgets all that is cached. */
@@ -134,6 +174,12 @@ final class Market {
     reductions += result.progress().reductions();
     result.collected().forEach(claim -> move(claim.purse(), -claim.amount()));
     result.progress().credits().forEach(credit -> move(credit.purse(), credit.amount()));
+    for (AssetMove move : result.assets()) {
+      int sign =
+          move.kind() == AssetMove.Kind.CREDIT ? 1 : move.kind() == AssetMove.Kind.DEBIT ? -1 : 0;
+      assetsByResults.merge(
+          new Holder(move.asset(), move.purse()), sign * move.amount(), Long::sum);
+    }
   }
 
   private void move(Hash purse, long tokens) {

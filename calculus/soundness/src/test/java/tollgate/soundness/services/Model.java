@@ -20,8 +20,10 @@ import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Type;
 import tollgate.runtime.DirectCall;
 import tollgate.soundness.services.Values.Coins;
+import tollgate.soundness.services.Values.Holder;
 
 /**
  * What services mean, with no thought for speed. An abort puts back a copy of everything.
@@ -71,6 +73,25 @@ final class Model {
       return tokens(new Cost(fuel, room, 0));
     }
 
+    Hash asset(Type stack) {
+      int index = stack.bound() - Type.FIRST_NAMED_ASSET;
+      List<Data> arguments = call.instance().arguments();
+      if (index >= arguments.size()) {
+        return issued(index - arguments.size());
+      }
+      return index < 0
+          ? Values.TOKEN
+          : Hash.read(((Data.Blob) arguments.get(index)).value().array(), 0);
+    }
+
+    Hash issued(int index) {
+      return new Encoder()
+          .text("asset")
+          .hash(call.id())
+          .text(service.assets().get(index).name())
+          .digest();
+    }
+
     long latestMs() {
       Service.Ending ending = service.ending();
       return ending == null ? Long.MAX_VALUE : call.instance().valueOf(ending.latestMs()).size();
@@ -88,17 +109,31 @@ final class Model {
   }
 
   Map<Hash, Party> services = new LinkedHashMap<>();
-  Map<Hash, Long> worth = new HashMap<>(Market.GENESIS);
+  Map<Holder, Long> worth = new HashMap<>();
   Set<Hash> purses = new HashSet<>(Market.GENESIS.keySet());
-  Map<Hash, Long> collectable = new HashMap<>();
+  Map<Holder, Long> collectable = new HashMap<>();
+  Set<Holder> frozen = Set.of();
+  Set<Holder> frozenNext = new HashSet<>();
   long height;
   long timeMs;
 
-  /** Fires what is due, ends what has ended, and then runs the calls. */
-  List<Effect> cut(long elapsedMs, List<DirectCall> calls) {
+  Model() {
+    Market.GENESIS.forEach(this::gainTokens);
+  }
+
+  /**
+   * Fires what is due, ends what has ended, and then runs the calls.
+   *
+   * @param lodged the deposits of accounts, by payer. The model does not say which of two services'
+   *     timers comes first, nor in which cut an heir is paid, so it does not know who opened each
+   */
+  List<Effect> cut(long elapsedMs, List<DirectCall> calls, Map<Hash, Long> lodged) {
     height++;
     timeMs += elapsedMs;
     collectable = balances();
+    lodged.forEach(
+        (payer, tokens) -> collectable.merge(Holder.ofTokens(payer), -tokens, Long::sum));
+    frozen = Set.copyOf(frozenNext);
     for (Hash id : List.copyOf(services.keySet())) {
       catchUp(id);
     }
@@ -106,14 +141,32 @@ final class Model {
   }
 
   /** Each address's worth, less what services hold for it. */
-  Map<Hash, Long> balances() {
-    Map<Hash, Long> free = new HashMap<>(worth);
+  Map<Holder, Long> balances() {
+    Map<Holder, Long> free = new HashMap<>(worth);
     services.values().stream()
         .filter(party -> !party.isGone)
         .flatMap(party -> held(party).stream())
         .flatMap(Values::stacks)
-        .forEach(coins -> free.merge(coins.home(), -coins.count(), Long::sum));
+        .forEach(coins -> free.merge(coins.holder(), -coins.count(), Long::sum));
     return free;
+  }
+
+  void gainTokens(Hash address, long tokens) {
+    worth.merge(Holder.ofTokens(address), tokens, Long::sum);
+  }
+
+  long supply(Hash asset) {
+    return worth.entrySet().stream()
+        .filter(it -> it.getKey().asset().equals(asset))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  List<Hash> assets() {
+    return services.values().stream()
+        .filter(it -> !it.service.assets().isEmpty())
+        .map(it -> it.issued(0))
+        .toList();
   }
 
   /** The heir of a service that has gone, and any other address as it is. */
@@ -127,16 +180,16 @@ final class Model {
 
   private static List<Object> held(Party party) {
     List<Object> held = new ArrayList<>(party.cells);
-    held.add(new Coins(party.prepaid(), party.payer()));
+    held.add(Coins.tokens(party.prepaid(), party.payer()));
     for (int i = 0; i < party.tables.size(); i++) {
       long deposit = Market.UNIT_TOKENS * Prices.rowRoom(party.service.tables().get(i));
       for (Row row : party.tables.get(i).values()) {
-        held.addAll(List.of(row.value(), new Coins(deposit, row.depositor())));
+        held.addAll(List.of(row.value(), Coins.tokens(deposit, row.depositor())));
       }
     }
     for (Timer timer : party.timers) {
       held.addAll(timer.arguments());
-      held.add(new Coins(tokens(Prices.timer(timer.method().signature())), timer.payer()));
+      held.add(Coins.tokens(tokens(Prices.timer(timer.method().signature())), timer.payer()));
     }
     return held;
   }
@@ -170,15 +223,17 @@ final class Model {
     Hash address = address(call.id(), height, heir(instance));
     Party party = new Party(call, address);
     if (party.service != null) {
-      party.service.cells().forEach(cell -> party.cells.add(Values.blank(cell.type())));
+      party.service.cells().forEach(cell -> party.cells.add(Values.blank(cell.type(), party)));
       party.service.tables().forEach(_ -> party.tables.add(new TreeMap<>(Values::compare)));
       party.endMs = party.latestMs();
     }
     List<Object> draws = new ArrayList<>();
     for (Header.Draw draw : instance.program().program().header().draws()) {
-      draws.add(new Coins(instance.drawAmount(draws.size()), instance.purses().get(draw.purse())));
+      Hash asset = party.asset(party.code().draws().get(draws.size()));
+      draws.add(
+          new Coins(asset, instance.drawAmount(draws.size()), instance.purses().get(draw.purse())));
     }
-    worth.merge(party.payer(), -instance.unwrapSteps(), Long::sum);
+    gainTokens(party.payer(), -instance.unwrapSteps());
     if (party.service != null
         && call.imports().stream().anyMatch(id -> timeMs >= services.get(id).endMs)) {
       return new Effect(true, instance.unwrapSteps(), 0);
@@ -191,6 +246,7 @@ final class Model {
     var oldServices = new LinkedHashMap<>(services);
     oldServices.replaceAll((_, each) -> each.copy());
     var oldWorth = new HashMap<>(worth);
+    var oldFrozen = new HashSet<>(frozenNext);
     var oldPurses = new HashSet<>(purses);
     var oldCollectable = new HashMap<>(collectable);
     if (party.service != null) {
@@ -201,9 +257,10 @@ final class Model {
       services = oldServices;
       worth = oldWorth;
       purses = oldPurses;
+      frozenNext = oldFrozen;
       collectable = oldCollectable;
     }
-    worth.merge(payer, -effect.steps(), Long::sum);
+    gainTokens(payer, -effect.steps());
     return effect;
   }
 

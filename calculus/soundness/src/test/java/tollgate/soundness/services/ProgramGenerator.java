@@ -9,10 +9,12 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Linear;
+import tollgate.kernel.Measure;
 import tollgate.kernel.Position;
 import tollgate.kernel.Program;
 import tollgate.kernel.ProgramCodec;
@@ -34,7 +36,13 @@ import tollgate.kernel.service.Type;
 final class ProgramGenerator {
   static final Type NUMBERS = Type.list(Type.INT, 3);
   static final Type PAIR = Type.tuple(Type.INT, Type.text(8));
-  static final Type PLEDGE = Type.tuple(Type.ADDRESS, Type.TOKENS);
+  static final List<Type> PARAMETERS = List.of(NUMBERS, Type.ASSET, Type.NAT);
+
+  /** Besides tokens, an issuer deals in its own asset, and any other program in its argument. */
+  static final Type MONEY = Type.stack(Type.FIRST_NAMED_ASSET + 1);
+
+  static final Type OWN = Type.stack(Type.FIRST_NAMED_ASSET + PARAMETERS.size());
+  static final List<Type> DRAWS = List.of(Type.TOKENS, Type.TOKENS, MONEY);
 
   /** The types of values with no stack. */
   static final List<Type> DATA =
@@ -49,10 +57,6 @@ final class ProgramGenerator {
           NUMBERS,
           PAIR);
 
-  /** The first cell is a hash of all that the code has looked at, so any wrong value shows. */
-  private static final List<Field> CELLS =
-      fields(Stream.concat(Stream.of(Type.bytes(32), Type.TOKENS, Type.TOKENS), DATA.stream()));
-
   private static final List<Type> KEYS =
       List.of(
           Type.INT,
@@ -61,8 +65,6 @@ final class ProgramGenerator {
           Type.ADDRESS,
           PAIR,
           Type.tuple(Type.text(8), Type.BOOL, Type.WIDE));
-  private static final List<Type> VALUES =
-      List.of(Type.UNIT, Type.WIDE, Type.TOKENS, PLEDGE, Type.tuple(Type.TOKENS, PLEDGE), NUMBERS);
 
   private final Random random;
   private int labels;
@@ -75,25 +77,37 @@ final class ProgramGenerator {
     return Checker.check(ProgramCodec.encode(Checker.price(draft))).orThrow();
   }
 
-  /** A program with a list of numbers for its parameter, and two purses that it draws on. */
+  /**
+   * A program with a list of numbers, an asset and an amount for its parameters, and two purses
+   * that it draws on.
+   */
   static Program program(String label, List<List<Signature>> imports, Service service, Term entry) {
     Header header =
         new Header(
-            List.of(new Header.Parameter("numbers", NUMBERS.sort())),
+            PARAMETERS.stream().map(it -> new Header.Parameter(it.toString(), it.sort())).toList(),
             List.of("payer", "a", "b"),
             nCopies(imports.size(), new Header.Import("", ChannelType.PLAIN)),
             nCopies(service == null ? 0 : 1, new Header.Publication(label, -1, ChannelType.PLAIN)),
             List.of(),
-            List.of(draw(1, 1000), draw(2, 7)));
+            List.of(
+                draw(1, Linear.of(1000)),
+                draw(2, Linear.of(7)),
+                draw(1, new Linear(0, List.of(new Linear.Term(1, Measure.of(2)))))));
     Routine routine = new Routine(Position.NONE, Signature.unnamed(Type.UNIT), 0, entry);
     return new Program(
-        header,
-        new Direct(List.of(NUMBERS), nCopies(2, Type.TOKENS), imports, service, routine, List.of()),
-        "");
+        header, new Direct(PARAMETERS, DRAWS, imports, service, routine, List.of()), "");
   }
 
-  VerifiedProgram service(List<List<Signature>> imports, long nowMs) {
-    return withinLimits(() -> draftService(imports, nowMs));
+  static List<Data> arguments(List<Data> numbers, Hash money, long amount) {
+    return List.of(new Data.ListOf(numbers), new Data.Blob(Values.of(money)), new Data.Int(amount));
+  }
+
+  static List<Signature> assumed(Service service) {
+    return service.published().stream().map(Signature::exported).toList();
+  }
+
+  VerifiedProgram service(List<List<Signature>> imports, long nowMs, boolean issues) {
+    return withinLimits(() -> draftService(imports, nowMs, issues));
   }
 
   VerifiedProgram block(List<List<Signature>> imports) {
@@ -101,30 +115,46 @@ final class ProgramGenerator {
         () -> program("", imports, null, new TermGenerator(random, null, imports).entry()));
   }
 
-  private Program draftService(List<List<Signature>> imports, long nowMs) {
+  private Program draftService(List<List<Signature>> imports, long nowMs, boolean issues) {
+    List<Service.Asset> assets = issues ? List.of(new Service.Asset("own", true)) : List.of();
+    Type other = issues ? OWN : MONEY;
+    // The first cell is a hash of all that the code has looked at, so any wrong value shows.
+    List<Field> cells =
+        fields(
+            Stream.concat(
+                Stream.of(Type.bytes(32), Type.TOKENS, Type.TOKENS, other, other), DATA.stream()));
     List<Service.Table> tables =
         IntStream.range(0, 3)
-            .mapToObj(i -> new Service.Table("t" + i, pick(KEYS), pick(VALUES)))
+            .mapToObj(i -> new Service.Table("t" + i, pick(KEYS), pick(values(other))))
             .toList();
     Term.Given latest = new Term.Literal(new Data.Int(nowMs + random.nextInt(100, 400)));
     Service.Ending ending =
-        random.nextInt(3) == 0 ? null : new Service.Ending(latest, new Term.Purse(1), null);
+        issues || random.nextInt(6) == 0
+            ? null
+            : new Service.Ending(latest, new Term.Purse(1), null);
     List<Routine> methods = new ArrayList<>();
-    Service growing = new Service(List.of(), CELLS, tables, methods, ending, null);
+    Service growing = new Service(assets, cells, tables, methods, ending, null);
     TermGenerator terms = new TermGenerator(random, growing, imports);
     for (int i = 0; i < 6; i++) {
-      methods.add(terms.method(signature("m" + i, random.nextInt(6) == 0)));
+      methods.add(terms.method(signature("m" + i, random.nextInt(6) == 0, other)));
     }
     ending = ending == null ? null : new Service.Ending(latest, ending.heir(), terms.onEnd());
-    Service service = new Service(List.of(), CELLS, tables, methods, ending, null);
+    Service service = new Service(assets, cells, tables, methods, ending, null);
     return program("s" + labels++, imports, service, terms.entry());
   }
 
-  private Signature signature(String name, boolean isView) {
-    Supplier<Type> parameter = () -> isView || random.nextBoolean() ? pick(DATA) : Type.TOKENS;
+  private Signature signature(String name, boolean isView, Type other) {
+    Supplier<Type> parameter =
+        () -> isView || random.nextBoolean() ? pick(DATA) : pick(List.of(Type.TOKENS, other));
     List<Field> parameters = fields(Stream.generate(parameter).limit(random.nextInt(4)));
-    Type result = pick(isView || random.nextInt(4) == 0 ? DATA : VALUES);
+    Type result = pick(isView || random.nextInt(4) == 0 ? DATA : values(other));
     return new Signature(name, true, isView, parameters, result, Cost.ZERO);
+  }
+
+  private static List<Type> values(Type other) {
+    Type pledge = Type.tuple(Type.ADDRESS, Type.TOKENS);
+    return List.of(
+        Type.UNIT, Type.WIDE, Type.TOKENS, other, pledge, Type.tuple(other, pledge), NUMBERS);
   }
 
   private <T> T pick(List<T> options) {
@@ -135,8 +165,9 @@ final class ProgramGenerator {
     while (true) {
       try {
         VerifiedProgram program = verified(drafts.get());
-        Data longest = new Data.ListOf(nCopies(NUMBERS.bound(), new Data.Int(0)));
-        if (program.instantiate(List.of(longest), Market.USERS) instanceof Instance) {
+        List<Data> longest = nCopies(NUMBERS.bound(), new Data.Int(0));
+        if (program.instantiate(arguments(longest, Values.TOKEN, 0), Market.USERS)
+            instanceof Instance) {
           return program;
         }
       } catch (Refused e) {
@@ -145,8 +176,8 @@ final class ProgramGenerator {
     }
   }
 
-  private static Header.Draw draw(int purse, long tokens) {
-    return new Header.Draw(purse, new Header.Amount.Money(Linear.of(tokens)));
+  private static Header.Draw draw(int purse, Linear amount) {
+    return new Header.Draw(purse, new Header.Amount.Money(amount));
   }
 
   private static List<Field> fields(Stream<Type> types) {

@@ -7,15 +7,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.AssetAccount;
 import tollgate.machine.Progress;
 import tollgate.runtime.DirectCall;
 import tollgate.runtime.Query;
 import tollgate.runtime.Result;
+import tollgate.soundness.services.Values.Holder;
 import tollgate.soundness.services.Values.Tuple;
 
 /** Random deployments on the real evaluator and on the model, which must agree after every cut. */
@@ -24,6 +25,8 @@ final class Story {
   final Model model = new Model();
   final Random random;
   final ProgramGenerator programs;
+
+  int restartsInFour = 1;
 
   Story(long seed) {
     random = new Random(new Random(seed).nextLong());
@@ -50,24 +53,36 @@ final class Story {
   }
 
   private void cut(long elapsedMs, List<DirectCall> calls) {
+    Map<Hash, Long> lodged = market.lodged();
     assertThat(market.cut(elapsedMs, calls).stream().map(Story::effect).toList())
         .as("cut %d", model.height + 1)
-        .isEqualTo(model.cut(elapsedMs, calls));
-    if (random.nextInt(4) == 0) {
+        .isEqualTo(model.cut(elapsedMs, calls, lodged));
+    if (random.nextInt(4) < restartsInFour) {
       market.restart();
     }
     living().forEach(this::compareState);
     assertThat(bySuccessor(settledBalances())).isEqualTo(bySuccessor(model.balances()));
+    assertThat(
+            market.accounts().stream()
+                .filter(AssetAccount::isFrozen)
+                .map(it -> new Holder(it.asset(), it.purse())))
+        .containsExactlyInAnyOrderElementsOf(model.frozenNext);
+    model.assets().forEach(it -> assertThat(market.supply(it)).isEqualTo(model.supply(it)));
   }
 
   List<Model.Party> living() {
     return model.services.values().stream().filter(it -> model.timeMs < it.endMs).toList();
   }
 
-  List<Data> arguments() {
-    return List.of(
-        new Data.ListOf(
-            random.longs(random.nextInt(4), -1, 4).<Data>mapToObj(Data.Int::new).toList()));
+  /** There is no merge here, so it draws little enough for a whole cut to be covered. */
+  List<Data> arguments(List<Hash> purses) {
+    List<Hash> assets = new ArrayList<>(model.assets());
+    assets.add(Values.TOKEN);
+    Hash money = assets.get(random.nextInt(10) == 0 ? random.nextInt(assets.size()) : 0);
+    return ProgramGenerator.arguments(
+        random.longs(random.nextInt(4), -1, 4).<Data>mapToObj(Data.Int::new).toList(),
+        money,
+        Math.min(500, market.drawable(money, purses.get(1)) / 10));
   }
 
   List<Hash> purses() {
@@ -75,17 +90,19 @@ final class Story {
   }
 
   DirectCall sign(VerifiedProgram program, List<Hash> imports) {
-    return market.sign(program.instantiate(arguments(), purses()).instanceOrThrow(), imports);
+    List<Hash> purses = purses();
+    return market.sign(program.instantiate(arguments(purses), purses).instanceOrThrow(), imports);
   }
 
   private DirectCall deployment() {
     List<Model.Party> living = living();
     List<Model.Party> imports =
         living.isEmpty() ? living : random.ints(2, 0, living.size()).mapToObj(living::get).toList();
-    var assumed = imports.stream().map(it -> it.service.published()).toList();
+    var assumed = imports.stream().map(it -> ProgramGenerator.assumed(it.service)).toList();
     boolean isService = random.nextInt(1 + 4 * living.size() * living.size()) == 0;
+    boolean issues = model.assets().isEmpty() || random.nextInt(8) == 0;
     return sign(
-        isService ? programs.service(assumed, model.timeMs) : programs.block(assumed),
+        isService ? programs.service(assumed, model.timeMs, issues) : programs.block(assumed),
         imports.stream().map(it -> it.call.id()).toList());
   }
 
@@ -108,20 +125,26 @@ final class Story {
   }
 
   /** The model does not say in which cut an ended service's own deposit and its estate pass. */
-  private Map<Hash, Long> settledBalances() {
-    Map<Hash, Long> balances = new HashMap<>(market.balances);
+  private Map<Holder, Long> settledBalances() {
+    Map<Holder, Long> balances = new HashMap<>(market.assetBalances());
+    market.balances.forEach((purse, tokens) -> balances.put(Holder.ofTokens(purse), tokens));
+    market
+        .lodged()
+        .forEach((purse, tokens) -> balances.merge(Holder.ofTokens(purse), tokens, Long::sum));
     for (Model.Party party : model.services.values()) {
       if (party.isGone && market.has(party.call.id())) {
         long deposit = party.prepaid() - Model.tokens(party.service.ending().onEnd().cost());
-        balances.merge(party.payer(), deposit, Long::sum);
+        balances.merge(Holder.ofTokens(party.payer()), deposit, Long::sum);
       }
     }
     return balances;
   }
 
-  private Map<Hash, Long> bySuccessor(Map<Hash, Long> balances) {
-    Map<Hash, Long> sums = new TreeMap<>();
-    balances.forEach((address, tokens) -> sums.merge(model.successor(address), tokens, Long::sum));
+  private Map<Holder, Long> bySuccessor(Map<Holder, Long> balances) {
+    Map<Holder, Long> sums = new HashMap<>();
+    balances.forEach(
+        (it, count) ->
+            sums.merge(new Holder(it.asset(), model.successor(it.address())), count, Long::sum));
     sums.values().removeIf(tokens -> tokens == 0);
     return sums;
   }

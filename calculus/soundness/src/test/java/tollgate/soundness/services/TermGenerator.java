@@ -1,6 +1,5 @@
 package tollgate.soundness.services;
 
-import static java.util.Collections.nCopies;
 import static tollgate.kernel.service.Primitive.ADD;
 import static tollgate.kernel.service.Primitive.ANNOUNCE;
 import static tollgate.kernel.service.Primitive.ASSET;
@@ -60,6 +59,7 @@ import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
@@ -75,6 +75,11 @@ final class TermGenerator {
   private final Random random;
   private final Service service;
   private final List<List<Signature>> imports;
+  private final boolean issues;
+
+  /** The type of its stacks that are not tokens. */
+  private final Type other;
+
   private final List<Type> locals = new ArrayList<>();
   private Signature routine;
   private int callable;
@@ -87,6 +92,8 @@ final class TermGenerator {
     this.random = random;
     this.service = service;
     this.imports = imports;
+    this.issues = service != null && !service.assets().isEmpty();
+    this.other = issues ? ProgramGenerator.OWN : ProgramGenerator.MONEY;
   }
 
   Routine method(Signature signature) {
@@ -102,9 +109,10 @@ final class TermGenerator {
 
   Term entry() {
     enter(Signature.unnamed(Type.UNIT), service == null ? 0 : ALONE, false);
-    locals.addAll(nCopies(2, Type.TOKENS));
+    locals.addAll(ProgramGenerator.DRAWS);
     Term first = service == null ? invoke() : assign(new Term.Cell(1), Type.TOKENS);
-    return all(first, block(Type.UNIT, random.nextInt(3)));
+    Term issue = issues ? all(issueTo(new Term.Purse(1)), issueTo(new Term.Purse(2))) : Term.UNIT;
+    return all(first, issue, block(Type.UNIT, random.nextInt(3)));
   }
 
   private void enter(Signature signature, int methods, boolean alone) {
@@ -150,24 +158,38 @@ final class TermGenerator {
   }
 
   private Term changing() {
-    int choice = random.nextInt(service == null ? 3 : 12);
+    int choice = random.nextInt(service == null ? 3 : issues ? 15 : 12);
     return switch (choice) {
       case 0 -> fallible(Type.UNIT, DEPOSIT, stackPlace(), value(Type.ADDRESS));
-      case 1 -> use(stack(), Type.TOKENS);
+      case 1 -> {
+        Type type = anyStack();
+        yield use(stack(type), type);
+      }
       case 2 ->
           oneIn(2) ? apply(ANNOUNCE, anyData()) : fallible(Type.UNIT, EMIT, address(), anyData());
       case 3, 4, 5 -> {
-        int cell = random.nextInt(1, choice == 3 ? service.cells().size() : 3);
+        int cell = random.nextInt(1, choice == 3 ? service.cells().size() : 5);
         yield assign(new Term.Cell(cell), service.cells().get(cell).type());
       }
       case 6 -> service.ending() != null && oneIn(4) ? apply(END_AT, soon(300)) : null;
       case 7 -> callable == 0 ? null : schedule();
+      case 12 -> issueTo(address());
+      case 13 -> fallible(Type.UNIT, Primitive.BURN, stackPlace());
+      case 14 ->
+          fallible(Type.UNIT, Primitive.FREEZE, assetOf(other), address(), literal(oneIn(3)));
       default -> {
         int index = random.nextInt(3);
         Service.Table table = service.tables().get(index);
         yield new Term.Put(at(), index, value(table.key()), value(table.value()));
       }
     };
+  }
+
+  private Term issueTo(Term address) {
+    Term.Place cell = new Term.Cell(3);
+    Term minted =
+        fallible(other, Primitive.MINT, assetOf(other), literal(BigInteger.valueOf(5000)));
+    return all(new Term.Assign(at(), cell, minted), fallible(Type.UNIT, DEPOSIT, cell, address));
   }
 
   private Term assign(Term.Place place, Type type) {
@@ -266,14 +288,20 @@ final class TermGenerator {
                 purse,
                 arguments(method),
                 !routine.isView() && oneIn(8) ? estate(purse) : null),
-            method.result());
+            guessed(method.result()));
+  }
+
+  /** An import's stacks of any asset are taken for this program's, which they mostly are. */
+  private Type guessed(Type type) {
+    return type.kind() == Type.Kind.TUPLE
+        ? Type.tuple(type.parts().stream().map(this::guessed).toList())
+        : type.equals(Type.stack(Type.ANY_ASSET)) ? other : type;
   }
 
   private Term estate(int purse) {
     Term heir = oneIn(4) ? estate(purse) : service == null ? new Term.Purse(purse) : apply(SELF);
     Term birth = oneIn(8) ? value(Type.INT) : literal(BigInteger.ZERO);
-    return apply(
-        Primitive.ESTATE, new Term.Blank(Type.ASSET), literal(Values.of(Hash.ZERO)), birth, heir);
+    return apply(Primitive.ESTATE, assetOf(anyStack()), literal(Values.of(Hash.ZERO)), birth, heir);
   }
 
   private Term schedule() {
@@ -284,7 +312,7 @@ final class TermGenerator {
   }
 
   private List<Term> arguments(Signature method) {
-    return method.parameters().stream().map(it -> value(it.type())).toList();
+    return method.parameters().stream().map(it -> value(guessed(it.type()))).toList();
   }
 
   private Term value(Type type) {
@@ -305,7 +333,7 @@ final class TermGenerator {
               case LIST -> isLeaf ? list(type) : listOperation(type);
               case TUPLE ->
                   apply(TUPLE, type.parts().stream().map(this::value).toArray(Term[]::new));
-              case STACK -> depth > 6 ? new Term.Blank(type) : stack();
+              case STACK -> depth > 6 ? new Term.Blank(type) : stack(type);
             };
     depth--;
     return term;
@@ -396,18 +424,36 @@ final class TermGenerator {
         : apply(SLICE, value(type), value(Type.INT), value(Type.WIDE));
   }
 
-  private Term stack() {
-    return switch (random.nextInt(service == null ? 7 : 8)) {
-      case 0, 1, 2 -> apply(MOVE, stackPlace());
-      case 3, 4 -> fallible(Type.TOKENS, SPLIT, stackPlace(), value(Type.INT));
-      case 5 -> fallible(Type.TOKENS, JOIN, stackPlace(), stackPlace(), address());
-      case 6 -> fallible(Type.TOKENS, REHOME, stackPlace(), all(statement(), address()));
-      default -> apply(COLLECT, new Term.Blank(Type.ASSET));
+  private Term stack(Type type) {
+    Term.Place place = pick(places(type));
+    return switch (random.nextInt(
+        service == null ? 7 : type.equals(ProgramGenerator.OWN) ? 10 : 8)) {
+      case 0, 1, 2 -> apply(MOVE, place);
+      case 3, 4 -> fallible(type, SPLIT, place, value(Type.INT));
+      case 5 ->
+          fallible(type, JOIN, place, oneIn(8) ? stackPlace() : pick(places(type)), address());
+      case 6 -> fallible(type, REHOME, place, all(statement(), address()));
+      case 7 -> apply(COLLECT, assetOf(type));
+      default -> {
+        Term most = literal(BigInteger.valueOf(ServiceLimits.SUPPLY_MAX / 2));
+        yield fallible(type, Primitive.MINT, assetOf(type), oneIn(8) ? most : value(Type.WIDE));
+      }
     };
   }
 
+  private Term assetOf(Type stack) {
+    if (stack.equals(ProgramGenerator.OWN)) {
+      return apply(Primitive.ISSUED, literal(BigInteger.ZERO));
+    }
+    return stack.equals(Type.TOKENS) ? new Term.Blank(Type.ASSET) : new Term.Input(1);
+  }
+
+  private Type anyStack() {
+    return oneIn(2) ? Type.TOKENS : other;
+  }
+
   private Term.Place stackPlace() {
-    return pick(places(Type.TOKENS));
+    return pick(places(anyStack()));
   }
 
   private List<Term.Place> places(Type type) {

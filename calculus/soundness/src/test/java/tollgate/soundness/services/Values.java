@@ -18,13 +18,25 @@ import tollgate.kernel.service.Type;
  * Bytes, List, Tuple or Coins.
  */
 final class Values {
+  static final Hash TOKEN = Hash.ZERO;
   static final Tuple UNIT = new Tuple(List.of());
 
   record Tuple(List<?> fields) {}
 
-  /** A stack of tokens. */
-  record Coins(long count, Hash home) {
-    static final Coins NONE = new Coins(0, Hash.ZERO);
+  record Coins(Hash asset, long count, Hash home) {
+    static Coins tokens(long count, Hash home) {
+      return new Coins(TOKEN, count, home);
+    }
+
+    Holder holder() {
+      return new Holder(asset, home);
+    }
+  }
+
+  record Holder(Hash asset, Hash address) {
+    static Holder ofTokens(Hash address) {
+      return new Holder(TOKEN, address);
+    }
   }
 
   /** What a term gives when it fails, until its fallback runs. */
@@ -78,7 +90,7 @@ final class Values {
     };
   }
 
-  static Object blank(Type type) {
+  static Object blank(Type type, Model.Party party) {
     return switch (type.kind()) {
       case INT, NAT, WIDE -> BigInteger.ZERO;
       case BOOL -> false;
@@ -86,24 +98,26 @@ final class Values {
       case TEXT -> "";
       case BYTES -> Bytes.EMPTY;
       case LIST -> List.of();
-      case TUPLE -> new Tuple(type.parts().stream().map(Values::blank).toList());
-      case STACK -> Coins.NONE;
+      case TUPLE -> new Tuple(type.parts().stream().map(part -> blank(part, party)).toList());
+      case STACK -> new Coins(party.asset(type), 0, Hash.ZERO);
     };
   }
 
-  static boolean fits(Type type, Object value) {
+  static boolean fits(Type type, Object value, Model.Party party) {
     return switch (type.kind()) {
       case INT -> ((BigInteger) value).bitLength() < 64;
-      case NAT -> fits(Type.INT, value) && ((BigInteger) value).signum() >= 0;
-      case WIDE, BOOL, STACK -> true;
+      case NAT -> fits(Type.INT, value, party) && ((BigInteger) value).signum() >= 0;
+      case WIDE, BOOL -> true;
+      case STACK ->
+          type.bound() == Type.ANY_ASSET || ((Coins) value).asset().equals(party.asset(type));
       case ADDRESS, ASSET -> items(value).size() == Hash.BYTES;
       case TEXT, BYTES -> items(value).size() <= type.bound();
       case LIST ->
           items(value).size() <= type.bound()
-              && items(value).stream().allMatch(item -> fits(type.item(), item));
+              && items(value).stream().allMatch(item -> fits(type.item(), item, party));
       case TUPLE ->
           IntStream.range(0, type.parts().size())
-              .allMatch(i -> fits(type.parts().get(i), items(value).get(i)));
+              .allMatch(i -> fits(type.parts().get(i), items(value).get(i), party));
     };
   }
 

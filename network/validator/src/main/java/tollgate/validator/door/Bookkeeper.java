@@ -13,7 +13,6 @@ import tollgate.codec.Recent;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Receipt;
-import tollgate.protocol.Refusal;
 import tollgate.state.Dropped;
 import tollgate.validator.execution.CheckedBlock;
 import tollgate.validator.execution.Entry;
@@ -60,7 +59,7 @@ final class Bookkeeper {
     for (Receipt receipt : cut.applied().receipts()) {
       if (receipt.refusal() == null) {
         ran.putIfAbsent(receipt.id(), receipt);
-      } else if (receipt.refusal() instanceof Refusal.ShortOfFunds) {
+      } else if (Drawable.foresees(receipt.refusal())) {
         overdrawn.add(receipt.id());
       }
       for (Amount credit : receipt.movements().credits()) {

@@ -3,19 +3,14 @@ package tollgate.validator.door;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.merge.Merge;
 import tollgate.protocol.Admitted;
-import tollgate.protocol.Amount;
 import tollgate.protocol.Deployment;
-import tollgate.protocol.Purse;
 import tollgate.protocol.Verdict;
 import tollgate.state.Ledger;
 import tollgate.state.Rules;
@@ -46,7 +41,7 @@ sealed interface Inspection {
       Submission submission,
       long balance,
       long idDeposit,
-      Map<Hash, Long> drawn,
+      Optional<Drawable> drawn,
       Optional<VerifiedProgram> known,
       Rules rules)
       implements Inspection {}
@@ -70,16 +65,9 @@ sealed interface Inspection {
         submission,
         ledger.balance(submission.payer()),
         ledger.idDeposit(deployment.window()),
-        checksDraws ? balancesOf(deployment, ledger) : Map.of(),
+        checksDraws ? Optional.of(Drawable.of(deployment.intent(), ledger)) : Optional.empty(),
         ledger.program(deployment.programHash()),
         ledger.rules());
-  }
-
-  private static Map<Hash, Long> balancesOf(Deployment deployment, Ledger ledger) {
-    return deployment.intent().purses().stream()
-        .map(Purse::address)
-        .distinct()
-        .collect(Collectors.toMap(Function.identity(), ledger::balance));
   }
 
   /**
@@ -139,13 +127,7 @@ sealed interface Inspection {
     if (call.bound() > fresh.balance()) {
       return Optional.of(shortOfFunds(submission, fresh.balance(), "the fuel"));
     }
-    for (Amount demand : fresh.drawn().isEmpty() ? List.<Amount>of() : call.demand()) {
-      long balance = fresh.drawn().getOrDefault(demand.purse(), Long.MAX_VALUE);
-      if (demand.tokens() > balance) {
-        return Optional.of(shortOfFunds(submission, demand.purse(), balance, "what is drawn"));
-      }
-    }
-    return Optional.empty();
+    return fresh.drawn().flatMap(it -> it.lackOf(call.call())).map(why -> refused(submission, why));
   }
 
   /** Shipping it would cost every validator, only for the merge to drop it. */
@@ -180,12 +162,10 @@ sealed interface Inspection {
   }
 
   private static Inspection shortOfFunds(Submission submission, long balance, String purpose) {
-    return shortOfFunds(submission, submission.payer(), balance, purpose);
+    return refused(submission, Drawable.tooLittle(submission.payer(), balance, purpose));
   }
 
-  private static Inspection shortOfFunds(
-      Submission submission, Hash purse, long balance, String purpose) {
-    String message = "purse " + purse + " holds " + balance + " here, too little for " + purpose;
+  private static Inspection refused(Submission submission, String message) {
     return new Answered(
         submission,
         new Admission.NotAdmitted(new Unavailable(Unavailable.Reason.SHORT_OF_FUNDS, message)));
