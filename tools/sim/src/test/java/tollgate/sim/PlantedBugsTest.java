@@ -90,10 +90,7 @@ class PlantedBugsTest {
 
   @Test
   void anAbortThatRefundsThePayer() throws Exception {
-    plant(
-        SERVICES + "Accounts.java",
-        "Credit(stack.home(), stack.count())",
-        "Credit(payer, stack.count())");
+    plant(SERVICES + "Accounts.java", "stack.count(), stack.home())", "stack.count(), payer)");
     assertThat(hunt(Traffic.SERVICES, Fault.KILL, "RIGHT_OUTCOME, message=Bid")).isPresent();
   }
 
@@ -119,6 +116,25 @@ class PlantedBugsTest {
         ": world.balance(address)",
         ": Math.max(0, world.balance(address) - 1)");
     assertThat(hunt(Traffic.CLUB, Fault.KILL, "a sweep was not")).isPresent();
+  }
+
+  @Test
+  void aMergeThatLetsAFrozenPurseDraw() throws Exception {
+    plant(
+        "ledger/state/src/main/java/tollgate/state/AssetDraws.java", "account.isFrozen()", "false");
+    assertThat(hunt(Traffic.CLUB, Fault.KILL, "left a frozen purse")).isPresent();
+  }
+
+  @Test
+  void aFreezeThatHoldsInItsOwnCut() throws Exception {
+    plant(SERVICES + "asset/AssetCut.java", "purse).before.isFrozen()", "purse).isFrozen");
+    assertThat(hunt(Traffic.CLUB, Fault.KILL, "coin had a wrong outcome")).isPresent();
+  }
+
+  @Test
+  void aBurnThatLeavesTheSupply() throws Exception {
+    plant(SERVICES + "Issuer.java", "-stack.takeAll()", "1 - stack.takeAll()");
+    assertThat(hunt(Traffic.CLUB, Fault.KILL, "supply = its balances")).isPresent();
   }
 
   @Test

@@ -1,7 +1,9 @@
 package tollgate.cli.language;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -16,6 +18,7 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Header;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Service;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Authorized;
@@ -49,7 +52,16 @@ public final class Sandbox {
   private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
 
   /** A name that a deployment here has published, with its type and its program. */
-  public record Published(Import pinned, ChannelType type, VerifiedProgram program) {}
+  public record Published(Import pinned, ChannelType type, VerifiedProgram program) {
+    /** The ids of the assets that it issues, by name. */
+    public Map<String, Hash> assets() {
+      Map<String, Hash> ids = new LinkedHashMap<>();
+      if (program.program().service() instanceof Service service) {
+        service.assets().forEach(it -> ids.put(it.name(), it.idIn(pinned.pin())));
+      }
+      return ids;
+    }
+  }
 
   private final Ledger ledger;
   private final List<Published> published = new ArrayList<>();

@@ -62,10 +62,10 @@ final class Expression {
         } else {
           imports.add(name);
         }
-      } else if (isCall && !hasMember && Readings.OF_PURSES.contains(name)) {
+      } else if (isCall && !hasMember && Readings.isFunction(name)) {
         end = endOfBrackets(plain, end);
-        Phrase purse = new Phrase(text.substring(word.end(), end - 1));
-        reading = Readings.ofPurse(stage, name, valueOf(stage, purse, Type.ADDRESS).address());
+        reading =
+            Readings.of(stage, name, new Phrase(text.substring(word.end(), end - 1)).split(','));
       } else {
         Optional.ofNullable(stage.values.get(name)).ifPresent(it -> parameters.put(name, it));
       }

@@ -4,24 +4,59 @@ import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.kernel.service.AssetAccount;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Type;
+import tollgate.protocol.Movements;
+import tollgate.protocol.Supply;
 import tollgate.runtime.Query;
 import tollgate.runtime.Reply;
+import tollgate.runtime.asset.Issue;
+import tollgate.state.Ledger;
 
-/** What a test can see and a contract cannot: balances, and other services' cells and tables. */
+/** What a test can see and a contract cannot: balances, and other services' members. */
 final class Readings {
-  static final List<String> OF_PURSES = List.of("balance", "gain", "held");
+  private static final String SUPPLY = "supply";
 
   private Readings() {}
 
-  static Value ofPurse(Stage stage, String what, Hash address) {
-    return Value.of(
-        switch (what) {
-          case "balance" -> stage.sandbox.ledger().balance(address);
-          case "gain" -> stage.gain(address);
-          default -> stage.sandbox.ledger().held(address);
-        });
+  static boolean isFunction(String name) {
+    return List.of("balance", "gain", "held", "frozen", SUPPLY).contains(name);
+  }
+
+  /** All but {@code supply} take a party, and then an asset unless the token is meant. */
+  static Value of(Stage stage, String function, List<Phrase> arguments) {
+    if (function.equals(SUPPLY) && arguments.size() == 1) {
+      return Value.of(
+          supply(stage.sandbox.ledger(), hash(stage, arguments.getFirst(), Type.ASSET)));
+    } else if (function.equals(SUPPLY)) {
+      throw new Unmet("write supply(asset)");
+    } else if (arguments.isEmpty() || arguments.size() > 2) {
+      throw new Unmet("write %s(party) or %<s(party, asset)".formatted(function));
+    }
+    Hash party = hash(stage, arguments.getFirst(), Type.ADDRESS);
+    Hash asset =
+        arguments.size() == 1 ? Movements.TOKEN : hash(stage, arguments.getLast(), Type.ASSET);
+    Ledger ledger = stage.sandbox.ledger();
+    boolean isToken = asset.equals(Movements.TOKEN);
+    AssetAccount account = ledger.account(asset, party);
+    return switch (function) {
+      case "balance" -> Value.of(isToken ? ledger.balance(party) : account.balance());
+      case "gain" -> Value.of(isToken ? stage.gain(party) : account.balance());
+      case "held" -> Value.of(isToken ? ledger.held(party) : account.held());
+      default -> new Value(new Data.Bool(account.isFrozen()), Type.BOOL);
+    };
+  }
+
+  private static long supply(Ledger ledger, Hash asset) {
+    Supply tokens = ledger.checkpoint().supply();
+    return asset.equals(Movements.TOKEN)
+        ? tokens.genesis() - tokens.spent()
+        : ledger.asset(asset).map(Issue::supply).orElse(0L);
+  }
+
+  private static Hash hash(Stage stage, Phrase phrase, Type type) {
+    return Expression.valueOf(stage, phrase, type).address();
   }
 
   /** A table is a list of its keys and rows. */
@@ -39,7 +74,11 @@ final class Readings {
                     .filter(it -> it.name().equals(member))
                     .findFirst()
                     .map(it -> rows(stage, service, it)))
-        .orElseThrow(() -> new Unmet(service + " has no cell or table " + member));
+        .or(
+            () ->
+                Optional.ofNullable(stage.service(service).assets().get(member))
+                    .map(id -> new Value(Value.of(id).data(), Type.ASSET)))
+        .orElseThrow(() -> new Unmet(service + " has no cell, table or asset " + member));
   }
 
   private static Value rows(Stage stage, String service, Service.Table table) {

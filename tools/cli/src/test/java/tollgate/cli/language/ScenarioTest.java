@@ -69,7 +69,9 @@ class ScenarioTest {
           eve: auction.bid(60)                         # there is no party eve. The test has sam, ann, bob
           bob: auction.bet(60)                         # auction has no method bet
           bob: auction.bid(60, 1) aborts               # bid takes [offer: Stack]
-          expect auction.worst == 0                    # auction has no cell or table worst
+          expect auction.worst == 0                    # auction has no cell, table or asset worst
+          expect balance(ann, bob) == 0                # expected Asset, but found Address
+          expect supply() == 0                         # write supply(asset)
           bob: deploy "auction.rho"                    # auction.rho needs `with lot = ...`
           """)
   void aFailureShowsItsLineAndWhatWasExpectedAndGot(String line, String message)

@@ -18,6 +18,8 @@ final class Programs {
   static final VerifiedProgram TILL = proved(Sources.read("till.rho"));
   static final VerifiedProgram BANK = proved(Sources.read("bank.rho"));
   static final VerifiedProgram CLUB = proved(Sources.read("club.rho"));
+  static final VerifiedProgram MINT = proved(Sources.read("mint.rho"));
+  static final VerifiedProgram DEAL = proved(Sources.read("deal.rho"));
   static final VerifiedProgram ERRAND = proved(Sources.read("errand.rho"));
 
   /** The club with one more method, which takes the place of the one that its timers run. */

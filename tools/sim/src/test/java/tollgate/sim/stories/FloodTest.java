@@ -4,15 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.hostile.Family;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Service;
+import tollgate.load.workload.Example;
+import tollgate.load.workload.Invocation;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Purse;
+import tollgate.prover.Prover;
+import tollgate.sim.world.Cluster;
 import tollgate.validator.Settings;
 import tollgate.validator.Validator;
 import tollgate.validator.door.Admission;
@@ -36,6 +45,7 @@ class FloodTest {
   private final Rig rig = new Rig(1, DOORS, Settings.STANDARD);
 
   private final List<Admission> honest = new ArrayList<>();
+  private final Map<String, VerifiedProgram> examples = new HashMap<>();
   private int served;
   private int sent;
   private long longestWaitMicros;
@@ -105,6 +115,46 @@ class FloodTest {
             });
 
     assertThat(leak.entries()).isLessThan(SPARE_PAYMENTS);
+  }
+
+  @Test
+  void drawsOfAnAssetThatAreBoundToBeRefusedAreThrottledFromManyKeys() {
+    Purse holder = DevelopmentPurses.purse(FIRST_HOSTILE_USER - 1, 0);
+    Deployment issuer = example("voucher.rho", FIRST_HOSTILE_USER - 2, "", 5);
+    Hash asset = new Service.Asset("voucher", false).idIn(issuer.id());
+    rig.deploy(0, issuer);
+    rig.deploy(0, example("pay.rho", FIRST_HOSTILE_USER - 2, asset, holder.address(), 5));
+    IntConsumer hostile =
+        door -> send(door, example("pay.rho", hostileUser(), asset, Hash.ZERO, 1));
+
+    assertThat(flood(1000, hostile).entries()).isLessThan(350);
+
+    // Meanwhile one who has the asset, and has run nothing, is let in.
+    int earlier = honest.size();
+    byte[] covered = example("pay.rho", FIRST_HOSTILE_USER - 1, asset, Hash.ZERO, 5).toBytes();
+    run(
+        1,
+        1000,
+        door -> {
+          hostile.accept(door);
+          if (sent % 1000 == 500) {
+            rig.at(door).submit(1, covered, honest::add);
+          }
+        });
+    assertThat(honest.subList(earlier, honest.size()))
+        .allMatch(Admission.Admitted.class::isInstance);
+  }
+
+  private Deployment example(String file, int user, Object... arguments) {
+    return new Invocation(
+            examples.computeIfAbsent(file, FloodTest::prove), DevelopmentPurses.key(user))
+        .arguments(arguments)
+        .purse(DevelopmentPurses.purse(user, 0))
+        .sign(Cluster.DOMAIN, rig.window(30_000), sent);
+  }
+
+  private static VerifiedProgram prove(String file) {
+    return Prover.prove(Example.read("services/" + file)).orThrow().program();
   }
 
   /** The flood and the bound of release 0.3.0. */
