@@ -40,11 +40,14 @@ class Outcome:
     time_ms: int = 0
     label: bytes = b""
     """Of the service that it opens or calls."""
+    refusal: bytes = b""
+    """Any other than a shortfall of tokens."""
 
     def encode(self, height: int) -> bytes:
         head = b"\2" + self.id + bytes([self.status]) + nat(height) + nat(self.time_ms) + bytes(33)
         moves = [many([p + nat(t) for p, t in m.items()]) for m in (self.debits, self.credits)]
         refusal = b"\1\0" + SHARED + nat(self.demand) + bytes(2) if self.demand else b"\0"
+        refusal = b"\1" + self.refusal if self.refusal else refusal
         paid = sum(self.debits.values()) - self.unexplained - self.deposit
         charge = nat(self.deposit) + bytes(2) + nat(self.deposit) + b"\0" + nat(paid)
         faults = many([b"\0" + sized(self.fault) + bytes(35)] if self.fault else [])

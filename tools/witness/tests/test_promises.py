@@ -47,6 +47,7 @@ class PromisesTest(unittest.TestCase):
         elsewhere += [
             "services-end-empty",
             "services-work-together",
+            "assets-move-rightly",
             "waits-recover",
             "serves-again",
         ]

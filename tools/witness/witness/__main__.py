@@ -15,7 +15,7 @@ from dataclasses import replace
 from pathlib import Path
 from subprocess import CalledProcessError
 
-from witness import club, diary, followers, reads, record
+from witness import club, coin, diary, followers, reads, record
 from witness.closing import Closer, StalledError, await_ready, await_receipt, follow
 from witness.devnet import ROOT, Devnet, launch, tollgate
 from witness.evidence import Evidence
@@ -46,7 +46,7 @@ def run_faults(options: argparse.Namespace) -> bool:
     devnet.may_lie = "lie" in (options.rounds or ROUNDS)
     has_finished = False
     try:
-        names = club.PROGRAMS if options.contracts == "services" else ()
+        names = club.PROGRAMS + coin.PROGRAMS if options.contracts == "services" else ()
         clubs = {name: _program(club.SOURCES / f"{name}.rho") for name in names}
         programs = Programs(_program(_TRANSFER), _program(_ECHO), clubs)
         network = Network.read(devnet.folder)

@@ -63,4 +63,4 @@ class Clubs:
     ) -> tuple[str, bytes]:
         key = self._network.quiet_user(_USER_RANK + self._opened)
         cashier = Cashier(self._network.domain, self._programs[program], key)
-        return cashier.sign_call(values, purses, pins, _LIFETIME_MS)
+        return cashier.sign_call(values, [""] * purses, pins, _LIFETIME_MS)

@@ -11,6 +11,7 @@ from witness.leaders import Rota
 from witness.load import Load
 from witness.record import (
     Closing,
+    Deal,
     Echo,
     Errand,
     Exchange,
@@ -72,6 +73,7 @@ class Evidence:
     closing_ms: int | None = None
     payments: dict[bytes, Payment] = field(default_factory=dict)
     echoes: dict[bytes, Echo] = field(default_factory=dict)
+    deals: dict[bytes, Deal] = field(default_factory=dict)
     errands: dict[bytes, Errand] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
     shown: list[Shown] = field(default_factory=list)
@@ -103,6 +105,8 @@ class Evidence:
                     evidence.echoes[bytes.fromhex(line.id)] = line
                 case Errand():
                     evidence.errands[bytes.fromhex(line.id)] = line
+                case Deal():
+                    evidence.deals[bytes.fromhex(line.id)] = line
                 case Fault():
                     evidence.faults.append(line)
                 case Closing():

@@ -120,13 +120,13 @@ class Cashier:
         return Echo(id_, text), deployment
 
     def sign_call(
-        self, values: list[int | str | bytes], purses: int, pins: dict[str, str], lifetime_ms: int
+        self, values: list[int | str | bytes], labels: list[str], pins: dict[str, str], lifetime_ms: int
     ) -> tuple[str, bytes]:
-        """Of any program. Each purse is the key's main one, and each import its own, by label."""
+        """Of any program. Each purse and each import is the key's own, by label."""
         own = address_of(self.key)
         imports = [own + sized(label.encode()) + bytes.fromhex(pin) for label, pin in pins.items()]
         window_ms = now_ms() + self.opens_ms, now_ms() + lifetime_ms
-        return self._deploy(list(map(_data, values)), [""] * purses, *window_ms, many(imports))
+        return self._deploy(list(map(_data, values)), labels, *window_ms, many(imports))
 
     def _deploy(
         self,

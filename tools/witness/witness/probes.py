@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 
 from witness.club import Clubs
+from witness.coin import Coin
 from witness.network import Api, Cashier, Network, address_of
 from witness.record import now_ms
 from witness.wire import nat
@@ -52,6 +53,7 @@ class Probes:
         )
         self._echoer = Cashier(network.domain, programs.echo, network.quiet_user(2))
         self._clubs = Clubs(network, api, programs.club, seed) if programs.club else None
+        self._coin = Coin(network, api, programs.club, seed) if programs.club else None
         self._thief = replace(self._payer, forger=self._racer.key)
         self._cheats = [
             replace(self._payer, other_domain=bytes(32) + network.domain[32:]),
@@ -99,6 +101,7 @@ class Probes:
             (0.2, poll_newcomers),
         ]
         steps += [(0.1, partial(self._clubs.step, self._send_once))] if self._clubs else []
+        steps += [(0.4, partial(self._coin.step, self._send_once))] if self._coin else []
         polled: set[int] = set()
         loops: list[Future[None]] = []
         with ThreadPoolExecutor(_LOOPS_MAX) as pool:

@@ -66,6 +66,18 @@ class Errand:
 
 
 @dataclass(frozen=True)
+class Deal:
+    """A use of the club's coin that a probe signed."""
+
+    id: str
+    kind: str
+    wallet: str
+    to: str
+    amount: int
+    drawn: int
+
+
+@dataclass(frozen=True)
 class Exchange:
     """A request and its raw answer. The code is 0 if none came."""
 
@@ -142,8 +154,8 @@ class Closing:
     at_ms: int
 
 
-Line = Header | Payment | Echo | Errand | Exchange | Fault | Closing
-_KINDS = {kind.__name__: kind for kind in (Header, Payment, Echo, Errand, Exchange, Fault, Closing)}
+Line = Header | Payment | Echo | Errand | Deal | Exchange | Fault | Closing
+_KINDS = {kind.__name__: kind for kind in (Header, Payment, Echo, Errand, Deal, Exchange, Fault, Closing)}
 
 
 def to_text(line: Line) -> str:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterator
 
+from witness import promises_assets as assets
 from witness import promises_clubs as clubs
 from witness import promises_faults as faults
 from witness import promises_history as history
@@ -48,6 +49,7 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         services.services_pay_rightly,
         services.services_end_empty,
         clubs.services_work_together,
+        assets.assets_move_rightly,
         faults.minority_finalizes_nothing,
         faults.nothing_old_as_current,
         faults.nothing_from_the_future,

@@ -3,6 +3,7 @@
 A certificate's voters are counted here. Its signature is slow to verify, and is left to `bls`.
 """
 
+from base64 import b64decode
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
@@ -98,6 +99,19 @@ class Refusal(IntEnum):
     IMPORT_MISSING = 4
     TYPE_CONFLICT = 5
     NO_ROOM = 6
+    SHORT_OF_ASSET = 7
+    FROZEN = 8
+
+
+@dataclass(frozen=True, slots=True)
+class Flow:
+    """What a receipt did with one asset other than the token."""
+
+    asset: bytes
+    debits: list[tuple[bytes, int]]
+    credits: list[tuple[bytes, int]]
+    minted: int
+    burnt: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,8 +149,15 @@ class Receipt:
         """Its notes on the receipt before it in a run."""
         return [note for note in self.notes if note.startswith("after ")]
 
+    def flows(self) -> list[Flow]:
+        parts = [note.removeprefix("moves ") for note in self.notes if note.startswith("moves ")]
+        if not parts or self.refusal is not None:
+            return []
+        r = Reader(b64decode("".join(parts) + "=="))
+        return r.many(lambda: Flow(r.hash(), r.many(r.amount), r.many(r.amount), r.nat(), r.nat()))
+
     def concerns(self, purse: bytes) -> bool:
-        """Events aside."""
+        """Events and assets aside."""
         amounts = [*self.debits, *self.credits, *filter(None, [self.shortfall])]
         return any(each == purse for each, _ in amounts)
 
@@ -246,6 +267,10 @@ def _read_reason(r: Reader, refusal: Refusal | None) -> tuple[bytes, int] | None
         case Refusal.SHORT_OF_FUNDS:
             shortfall, _available, _outstanding = r.amount(), r.nat(), r.nat()
             return shortfall
+        case Refusal.SHORT_OF_ASSET:
+            _asset, _demand, _available, _outstanding = r.hash(), r.amount(), r.nat(), r.nat()
+        case Refusal.FROZEN:
+            _asset, _purse = r.hash(), r.hash()
         case Refusal.QUEUE_FULL:
             r.hash()
         case Refusal.EXPIRED:
