@@ -41,7 +41,10 @@ class Coin:
         amount = self._random.randrange(1, 100)
         drawn = amount if kind in ("pay", "post", "redeem") else 0
         id_, deployment = self._dealer.sign_call(
-            [kind, coin, to, amount, drawn], ["", labels[0]], {"club/mint": self._mint}, _LIFETIME_MS
+            [kind, coin, to, amount, drawn],
+            ["", labels[0]],
+            {"club/mint": self._mint},
+            _LIFETIME_MS,
         )
         self._api.recorder.write(Deal(id_, kind, wallet.hex(), to.hex(), amount, drawn))
         return id_, deployment

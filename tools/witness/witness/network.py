@@ -120,7 +120,11 @@ class Cashier:
         return Echo(id_, text), deployment
 
     def sign_call(
-        self, values: list[int | str | bytes], labels: list[str], pins: dict[str, str], lifetime_ms: int
+        self,
+        values: list[int | str | bytes],
+        labels: list[str],
+        pins: dict[str, str],
+        lifetime_ms: int,
     ) -> tuple[str, bytes]:
         """Of any program. Each purse and each import is the key's own, by label."""
         own = address_of(self.key)

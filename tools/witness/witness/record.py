@@ -155,7 +155,9 @@ class Closing:
 
 
 Line = Header | Payment | Echo | Errand | Deal | Exchange | Fault | Closing
-_KINDS = {kind.__name__: kind for kind in (Header, Payment, Echo, Errand, Deal, Exchange, Fault, Closing)}
+_KINDS = {
+    kind.__name__: kind for kind in (Header, Payment, Echo, Errand, Deal, Exchange, Fault, Closing)
+}
 
 
 def to_text(line: Line) -> str:

@@ -60,6 +60,9 @@ public record Specimen(
   private static final String CAUGHT_FAULT = "try { match i / 0 { _ => Nil } } else { Nil }";
   private static final String ADDRESS =
       "(\"" + "0".repeat(57) + "\" ++ (1000000 + i).toString()).hexToBytes()";
+  private static final String NEW_ACCOUNT =
+      "if (i == 0) { coins = mint(coin, 999) }; key = sha256(key); "
+          + "deposit(coins.split(1) else (), estate(key, 0, payee))";
   private static final String SIGNATURE = hex("3044" + ("0220" + "5a".repeat(32)).repeat(2));
   private static final String KEY =
       hex("0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798");
@@ -140,6 +143,9 @@ public record Specimen(
               2,
               256,
               64),
+          service(NEW_ACCOUNT, 8, 3, 256, 64),
+          service(NEW_ACCOUNT, 8, 1, 1, DEPLOYMENTS_MAX),
+          service("burn(mint(coin, 1))", 8, 4, 256, 64),
           service("tick() at now()", 8, 2, 256, 64));
 
   private static Specimen service(String statement, int bytes, int repeats, int turns, int calls) {
@@ -152,12 +158,12 @@ public record Specimen(
     return term.startsWith(IN_SERVICE);
   }
 
-  /** It ends after the last call, so its way out is measured too. */
+  /** Unless it issues an asset, it ends after the last call, so its way out is measured too. */
   String serviceSource() {
     return """
     param when: Int, payee: Address
     const WIDE = 100000000000000000000000000000000000000000000000000000000000
-    service "dear" ends by when to payee {
+    service "dear" %4$s
       cell n: Int
       cell w: Wide
       cell key: Bytes<32>
@@ -171,7 +177,8 @@ public record Specimen(
         .formatted(
             operandBytes,
             IntStream.range(0, Math.min(turns, Limits.OPERANDS_MAX)).boxed().toList(),
-            String.join("; ", Collections.nCopies(repeats, term.substring(IN_SERVICE.length()))));
+            String.join("; ", Collections.nCopies(repeats, term.substring(IN_SERVICE.length()))),
+            term.contains("coin") ? "ends never { freezable asset coin; cell coins: Stack<coin>" : "ends by when to payee {");
   }
 
   private static Specimen value(String expression, Operand operand) {
