@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.Instance.AssetClaim;
@@ -84,14 +85,13 @@ final class AssetDraws {
 
   /** The merge's refusal, with the asset and the purse in place of an account's key. */
   Refusal explain(Refusal refusal) {
-    if (refusal instanceof Refusal.ShortOfFunds it
-        && accounts.get(it.purse()) instanceof AssetAccount account) {
+    if (refusal instanceof Refusal.ShortOfFunds it && accounts.containsKey(it.purse())) {
+      AssetAccount account = Objects.requireNonNull(accounts.get(it.purse()));
       return new Refusal.ShortOfAsset(
           account.asset(), account.purse(), it.demand(), it.available(), it.outstanding());
     }
-    return refusal instanceof Refusal.QueueFull(Hash key)
-            && accounts.get(key) instanceof AssetAccount account
-        ? new Refusal.QueueFull(account.purse())
+    return refusal instanceof Refusal.QueueFull(Hash key) && accounts.containsKey(key)
+        ? new Refusal.QueueFull(Objects.requireNonNull(accounts.get(key)).purse())
         : refusal;
   }
 

@@ -178,7 +178,9 @@ public record Specimen(
             operandBytes,
             IntStream.range(0, Math.min(turns, Limits.OPERANDS_MAX)).boxed().toList(),
             String.join("; ", Collections.nCopies(repeats, term.substring(IN_SERVICE.length()))),
-            term.contains("coin") ? "ends never { freezable asset coin; cell coins: Stack<coin>" : "ends by when to payee {");
+            term.contains("coin")
+                ? "ends never { freezable asset coin; cell coins: Stack<coin>"
+                : "ends by when to payee {");
   }
 
   private static Specimen value(String expression, Operand operand) {

@@ -25,6 +25,8 @@ import tollgate.protocol.Window;
 import tollgate.prover.Prover;
 import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
+import tollgate.state.LedgerView;
+import tollgate.state.Restorer;
 import tollgate.state.Rulebook;
 import tollgate.state.store.SavedRoot;
 import tollgate.state.store.Storage;
@@ -75,7 +77,7 @@ public final class Testbed implements AutoCloseable {
           ledger.apply(next(ledger, entries)).dropped().isEmpty(), "the contracts fit their cuts");
     }
     this.checkpoint = ledger.checkpoint();
-    this.root = ledger.save();
+    this.root = inPages(ledger);
     this.endOffset = log.end();
   }
 
@@ -149,6 +151,15 @@ public final class Testbed implements AutoCloseable {
             .withProgram(Bytes.wrap(program.bytes()))
             .signedBy(KEYS.get(payer));
     return new CheckedCut.Entry(Authorized.check(deployment, DOMAIN).orThrow(), program);
+  }
+
+  /** A save leaves the last changes in a log, which every opening would replay into the cache. */
+  private SavedRoot inPages(Ledger ledger) {
+    try (LedgerView view = ledger.view()) {
+      Restorer copy = Restorer.begin(view.checkpoint(), view.manifest(), storage, null);
+      IntStream.range(0, view.chunkCount()).forEach(i -> copy.add(i, view.chunk(i)));
+      return copy.save();
+    }
   }
 
   private CheckedCut.Entry opening(int contract) {

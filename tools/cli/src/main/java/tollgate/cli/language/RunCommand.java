@@ -25,6 +25,7 @@ import tollgate.cli.Pairs;
 import tollgate.cli.ReceiptText;
 import tollgate.cli.TariffOptions;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.LedgerParameter;
@@ -178,7 +179,7 @@ final class RunCommand implements Action {
         Arguments.parse(
             proof.program().program(),
             forFile("--arg ", arguments.given(), number, names),
-            this::named);
+            references(sandbox));
     waitFor(number, sandbox);
     Intent.Builder intent = sandbox.intent(proof.program()).arguments(values);
     cast.signers().forEach(key -> intent.signer(key.publicKey()));
@@ -196,6 +197,26 @@ final class RunCommand implements Action {
               .pinned());
     }
     return Optional.of(sandbox.deploy(intent.build(), cast.signers(), proof.program()));
+  }
+
+  private Arguments.Addresses references(Sandbox sandbox) {
+    return new Arguments.Addresses() {
+      @Override
+      public Hash of(String reference) {
+        return named(reference);
+      }
+
+      @Override
+      public Hash asset(String name) {
+        Hash id = sandbox.assets().get(name);
+        if (id == null) {
+          throw new MalformedException(
+              "in `run` an asset is an earlier file's LABEL/NAME, and there are "
+                  + sandbox.assets().keySet());
+        }
+        return id;
+      }
+    };
   }
 
   private Hash named(String reference) {
@@ -228,6 +249,20 @@ final class RunCommand implements Action {
                 sandbox.ledger().balance(address)
                     - (funded.contains(address) ? Sandbox.BALANCE : 0)));
     return changes;
+  }
+
+  /** For each asset, the users who have some. */
+  private Map<String, Map<String, Long>> assets(Sandbox sandbox) {
+    Map<String, Map<String, Long>> assets = new LinkedHashMap<>();
+    for (Map.Entry<String, Hash> asset : sandbox.assets().entrySet()) {
+      Map<String, Long> balances = new LinkedHashMap<>();
+      users.forEach(
+          (address, user) ->
+              balances.put(user, sandbox.ledger().account(asset.getValue(), address).balance()));
+      balances.values().removeIf(it -> it == 0);
+      assets.put(asset.getKey(), balances);
+    }
+    return assets;
   }
 
   /** The values of an option that bear on one file. A compound purse has each of its parts. */
@@ -285,6 +320,12 @@ final class RunCommand implements Action {
           (user, change) ->
               lines.add(String.format(Locale.ROOT, "change %+,d for %s", change, user)));
     }
+    Map<String, Map<String, Long>> assets = assets(sandbox);
+    assets.forEach(
+        (asset, balances) ->
+            balances.forEach(
+                (user, amount) ->
+                    lines.add("change +" + count(amount) + " " + asset + " for " + user)));
     Supply supply = sandbox.checkpoint().supply();
     lines.add("state " + sandbox.checkpoint().stateRoot());
     lines.add(
@@ -304,6 +345,8 @@ final class RunCommand implements Action {
             isFinished,
             "changes",
             changes,
+            "assets",
+            assets,
             "stateHash",
             sandbox.checkpoint().stateRoot(),
             "supply",

@@ -56,7 +56,8 @@ public final class Sandbox {
     /** The ids of the assets that it issues, by name. */
     public Map<String, Hash> assets() {
       Map<String, Hash> ids = new LinkedHashMap<>();
-      if (program.program().service() instanceof Service service) {
+      Service service = program.program().service();
+      if (service != null) {
         service.assets().forEach(it -> ids.put(it.name(), it.idIn(pinned.pin())));
       }
       return ids;
@@ -209,6 +210,15 @@ public final class Sandbox {
 
   public Optional<Published> find(Predicate<String> label) {
     return published().stream().filter(it -> label.test(it.pinned().name().label())).findFirst();
+  }
+
+  /** The ids of all assets here, by {@code LABEL/NAME}. */
+  Map<String, Hash> assets() {
+    Map<String, Hash> ids = new LinkedHashMap<>();
+    for (Published each : published) {
+      each.assets().forEach((name, id) -> ids.put(each.pinned().name().label() + "/" + name, id));
+    }
+    return ids;
   }
 
   /** What the prover may know of this ledger, but for its open names. */

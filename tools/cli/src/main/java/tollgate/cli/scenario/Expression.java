@@ -89,7 +89,7 @@ final class Expression {
         SMALL_NUMBER.matcher(phrase.text()).matches()
             ? Value.of(Long.parseLong(phrase.text()))
             : stage.values.get(phrase.text());
-    return known != null && (type == null || type.admits(known.data()))
+    return known != null && (type == null || known.fits(type))
         ? new Value(known.data(), type == null ? known.type() : type)
         : new Expression(stage, phrase).evaluate(type);
   }

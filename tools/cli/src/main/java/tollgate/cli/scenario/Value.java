@@ -15,6 +15,11 @@ record Value(Data data, Type type) {
     return new Value(new Data.Blob(Bytes.wrap(address.toBytes())), Type.ADDRESS);
   }
 
+  /** An asset has the bytes of an address, but neither stands for the other. */
+  boolean fits(Type wanted) {
+    return wanted.admits(data) && wanted.equals(Type.ASSET) == type.equals(Type.ASSET);
+  }
+
   Hash address() {
     return Hash.read(((Data.Blob) data).value().array(), 0);
   }

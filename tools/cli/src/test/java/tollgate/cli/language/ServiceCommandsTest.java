@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
@@ -79,6 +80,26 @@ class ServiceCommandsTest {
     Path source = file("service \"carriers\" ends never { on start { abort \"not today\" } }");
     assertThat(Call.of("run", source, EXAMPLES.resolve("register.rho"), "--arg", "profile=x").err())
         .contains("has published", "not today");
+  }
+
+  @Test
+  void runNamesAnEarlierFilesAssetAndShowsWhoHasIt() {
+    Function<String, Call> paying =
+        asset ->
+            Call.of(
+                "run",
+                EXAMPLES.resolve("voucher.rho"),
+                EXAMPLES.resolve("pay.rho"),
+                "--arg=name=diesel",
+                "--arg=issued=100",
+                "--purse=owner=dev:1",
+                "--purse=wallet=dev:1",
+                "--arg=to=dev:2",
+                "--arg=amount=30",
+                "--arg=money=" + asset);
+    assertThat(paying.apply("vouchers/diesel/voucher").out())
+        .contains("+70 vouchers/diesel/voucher for dev:1", "+30 vouchers/diesel/voucher for dev:2");
+    assertThat(paying.apply("bank/dollar").err()).contains("there are [vouchers/diesel/voucher]");
   }
 
   @Test
