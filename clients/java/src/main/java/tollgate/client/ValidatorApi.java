@@ -23,12 +23,12 @@ import tollgate.kernel.Data;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.AssetAccount;
+import tollgate.protocol.ApprovedChange;
 import tollgate.protocol.BalanceProof;
 import tollgate.protocol.CertifiedBalance;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
-import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Name;
@@ -110,7 +110,7 @@ public final class ValidatorApi {
   }
 
   /** Hands in an approved change of committee. Only a handover shows that it took effect. */
-  public CompletableFuture<CommitteeChange> propose(CommitteeChange change) {
+  public <C extends ApprovedChange> CompletableFuture<C> propose(C change) {
     return body(Call.post("/v1/committee-changes", change.toPayload()), 0).thenApply(_ -> change);
   }
 

@@ -11,17 +11,23 @@ import tollgate.crypto.Committee;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.Signer;
 
-/**
- * The next committee, with the approvals of the present one. It is the whole payload of a block.
- */
-public record CommitteeChange(Lineup next, List<Approval> approvals) {
-  /** The first byte of the payload. Deployments take 1, and a switch of rules 2. */
-  private static final int PAYLOAD_KIND = 3;
+/** The next committee, with the approvals of the present one. */
+public record CommitteeChange(Lineup next, List<Approval> approvals) implements ApprovedChange {
+  public static final int RULES_MIN = 4;
 
-  /** One operator's signature, with its validator's identity key. It holds in one epoch. */
-  public record Approval(PublicKey validator, Bytes signature) {
+  /** The first byte of the payload. Deployments take 1, and a switch of rules 2. */
+  static final int PAYLOAD_KIND = 3;
+
+  /**
+   * One operator's word. It holds in one epoch.
+   *
+   * @param signature by its validator's identity key
+   * @param vote the same by its vote key, for a {@link CommitteeDifference}. No payload has it
+   */
+  public record Approval(PublicKey validator, Bytes signature, Bytes vote) {
     private static Approval decode(Decoder in) {
-      return new Approval(PublicKey.decode(in), Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES)));
+      return new Approval(
+          PublicKey.decode(in), Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES)), Bytes.EMPTY);
     }
 
     private void encode(Encoder out) {
@@ -30,15 +36,28 @@ public record CommitteeChange(Lineup next, List<Approval> approvals) {
     }
   }
 
-  public static boolean isPayload(byte[] payload) {
-    return payload.length > 0 && payload[0] == PAYLOAD_KIND;
-  }
-
   public static CommitteeChange decode(Decoder in) {
     in.version(PAYLOAD_KIND, "a change of committee");
     return new CommitteeChange(Lineup.decode(in), in.list(Committee.SIZE_MAX, Approval::decode));
   }
 
+  @Override
+  public int rulesMin() {
+    return RULES_MIN;
+  }
+
+  @Override
+  public Hash lineupHash() {
+    return next.hash();
+  }
+
+  @Override
+  public Lineup verified(Committee present, List<Handover> handovers) {
+    check(present);
+    return next;
+  }
+
+  @Override
   public byte[] toPayload() {
     return next.encode(new Encoder().u8(PAYLOAD_KIND)).list(approvals, Approval::encode).toArray();
   }
@@ -47,19 +66,18 @@ public record CommitteeChange(Lineup next, List<Approval> approvals) {
   public CommitteeChange approvedBy(Signer signer, Committee present) {
     Stream<Approval> others =
         approvals.stream().filter(it -> !it.validator.equals(signer.identity()));
-    var ours = new Approval(signer.identity(), signer.sign(statement(present)));
+    Hash statement = statement(present, next.hash());
+    var ours = new Approval(signer.identity(), signer.sign(statement), signer.vote(statement));
     return new CommitteeChange(next, Stream.concat(others, Stream.of(ours)).toList());
   }
 
   /** Throws {@link tollgate.codec.MalformedException} unless this may end the present epoch. */
   public void check(Committee present) {
-    checkEpoch(present);
+    checkEpoch(next, present);
     long count = approvals.stream().map(Approval::validator).distinct().count();
     Require.that(count == approvals.size(), "a validator approves twice");
-    Require.that(
-        count >= present.quorum(),
-        "the change has %d of the %d approvals that it needs".formatted(count, present.quorum()));
-    Hash statement = statement(present);
+    checkCount(count, present);
+    Hash statement = statement(present, next.hash());
     for (Approval approval : approvals) {
       OptionalInt member = present.indexOf(approval.validator);
       Require.that(
@@ -72,7 +90,7 @@ public record CommitteeChange(Lineup next, List<Approval> approvals) {
 
   /** All that {@link #check} asks, but for the approvals. */
   public void checkLineup(Committee present) {
-    checkEpoch(present);
+    checkEpoch(next, present);
     List<PublicKey> identities = next.seats().stream().map(it -> it.member().identity()).toList();
     Require.that(
         identities.stream().distinct().count() == identities.size(), "a validator is listed twice");
@@ -93,15 +111,20 @@ public record CommitteeChange(Lineup next, List<Approval> approvals) {
     present.scheme().checkKeys(next.members());
   }
 
-  /** Throws unless it would end the present epoch, and no other. */
-  public void checkEpoch(Committee present) {
+  static void checkCount(long count, Committee present) {
+    Require.that(
+        count >= present.quorum(),
+        "the change has %d of the %d approvals that it needs".formatted(count, present.quorum()));
+  }
+
+  static void checkEpoch(Lineup next, Committee present) {
     long epoch = present.domain().epoch();
     Require.that(
         next.epoch() == epoch + 1,
         "the change would begin epoch %d, but this is epoch %d".formatted(next.epoch(), epoch));
   }
 
-  private Hash statement(Committee present) {
-    return present.domain().statement("committee-change", next.hash());
+  static Hash statement(Committee present, Hash lineup) {
+    return present.domain().statement("committee-change", lineup);
   }
 }

@@ -15,7 +15,7 @@ import tollgate.crypto.PublicKey;
  * @param survivors empty, unless the epoch follows a disaster: then those whose disks it rests on
  */
 public record Lineup(long epoch, List<Seat> seats, List<PublicKey> survivors) {
-  private static final int FIELD_BYTES_MAX = 1024;
+  static final int FIELD_BYTES_MAX = 1024;
   private static final int SEAL_TAG = 'E';
 
   public record Seat(Member member, String peer, String api) {
@@ -67,6 +67,10 @@ public record Lineup(long epoch, List<Seat> seats, List<PublicKey> survivors) {
 
   /** What an epoch's last checkpoint shows in place of its cut's hash, and so names this lineup. */
   public Hash seal(Hash cutHash) {
-    return new Encoder().u8(SEAL_TAG).hash(cutHash).hash(hash()).digest();
+    return seal(cutHash, hash());
+  }
+
+  public static Hash seal(Hash cutHash, Hash lineup) {
+    return new Encoder().u8(SEAL_TAG).hash(cutHash).hash(lineup).digest();
   }
 }

@@ -6,15 +6,16 @@ import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Router;
 import tollgate.api.http.Weight;
-import tollgate.codec.Decoder;
 import tollgate.codec.MalformedException;
-import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.ApprovedChange;
 import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.HandoverList;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
+import tollgate.validator.Post;
 import tollgate.validator.Validator;
 
 /** Takes changes of committee, and shows the handovers. Those are served in every phase. */
@@ -63,28 +64,32 @@ final class CommitteeRoutes {
   }
 
   private void checkAndOffer(Request request, Exchange exchange) {
-    CommitteeChange change =
-        Decoder.whole(Replies.bytesIn(request, exchange, "change"), CommitteeChange::decode);
-    change.check(validator.committee());
-    NetworkFile.seatsOf(change.next());
-    validator.network().checkRoomFor(change.next());
+    ApprovedChange change =
+        ApprovedChange.fromPayload(Replies.bytesIn(request, exchange, "change"));
+    Post post = validator.post();
+    Lineup next = change.verified(post.committee(), post.handovers());
+    NetworkFile.seatsOf(next);
+    validator.network().checkRoomFor(next);
     validator.<Optional<Problem>>ask(
         exchange,
-        (it, reply) -> reply.accept(offer(change, it)),
+        (it, reply) -> reply.accept(offer(change, next, it)),
         exchange.guard(
             problem ->
                 problem.ifPresentOrElse(
-                    exchange::fail,
-                    () -> exchange.replyJson(Json.object("epoch", change.next().epoch())))));
+                    exchange::fail, () -> exchange.replyJson(Json.object("epoch", next.epoch())))));
   }
 
-  private static Optional<Problem> offer(CommitteeChange change, Validator validator) {
+  private static Optional<Problem> offer(ApprovedChange change, Lineup next, Validator validator) {
     if (validator.isFollower()) {
       return Optional.of(
           new Problem(ErrorCode.BAD_REQUEST, "this is a follower; send a change to a validator"));
     }
     if (validator.phase().whyClosed().isPresent()) {
       return Optional.of(new Problem(ErrorCode.NOT_READY, validator.phase().meaning()));
+    }
+    if (next.epoch() <= validator.committee().domain().epoch()) {
+      return Optional.of(
+          new Problem(ErrorCode.BAD_REQUEST, "epoch " + next.epoch() + " has just begun"));
     }
     try {
       validator.succession().propose(change);

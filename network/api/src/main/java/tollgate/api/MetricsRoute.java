@@ -109,7 +109,7 @@ final class MetricsRoute {
     text.gauge(
         "validators_out_max",
         "how many may be out before the network stalls",
-        validator.committee().size() - validator.committee().quorum());
+        validator.post().committee().size() - validator.post().committee().quorum());
     text.gauge("twins", "validators whose keys run in two places", warnings.twins().size());
     text.gauge(
         "awaited_peers",

@@ -20,11 +20,11 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import tollgate.api.http.Exchange;
 import tollgate.codec.Hash;
-import tollgate.crypto.Committee;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.CertifiedCut;
 import tollgate.validator.Phase;
+import tollgate.validator.Post;
 import tollgate.validator.Receipts;
 import tollgate.validator.Validator;
 import tollgate.validator.ValidatorStatus;
@@ -96,8 +96,8 @@ final class ValidatorProxy {
             this::refresh, REFRESH_MS, REFRESH_MS, TimeUnit.MILLISECONDS);
   }
 
-  Committee committee() {
-    return validator.committee();
+  Post post() {
+    return validator.post();
   }
 
   Copy copy() {

@@ -24,6 +24,7 @@ import tollgate.crypto.Votes;
 import tollgate.host.Loop;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
 import tollgate.schema.Cuts;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
@@ -70,7 +71,7 @@ final class LeaverApi implements Leaver {
     int count = isArchive ? ARCHIVES_HANDOVERS_MAX : RECENT_HANDOVERS;
     for (int i = handovers.size() - 1; i >= Math.max(0, handovers.size() - count); i--) {
       boolean isRecent = i >= handovers.size() - RECENT_HANDOVERS;
-      for (NetworkFile.Seat seat : network.withHandovers(handovers.subList(0, i)).validators()) {
+      for (NetworkFile.Seat seat : unseenBefore(i, network, seen)) {
         if (seen.add(seat.member().identity()) && !present.contains(seat.api())) {
           places.putIfAbsent(
               seat.api(), new Place(seat, handovers.get(i).last().height(), isRecent));
@@ -78,6 +79,20 @@ final class LeaverApi implements Leaver {
       }
     }
     return List.copyOf(places.values());
+  }
+
+  /** A change of committee waits for this, so it parses no address of those who stay. */
+  private static List<NetworkFile.Seat> unseenBefore(
+      int handover, NetworkFile network, Set<PublicKey> seen) {
+    if (handover == 0) {
+      return network.founders();
+    }
+    Lineup lineup = network.handovers().get(handover - 1).next();
+    List<Lineup.Seat> unseen =
+        lineup.seats().stream().filter(it -> !seen.contains(it.member().identity())).toList();
+    return unseen.isEmpty()
+        ? List.of()
+        : network.validatorsAfter(new Lineup(lineup.epoch(), unseen, List.of()));
   }
 
   @Override

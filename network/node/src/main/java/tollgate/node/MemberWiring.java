@@ -29,7 +29,8 @@ import tollgate.node.link.Mesh;
 import tollgate.node.link.PartitionedNetwork;
 import tollgate.node.link.Roster;
 import tollgate.node.link.Tidings;
-import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.ApprovedChange;
+import tollgate.protocol.Lineup;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Post;
 import tollgate.validator.Validator;
@@ -43,7 +44,7 @@ final class MemberWiring implements Wiring {
   private final ThreadLoop loop;
   private final Loop timers;
   private final Committee committee;
-  private final Optional<CommitteeChange> recovery;
+  private final Optional<ApprovedChange> recovery;
   private final InetSocketAddress peerAddress;
   private final Mesh mesh;
   private final Optional<Detour> detour;
@@ -67,7 +68,9 @@ final class MemberWiring implements Wiring {
     recovery = RecoveryOrder.of(files, committee);
     // So a recovery involves only processes that were started for it, and hold no old votes.
     Hash fingerprint =
-        recovery.map(it -> it.next().seal(network.fingerprint())).orElse(network.fingerprint());
+        recovery
+            .map(it -> Lineup.seal(network.fingerprint(), it.lineupHash()))
+            .orElse(network.fingerprint());
     mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key(), kept);
     peerAddress = files.config().listen().peersOf(files.seat());
     mesh.bind(peerAddress);

@@ -2,13 +2,14 @@ package tollgate.schema;
 
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
+import tollgate.protocol.AbridgedLineup;
+import tollgate.protocol.AbridgedLineup.Run;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
 
@@ -35,9 +36,6 @@ public final class HandoverList {
   private static final String WHOLE = "proof";
   private static final String ABRIDGED = "abridgedProof";
   private static final String RUNS = "keptSeats";
-
-  /** So many seats of the lineup before, from an index, go in at another. */
-  private record Run(int at, int from, int count) {}
 
   /** A lineup as it is written, and about how much that takes. */
   private record Entry(Lineup listed, List<Run> runs, long bytes) {
@@ -116,43 +114,26 @@ public final class HandoverList {
     return entries;
   }
 
-  /** The first seat is always listed, since a lineup cannot be empty. */
   private static Entry abridged(Lineup lineup, Lineup before) {
-    Map<Lineup.Seat, Integer> indexes = new HashMap<>();
-    for (int i = 0; i < before.seats().size(); i++) {
-      indexes.put(before.seats().get(i), i);
-    }
-    List<Lineup.Seat> listed = new ArrayList<>();
-    List<Run> runs = new ArrayList<>();
-    for (int at = 0; at < lineup.seats().size(); at++) {
-      Integer from = at == 0 ? null : indexes.get(lineup.seats().get(at));
-      Run last = runs.isEmpty() ? null : runs.getLast();
-      if (from == null) {
-        listed.add(lineup.seats().get(at));
-      } else if (last != null
-          && last.at() + last.count() == at
-          && last.from() + last.count() == from) {
-        runs.set(runs.size() - 1, new Run(last.at(), last.from(), last.count() + 1));
-      } else {
-        runs.add(new Run(at, from, 1));
-      }
-    }
-    return Entry.of(new Lineup(lineup.epoch(), listed, lineup.survivors()), runs);
+    AbridgedLineup abridged = AbridgedLineup.of(lineup, before.seats());
+    return Entry.of(abridged.listed(), abridged.runs());
   }
 
   private static Lineup restored(Lineup listed, JsonValue runs, Lineup before) {
-    List<Lineup.Seat> seats = new ArrayList<>(listed.seats());
-    for (List<Long> run : runs.list(each -> each.list(JsonValue::nat))) {
-      try {
-        int from = Math.toIntExact(run.get(1));
-        seats.addAll(
-            Math.toIntExact(run.get(0)),
-            before.seats().subList(from, Math.toIntExact(from + run.get(2))));
-      } catch (IndexOutOfBoundsException | ArithmeticException | IllegalArgumentException _) {
-        throw runs.complaint("does not fit the handover before");
-      }
+    List<List<Long>> triples = runs.list(each -> each.list(JsonValue::nat));
+    try {
+      return new AbridgedLineup(listed, triples.stream().map(HandoverList::runOf).toList())
+          .restored(before.seats());
+    } catch (IndexOutOfBoundsException | ArithmeticException | MalformedException _) {
+      throw runs.complaint("does not fit the handover before");
     }
-    return new Lineup(listed.epoch(), seats, listed.survivors());
+  }
+
+  private static Run runOf(List<Long> triple) {
+    return new Run(
+        Math.toIntExact(triple.get(0)),
+        Math.toIntExact(triple.get(1)),
+        Math.toIntExact(triple.get(2)));
   }
 
   private static Handover with(Handover handover, Lineup next) {

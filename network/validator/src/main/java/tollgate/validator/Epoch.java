@@ -55,6 +55,7 @@ final class Epoch implements Feeder.Origin {
       Application application,
       Recovery.Patient patient) {}
 
+  final Post post;
   final Committee committee;
   final Role role;
   final Succession succession;
@@ -63,7 +64,6 @@ final class Epoch implements Feeder.Origin {
   final ForkEvidence evidence;
 
   private final Host host;
-  private final Post post;
   private final Peers peers;
   private final Lasting lasting;
   private final ScopedLoop orderingLoop;
@@ -94,7 +94,7 @@ final class Epoch implements Feeder.Origin {
             lasting.metrics(),
             lasting.genesis().reader(),
             lasting.patient());
-    succession = new Succession(host, committee, new Incumbent());
+    succession = new Succession(host, committee, post.handovers(), new Incumbent());
     lasting.cuts().onEpochBegun(/* isFollower= */ post instanceof Post.Follower);
     role =
         switch (post) {

@@ -10,7 +10,7 @@ import tollgate.validator.feed.Following;
 public sealed interface Post {
   Committee committee();
 
-  /** Those that lead to this epoch, or the last few of them. Followers are fed their epochs. */
+  /** Those that lead to this epoch. */
   List<Handover> handovers();
 
   /** Its host's network reaches the other members. */

@@ -6,7 +6,6 @@ import tollgate.consensus.Consensus;
 import tollgate.consensus.Ordering;
 import tollgate.validator.door.Admission;
 import tollgate.validator.door.Lane;
-import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.Forwarder;
@@ -24,7 +23,7 @@ sealed interface Role permits Role.Voter, Role.Follower {
   default void onAnnouncement(int peer, byte[] frame) {}
 
   /** Moves on, while there is a ledger. */
-  default void tick(Executor executor, boolean isRecovering) {}
+  default void tick(Executor executor, int rulesToRecover) {}
 
   RulesStatus rules(int inForce);
 
@@ -44,10 +43,8 @@ sealed interface Role permits Role.Voter, Role.Follower {
     }
 
     @Override
-    public void tick(Executor executor, boolean isRecovering) {
-      if (isRecovering) {
-        switcher.hurryTo(Succession.RULES_MIN);
-      }
+    public void tick(Executor executor, int rulesToRecover) {
+      switcher.hurryTo(rulesToRecover);
       if (switcher.tick(executor.executedRules(), executor.executedTimeMs())) {
         ordering.offer();
       }

@@ -95,7 +95,7 @@ public final class Validator implements Network.Receiver {
 
   private boolean isOutOfNewest;
 
-  /** A member that feeds followers no earlier epoch. */
+  /** A member in the first epoch. */
   public Validator(
       Host host, Committee committee, Signer signer, GenesisSource genesis, Settings settings) {
     this(host, new Post.Member(committee, List.of(), signer), genesis, settings);
@@ -120,7 +120,14 @@ public final class Validator implements Network.Receiver {
     Peers peers = Epoch.peersOf(host, post);
     Verdicts verdicts = new Verdicts(committee.at(0).domain());
     checks =
-        new BlockChecks(loop, committee, verdicts, metrics, this::executedTimeMs, this::onChecked);
+        new BlockChecks(
+            loop,
+            committee,
+            post.handovers(),
+            verdicts,
+            metrics,
+            this::executedTimeMs,
+            this::onChecked);
     executor = new Executor(loop, checks, this::onExecuted, this::onDamage);
 
     keeper =
@@ -251,7 +258,7 @@ public final class Validator implements Network.Receiver {
     epoch.succeed(before, keepsLedger, record);
 
     keeper.moveTo(peers);
-    checks.moveTo(post.committee());
+    checks.moveTo(post.committee(), post.handovers());
     feeder.forgetAbove(before.succession.handover().orElseThrow().last().height());
     if (wasMember && isFollower()) {
       lane.onEpochEnded();
@@ -378,6 +385,11 @@ public final class Validator implements Network.Receiver {
     return epoch.committee;
   }
 
+  /** Any thread may ask. */
+  public Post post() {
+    return epoch.post;
+  }
+
   public long executedHeight() {
     return executor.executedHeight();
   }
@@ -475,7 +487,7 @@ public final class Validator implements Network.Receiver {
       lane.onEpochEnded();
     }
     if (executor.ledger().isPresent()) {
-      epoch.role.tick(executor, epoch.succession.isRecovering());
+      epoch.role.tick(executor, epoch.succession.rulesToRecover());
     }
     feeder.tick();
     keeper.snapshots.tick();

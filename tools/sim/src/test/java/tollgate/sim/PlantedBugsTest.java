@@ -26,6 +26,8 @@ class PlantedBugsTest {
   private static final String CONSENSUS = "network/consensus/src/main/java/tollgate/consensus/";
   private static final String SERVICES = "calculus/service-runtime/src/main/java/tollgate/runtime/";
 
+  private static final String SUCCESSION =
+      "network/validator/src/main/java/tollgate/validator/epoch/Succession.java";
   private static final String FEED = "network/validator/src/main/java/tollgate/validator/feed/";
 
   @TempDir Path patched;
@@ -217,10 +219,7 @@ class PlantedBugsTest {
 
   @Test
   void anyValidatorThatCarriesOnAtAHandover() throws Exception {
-    plant(
-        "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
-        "return incumbent.isReady()",
-        "return true || incumbent.isReady()");
+    plant(SUCCESSION, "return incumbent.isReady()", "return true || incumbent.isReady()");
     assertFails("ChangingCommitteeTest", "anOldDiskThatRepeatsAHandoverIsNotReadyAtOnce");
   }
 
@@ -238,10 +237,7 @@ class PlantedBugsTest {
 
   @Test
   void aHandoverThatCountsAsARestart() throws Exception {
-    plant(
-        "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
-        "return hasServed;",
-        "return false;");
+    plant(SUCCESSION, "return hasServed;", "return false;");
     assertFails("RestoredDisksTest", "aSlowHandoverWithAMemberDownNeedsNoOperator");
   }
 
@@ -263,11 +259,34 @@ class PlantedBugsTest {
   @Test
   void anyFollowerThatJoinsWithAFormattedLog() throws Exception {
     plant(
-        "network/validator/src/main/java/tollgate/validator/epoch/Succession.java",
+        SUCCESSION,
         "return Consensus.remembersVotes(EpochDisk.of(host.disk(), committee), 0);",
         "return true;");
     assertFails("PromotionTest", "oneThatIsWipedAfterItHasVotedArrivesLostTheSecondTime");
     assertFails("PromotionTest", "aSlowClockAndStaleSourcesDoNotMakeAWipedOneNew");
+  }
+
+  @Test
+  void aVoteLogThatIsFormattedAgainAfterACrashAtAHandover() throws Exception {
+    plant(SUCCESSION, "!isWhole || !Consensus.isFormatted(disk)", "true");
+    assertFails(
+        "RunningHandoverTest", "aPowerCutEverywhereBeforeAnySaveLosesNoReceiptOfTheNextEpoch");
+  }
+
+  @Test
+  void anEpochThatIsClearedBeforeItsLastStateIsSaved() throws Exception {
+    plant(
+        "network/validator/src/main/java/tollgate/validator/Epoch.java",
+        "lasting.keeper().snapshots.newestHeight() < committee.start().height()",
+        "false");
+    assertFails(
+        "RunningHandoverTest", "aPowerCutEverywhereBeforeAnySaveLosesNoReceiptOfTheNextEpoch");
+  }
+
+  @Test
+  void aRestartThatForgetsThatItHadMovedOn() throws Exception {
+    plant(SUCCESSION, "hasGoneOn = note.exists();", "");
+    assertFails("RunningHandoverTest", "aVoteLogThatIsLostBeforeTheSaveIsNotFormattedAgain");
   }
 
   /** Runs one scripted story on the patched code. */

@@ -5,18 +5,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import tollgate.codec.Bytes;
-import tollgate.codec.Decoder;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Member;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.SetupException;
+import tollgate.protocol.ApprovedChange;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Lineup;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
 import tollgate.schema.TextFile;
+import tollgate.validator.epoch.ChangeForm;
 
 /** An approved recovery from disaster, kept in a data folder. It holds for one epoch alone. */
 public final class RecoveryOrder {
@@ -34,14 +35,16 @@ public final class RecoveryOrder {
           "this validator's data is of epoch %d, and the recovery ends epoch %d. Start it beside a survivor of that epoch until it has moved on, or else leave it out of the survivors and empty its folder"
               .formatted(committee.domain().epoch(), change.next().epoch() - 1));
     }
-    change.check(committee);
+    // The rules in force are not known here.
+    ApprovedChange order =
+        ChangeForm.of(change, committee, files.network().handovers(), CommitteeChange.RULES_MIN);
     checkLeavesQuorum(change.next(), committee);
     try (DataFolder data = files.openData()) {
       if (change.next().survivors().contains(files.key().identity())) {
         checkSurvived(files, data, committee);
       }
       TextFile.replace(
-          pathOf(files), Json.toText(Json.object("change", Bytes.wrap(change.toPayload()))));
+          pathOf(files), Json.toText(Json.object("change", Bytes.wrap(order.toPayload()))));
     }
   }
 
@@ -88,16 +91,15 @@ public final class RecoveryOrder {
   }
 
   /** The order for the folder's present epoch, checked again. */
-  public static Optional<CommitteeChange> of(NodeFiles files, Committee committee)
+  public static Optional<ApprovedChange> of(NodeFiles files, Committee committee)
       throws IOException {
     if (!Files.exists(pathOf(files))) {
       return Optional.empty();
     }
-    CommitteeChange change =
+    ApprovedChange change =
         JsonValue.read(
-            pathOf(files),
-            json -> Decoder.whole(json.get("change").hex().array(), CommitteeChange::decode));
-    change.check(committee);
+            pathOf(files), json -> ApprovedChange.fromPayload(json.get("change").hex().array()));
+    change.verified(committee, files.network().handovers());
     return Optional.of(change);
   }
 

@@ -15,8 +15,8 @@ import tollgate.protocol.Handover;
 public record Tidings(List<Handover> handovers, Consumer<byte[]> onHeard) {
   static final Tidings NONE = new Tidings(List.of(), _ -> {});
 
-  /** A change of the largest size, with its checkpoint and certificate. */
-  static final int BYTES_MAX = 320 << 10;
+  /** A lineup of the largest size, with its checkpoint and certificate. */
+  static final int BYTES_MAX = 1_536 << 10;
 
   /** Each costs a signature check, which a stranger can ask for. */
   private static final int EPOCHS_MAX = 16;

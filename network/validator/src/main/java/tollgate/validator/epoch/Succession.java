@@ -4,9 +4,9 @@ import static java.lang.System.Logger.Level.INFO;
 import static java.lang.System.Logger.Level.WARNING;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.consensus.Block;
@@ -15,19 +15,17 @@ import tollgate.consensus.EpochDisk;
 import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
+import tollgate.crypto.PublicKey;
 import tollgate.host.Host;
+import tollgate.protocol.ApprovedChange;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Handover;
-import tollgate.protocol.Lineup;
 import tollgate.validator.execution.Certified;
 import tollgate.validator.execution.Executed;
 
 /** Takes one validator from a proposed change to the end of its epoch. Only the loop may use it. */
 public final class Succession {
-  /** The first rules under which an epoch can end. */
-  public static final int RULES_MIN = 4;
-
   private static final System.Logger LOG = System.getLogger(Succession.class.getName());
   private static final long SIGN_AGAIN_MICROS = 1_000_000;
 
@@ -82,12 +80,13 @@ public final class Succession {
 
   private final Host host;
   private final Committee committee;
+  private final List<Handover> earlier;
   private final Incumbent incumbent;
   private final HandoverNote note;
   private Runnable onEnded = () -> {};
-  private byte @Nullable [] toPropose;
+  private @Nullable ApprovedChange toPropose;
   private boolean hasProposed;
-  private @Nullable Lineup recovery;
+  private @Nullable ApprovedChange recovery;
   private @Nullable Checkpoint last;
 
   /** The last checkpoint, once its cut is on our disk. */
@@ -103,7 +102,8 @@ public final class Succession {
   private long signedMicros;
   private long busyMicros;
 
-  public Succession(Host host, Committee committee, Incumbent incumbent) {
+  public Succession(Host host, Committee committee, List<Handover> earlier, Incumbent incumbent) {
+    this.earlier = earlier;
     this.host = host;
     this.committee = committee;
     this.incumbent = incumbent;
@@ -129,63 +129,71 @@ public final class Succession {
   }
 
   /**
-   * Takes a change for our lane, which has passed {@link CommitteeChange#check}.
+   * Takes a change for our lane, which has been {@linkplain ApprovedChange#verified verified} in
+   * this epoch.
    *
    * @throws MalformedException if it cannot be proposed
    */
-  public void propose(CommitteeChange change) {
-    if (incumbent.rules() < RULES_MIN) {
-      throw new MalformedException("the committee can change only from rules " + RULES_MIN + " on");
+  public void propose(ApprovedChange change) {
+    if (incumbent.rules() < change.rulesMin()) {
+      throw new MalformedException(
+          "the committee can change %sonly from rules %d on"
+              .formatted(
+                  change instanceof CommitteeChange ? "" : "by a difference ", change.rulesMin()));
     }
-    // The epoch may have ended since that check.
-    change.checkEpoch(committee);
     queue(change);
     incumbent.onPayloadWaiting();
   }
 
-  /** Before the start: takes a recovery that has passed {@link CommitteeChange#check}. */
-  public void recover(CommitteeChange order) {
-    recovery = order.next();
-    LOG.log(WARNING, "recovering from a disaster, on the disks of " + recovery.survivors());
+  /** Before the start: takes a recovery. Throws {@link MalformedException} at a false one. */
+  public void recover(ApprovedChange order) {
+    List<PublicKey> whole = order.verified(committee, earlier).survivors();
+    recovery = order;
+    LOG.log(WARNING, "recovering from a disaster, on the disks of " + whole);
     queue(order);
     BitSet survivors = new BitSet();
-    recovery.survivors().forEach(it -> survivors.set(committee.indexOf(it).orElseThrow()));
+    whole.forEach(it -> survivors.set(committee.indexOf(it).orElseThrow()));
     incumbent.relyOn(survivors);
   }
 
-  public boolean isRecovering() {
-    return recovery != null;
+  /** The rules that a recovery needs, or 0 if this is none. */
+  public int rulesToRecover() {
+    return recovery == null ? 0 : recovery.rulesMin();
   }
 
   /** Whether a payload is a change that would end a recovery in the place of its own. */
   public boolean isRival(byte[] payload) {
-    if (recovery == null || !CommitteeChange.isPayload(payload)) {
+    if (recovery == null || !ApprovedChange.isPayload(payload)) {
       return false;
     }
     try {
-      return !Decoder.whole(payload, CommitteeChange::decode).next().equals(recovery);
+      return !ApprovedChange.fromPayload(payload).lineupHash().equals(recovery.lineupHash());
     } catch (MalformedException _) {
       return false;
     }
   }
 
-  private void queue(CommitteeChange change) {
-    byte[] payload = change.toPayload();
-    if (payload.length > Block.SURE_PAYLOAD_BYTES) {
+  /** Whether every cut has room for it. */
+  public static boolean fits(ApprovedChange change) {
+    return change.toPayload().length <= Block.SURE_PAYLOAD_BYTES;
+  }
+
+  private void queue(ApprovedChange change) {
+    if (!fits(change)) {
       throw new MalformedException("a change has at most " + Block.SURE_PAYLOAD_BYTES + " bytes");
     }
     // Consensus proposes a payload until it is final, and the first ends the epoch.
     if (!hasProposed) {
       hasProposed = true;
-      toPropose = payload;
+      toPropose = change;
     }
   }
 
   public Optional<byte[]> nextPayload() {
-    if (toPropose == null || incumbent.rules() < RULES_MIN) {
+    if (toPropose == null || incumbent.rules() < toPropose.rulesMin()) {
       return Optional.empty();
     }
-    Optional<byte[]> payload = Optional.of(toPropose);
+    Optional<byte[]> payload = Optional.of(toPropose.toPayload());
     toPropose = null;
     return payload;
   }

@@ -7,8 +7,12 @@
  *   <li>The first final cut that holds a valid one is the epoch's last. It runs as usual, but its
  *       checkpoint names the next committee. Later cuts of this epoch are never run.
  *   <li>That checkpoint with its certificate is a {@link tollgate.protocol.Handover}. Each
- *       validator saves the state there, and is built again with the next committee, whose
- *       consensus starts from that checkpoint with an empty vote log.
+ *       validator at once starts the next committee's consensus from that checkpoint, with an empty
+ *       vote log. Its ledger, history, links, clients and pending deployments stay.
+ *   <li>It saves the last state behind the new cuts. Only then does it <i>settle</i>: it records
+ *       the new epoch for its next start, and deletes the old one's votes and cuts. It moves no
+ *       further, and names no later snapshot, until it has. One that lacks the last state settles
+ *       first, and then fetches it.
  * </ol>
  *
  * <h2>Why it is safe</h2>
@@ -26,8 +30,13 @@
  *   <li><b>No vote crosses.</b> All that validators sign names the epoch. Users sign the founding
  *       epoch for ever, so what they have signed stays valid.
  *   <li><b>No vote is forgotten.</b> An epoch's vote log is formatted only on the way from a disk
- *       that is not lost, and is used only once the move is durable. A wiped disk is lost in the
- *       epoch that it starts in, and so arrives lost in every later one.
+ *       that is not lost, and is used only once the move is recorded or noted. A wiped disk is lost
+ *       in the epoch that it starts in, and so arrives lost in every later one.
+ *   <li><b>A crash before settling</b> leads back to the old epoch, whose cuts are replayed. A
+ *       {@link tollgate.validator.epoch.HandoverNote} was synced after the formatting and before
+ *       any vote. With it the new vote log is kept as it is, lost or whole, and the process has
+ *       none of the trust of one that ran through the handover. It also shows the end to a network
+ *       that has wholly crashed, so that no one takes the old epoch for the present.
  *   <li><b>A follower</b> is under the same rule, and no clock or source bears on it. Its disk
  *       carries an empty vote log from epoch to epoch, if it was formatted while its key had never
  *       run, or left the committee whole. Whatever the key has signed since was signed from this
@@ -39,7 +48,7 @@
  *   <li><b>The state arrives.</b> Too few may leave for all honest signers of the last checkpoint
  *       to be among them. Each syncs the last cut before it signs, so one who stays has the state,
  *       or replays to it before it moves on. A snapshot is certified, so a single server is enough.
- *       An epoch's votes and cuts are deleted only once a later state is on the disk.
+ *       An epoch's votes and cuts are deleted only once its last state, or a later, is on the disk.
  * </ul>
  *
  * <h2>After a disaster</h2>

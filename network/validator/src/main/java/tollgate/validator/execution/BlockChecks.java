@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
@@ -20,7 +19,9 @@ import tollgate.consensus.Block;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signatures;
 import tollgate.host.Loop;
-import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.ApprovedChange;
+import tollgate.protocol.Handover;
+import tollgate.protocol.Lineup;
 import tollgate.state.Ledger;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.metrics.Stage;
@@ -53,6 +54,8 @@ public final class BlockChecks {
     }
   }
 
+  private record Signers(Committee committee, List<Handover> handovers) {}
+
   private final Loop loop;
   private final Verdicts verdicts;
   private final Metrics metrics;
@@ -62,19 +65,20 @@ public final class BlockChecks {
   private final SequencedSet<Check> urgent = new LinkedHashSet<>();
   private final SequencedSet<Check> early = new LinkedHashSet<>();
   private final Recent<Hash, List<Entry>> own = new Recent<>(OWN_ENTRIES_MAX, List::size);
-  private Committee committee;
+  private Signers signers;
   private boolean isChecking;
   private boolean isGathering;
 
   public BlockChecks(
       Loop loop,
       Committee committee,
+      List<Handover> handovers,
       Verdicts verdicts,
       Metrics metrics,
       LongSupplier executedTimeMs,
       Consumer<CheckedBlock> onChecked) {
     this.loop = loop;
-    this.committee = committee;
+    this.signers = new Signers(committee, handovers);
     this.verdicts = verdicts;
     this.metrics = metrics;
     this.executedTimeMs = executedTimeMs;
@@ -82,8 +86,8 @@ public final class BlockChecks {
   }
 
   /** Forgets every block, and takes those of a later committee. */
-  public void moveTo(Committee later) {
-    committee = later;
+  public void moveTo(Committee later, List<Handover> handovers) {
+    signers = new Signers(later, handovers);
     notYetFinal.clear();
     urgent.clear();
     early.clear();
@@ -180,23 +184,23 @@ public final class BlockChecks {
     }
     List<Block> blocks = batch.stream().map(check -> check.block).toList();
     long pastMs = executedTimeMs.getAsLong();
-    Committee signers = committee;
+    Signers asked = signers;
     loop.work(
         Loop.Worker.CHECK,
-        () -> perform(blocks, signers, pastMs),
+        () -> perform(blocks, asked, pastMs),
         results -> {
           checkNext();
-          if (signers.equals(committee)) {
+          if (asked.committee().equals(signers.committee())) {
             finish(batch, results);
           }
         });
   }
 
-  private List<CheckedBlock> perform(List<Block> blocks, Committee signers, long pastMs) {
+  private List<CheckedBlock> perform(List<Block> blocks, Signers signers, long pastMs) {
     Predicate<Block> isCertificate =
         block ->
             SwitchCertificate.isPayload(block.payload())
-                || CommitteeChange.isPayload(block.payload());
+                || ApprovedChange.isPayload(block.payload());
     Iterator<CheckedBlock> others =
         verdicts
             .checkBlocks(blocks.stream().filter(isCertificate.negate()).toList(), loop.assistants())
@@ -210,23 +214,25 @@ public final class BlockChecks {
         .toList();
   }
 
-  private static CheckedBlock checkCertificate(Block block, Committee committee, long pastMs) {
-    if (CommitteeChange.isPayload(block.payload())) {
-      return checkChange(block, committee);
+  private static CheckedBlock checkCertificate(Block block, Signers signers, long pastMs) {
+    if (ApprovedChange.isPayload(block.payload())) {
+      return checkChange(block, signers);
     }
     // A liar could otherwise have us verify an old one again and again, and never be held back.
     if (SwitchCertificate.hasExpired(block.payload(), pastMs)) {
       return new CheckedBlock(block.lane(), List.of(), 0);
     }
-    SwitchCertificate valid = SwitchCertificate.check(block.payload(), committee).orElse(null);
+    SwitchCertificate valid =
+        SwitchCertificate.check(block.payload(), signers.committee()).orElse(null);
     return new CheckedBlock(block.lane(), List.of(), valid == null ? 1 : 0, valid, null);
   }
 
-  private static CheckedBlock checkChange(Block block, Committee committee) {
+  private static CheckedBlock checkChange(Block block, Signers signers) {
     try {
-      CommitteeChange change = Decoder.whole(block.payload(), CommitteeChange::decode);
-      change.check(committee);
-      return new CheckedBlock(block.lane(), List.of(), 0, null, change);
+      ApprovedChange change = ApprovedChange.fromPayload(block.payload());
+      Lineup next = change.verified(signers.committee(), signers.handovers());
+      return new CheckedBlock(
+          block.lane(), List.of(), 0, null, new CheckedBlock.Change(next, change.rulesMin()));
     } catch (MalformedException _) {
       return new CheckedBlock(block.lane(), List.of(), 1);
     }

@@ -25,7 +25,6 @@ import tollgate.state.CheckedCut;
 import tollgate.state.Ledger;
 import tollgate.state.store.DamagedStateException;
 import tollgate.validator.epoch.Ending;
-import tollgate.validator.epoch.Succession;
 import tollgate.validator.snapshot.Pin;
 
 /** Runs final cuts on the ledger, in order, as soon as their blocks are checked. */
@@ -170,11 +169,11 @@ public final class Executor {
       waiting.remove();
       List<CheckedBlock> blocks =
           cut.checks().stream().map(check -> Objects.requireNonNull(check.result())).toList();
-      Optional<Ending> ending = endingIn(cut, blocks);
-      closingHeight = ending.isPresent() ? cut.anchor().height() : 0;
+      closingHeight =
+          blocks.stream().anyMatch(it -> it.change() != null) ? cut.anchor().height() : 0;
       loop.work(
           Loop.Worker.EXECUTE,
-          () -> current.guarded().change(_ -> execute(current, cut, blocks, ending)),
+          () -> current.guarded().change(_ -> execute(current, cut, blocks)),
           result -> result.ifPresent(executed -> finish(current, executed)));
     }
   }
@@ -213,21 +212,18 @@ public final class Executor {
     waiting.clear();
   }
 
-  private static Optional<Ending> endingIn(Waiting cut, List<CheckedBlock> blocks) {
-    for (CheckedBlock block : blocks) {
-      if (block.change() != null) {
-        return Optional.of(new Ending(block.change().next(), cut.anchor().cut().hash()));
-      }
-    }
-    return Optional.empty();
+  private static Optional<Ending> endingIn(Waiting cut, List<CheckedBlock> blocks, int rules) {
+    return blocks.stream()
+        .flatMap(block -> block.nextUnder(rules).stream())
+        .findFirst()
+        .map(next -> new Ending(next, cut.anchor().cut().hash()));
   }
 
-  private Executed execute(
-      Run on, Waiting cut, List<CheckedBlock> blocks, Optional<Ending> proposed) {
+  private Executed execute(Run on, Waiting cut, List<CheckedBlock> blocks) {
     long begunMicros = loop.nowMicros();
     Checkpoint previous = on.ledger().checkpoint();
     Cut agreed = cut.anchor().cut();
-    Ending ending = proposed.filter(_ -> previous.rules() >= Succession.RULES_MIN).orElse(null);
+    Ending ending = endingIn(cut, blocks, previous.rules()).orElse(null);
     Hash cutHash = ending == null ? agreed.hash() : ending.seal();
     CheckedCut next = new CheckedCut(agreed.height(), cutHash, agreed.timeMs(), lanes(blocks));
     Workers workers = isLarge(blocks) ? loop.assistants() : Workers.NONE;

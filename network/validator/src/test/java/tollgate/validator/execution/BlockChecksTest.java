@@ -8,13 +8,17 @@ import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.consensus.Block;
+import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.SigningKey;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.World;
+import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.CommitteeDifference;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Lineup;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
 import tollgate.validator.metrics.Metrics;
@@ -26,10 +30,12 @@ class BlockChecksTest {
 
   private final World world = new World(1);
   private final List<CheckedBlock> checked = new ArrayList<>();
+  private final Committee committee = FakeSignatures.committee(DOMAIN, 4, List.of("here"));
   private final BlockChecks checks =
       new BlockChecks(
           new FakeLoop(world),
-          FakeSignatures.committee(DOMAIN, 4, List.of("here")),
+          committee,
+          List.of(),
           new Verdicts(DOMAIN),
           new Metrics(),
           () -> 0,
@@ -101,6 +107,21 @@ class BlockChecksTest {
     checks.onBlock(block(deployment().toBytes()));
     world.runFor(13_000);
     assertThat(checked).hasSize(3);
+  }
+
+  /** Release 0.5.0 cannot read one, and would go on in the old epoch. */
+  @Test
+  void aDifferenceEndsNoEpochUnderRules5() {
+    var seats = committee.members().stream().map(it -> new Lineup.Seat(it, "", "")).toList();
+    var change = new CommitteeChange(new Lineup(1, seats, List.of()), List.of());
+    for (int member = 0; member < committee.quorum(); member++) {
+      change = change.approvedBy(FakeSignatures.signer(member), committee);
+    }
+    byte[] payload = CommitteeDifference.of(change, committee, List.of()).orElseThrow().toPayload();
+    checks.onBlock(Block.sign(1, 0, payload, DOMAIN, FakeSignatures.signer(1)));
+    world.runFor(MOMENT_MICROS);
+    assertThat(checked.getFirst().nextUnder(5)).isEmpty();
+    assertThat(checked.getFirst().nextUnder(6)).contains(change.next());
   }
 
   private static Deployment forge(Deployment real) {

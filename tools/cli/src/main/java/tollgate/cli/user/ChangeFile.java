@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
 import tollgate.protocol.CommitteeChange;
@@ -74,11 +75,22 @@ final class ChangeFile {
             change.next().survivors(),
             "approvals",
             change.approvals().stream()
-                .map(it -> Json.object("validator", it.validator(), "signature", it.signature()))
+                .map(
+                    it ->
+                        Json.object(
+                            "validator",
+                            it.validator(),
+                            "signature",
+                            it.signature(),
+                            "vote",
+                            it.vote()))
                 .toList()));
   }
 
   private static Approval readApproval(JsonValue json) {
-    return new Approval(json.get("validator").publicKey(), json.get("signature").hex());
+    return new Approval(
+        json.get("validator").publicKey(),
+        json.get("signature").hex(),
+        json.find("vote").map(JsonValue::hex).orElse(Bytes.EMPTY));
   }
 }

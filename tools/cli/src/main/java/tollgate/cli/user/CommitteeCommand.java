@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.client.ValidatorApi;
 import tollgate.crypto.Committee;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
@@ -24,12 +25,14 @@ import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.genesis.Card;
 import tollgate.node.genesis.Founding;
 import tollgate.node.genesis.Regions;
+import tollgate.protocol.ApprovedChange;
 import tollgate.protocol.CommitteeChange;
 import tollgate.protocol.Lineup;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
 import tollgate.schema.TextFile;
+import tollgate.validator.epoch.ChangeForm;
 
 @Command(
     name = "committee",
@@ -209,8 +212,10 @@ final class CommitteeCommand {
 
     /** A refusal means nothing if the epoch has just ended, since this change may have ended it. */
     private NetworkFile propose(CommitteeChange change, NetworkFile known) throws IOException {
+      long rules = target.session().read(ValidatorApi::status).rules();
+      ApprovedChange sent = ChangeForm.of(change, known.newCommittee(), known.handovers(), rules);
       try {
-        target.session().read(validator -> validator.propose(change));
+        target.session().read(validator -> validator.propose(sent));
         return known;
       } catch (Failure refusal) {
         NetworkFile latest = follow();

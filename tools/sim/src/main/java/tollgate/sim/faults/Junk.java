@@ -8,7 +8,7 @@ import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.crypto.SigningKey;
 import tollgate.hostile.Family;
-import tollgate.protocol.CommitteeChange;
+import tollgate.protocol.ApprovedChange;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Intent;
@@ -26,7 +26,7 @@ final class Junk {
 
   /** Puts a forged copy, an unsound program and noise ahead of a payload's first entry. */
   static byte[] mixedInto(byte[] payload, Domain users) {
-    if (CommitteeChange.isPayload(payload) || SwitchCertificate.isPayload(payload)) {
+    if (ApprovedChange.isPayload(payload) || SwitchCertificate.isPayload(payload)) {
       return payload;
     }
     List<byte[]> honest = Decoder.whole(payload, Payload::decode);

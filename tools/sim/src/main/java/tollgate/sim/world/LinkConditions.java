@@ -17,7 +17,7 @@ public final class LinkConditions implements FakeLinks.LinkConditions {
   private final boolean hasRegions;
   private final List<FakeLinks.LinkConditions> storms = new ArrayList<>();
 
-  LinkConditions(RandomGenerator random, boolean hasRegions) {
+  public LinkConditions(RandomGenerator random, boolean hasRegions) {
     this.random = random;
     this.hasRegions = hasRegions;
   }

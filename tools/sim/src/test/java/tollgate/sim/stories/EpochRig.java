@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import tollgate.consensus.EpochDisk;
 import tollgate.crypto.Committee;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.PublicKey;
+import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Network;
 import tollgate.host.fake.FakeLinks;
@@ -42,6 +44,7 @@ import tollgate.sim.faults.Insider;
 import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Cluster;
+import tollgate.sim.world.LinkConditions;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
 import tollgate.validator.Post;
@@ -58,10 +61,8 @@ import tollgate.validator.peers.Guest;
  */
 final class EpochRig {
   static final long SECOND = Cluster.SECOND;
-  private static final int MACHINES_MAX = 32;
   private static final int USERS = 100;
   private static final Genesis GENESIS = Rig.genesisOf(2 * USERS);
-  private static final Committee EVERYONE = committeeOf(MACHINES_MAX);
 
   final World world;
   final List<Machine> machines = new ArrayList<>();
@@ -77,10 +78,14 @@ final class EpochRig {
   /** Whether those who have no seat in the next epoch go on as followers. */
   boolean leaversFollow;
 
+  /** The time between two payments. */
+  long payMicros = 50_000;
+
   /** The longest time without a new receipt. */
   long longestSilenceMicros;
 
   private final List<Committee> committees = new ArrayList<>();
+  private final Committee everyone;
   private final Settings settings;
   private final FakeLinks links;
   private final Deployments deployments = new Deployments();
@@ -99,15 +104,24 @@ final class EpochRig {
   }
 
   EpochRig(long seed, int size, int machineCount, Settings settings) {
+    this(seed, size, machineCount, settings, /* hasRegions= */ false);
+  }
+
+  EpochRig(long seed, int size, int machineCount, Settings settings, boolean hasRegions) {
     this.settings = settings;
+    List<String> regions = hasRegions ? LinkConditions.REGIONS : List.of("here");
+    everyone = FakeSignatures.committee(Cluster.DOMAIN, machineCount, regions);
     world = new World(seed);
     links = new FakeLinks(world, machineCount);
+    var wide = new LinkConditions(world.random(), true);
     links.setConditions(
-        (from, to, _) ->
+        (from, to, frame) ->
             cutOff.get(from) || cutOff.get(to)
                 ? FakeLinks.LinkConditions.LOST
-                : world.random().nextLong(500, 20_000));
-    committees.add(committeeOf(size));
+                : hasRegions
+                    ? wide.delayMicros(from, to, frame)
+                    : world.random().nextLong(500, 20_000));
+    committees.add(FakeSignatures.committee(Cluster.DOMAIN, size, regions));
     IntStream.range(0, machineCount).forEach(key -> machines.add(new Machine(key)));
     machines.subList(0, size).forEach(Machine::join);
     awaitEpoch(0);
@@ -133,8 +147,8 @@ final class EpochRig {
   /** A change to these keys, approved by a quorum. */
   CommitteeChange change(List<Integer> keys, Integer... survivors) {
     var seats =
-        keys.stream().map(key -> new Lineup.Seat(EVERYONE.members().get(key), "", "")).toList();
-    var whole = Arrays.stream(survivors).map(EpochRig::identity).toList();
+        keys.stream().map(key -> new Lineup.Seat(everyone.members().get(key), "", "")).toList();
+    var whole = Arrays.stream(survivors).map(this::identity).toList();
     var change = new CommitteeChange(new Lineup(committees.size(), seats, whole), List.of());
     for (int seat = 0; seat < committee().quorum(); seat++) {
       change = change.approvedBy(FakeSignatures.signer(keyOf(committee(), seat)), committee());
@@ -192,7 +206,7 @@ final class EpochRig {
       int user = sent++ % USERS;
       Window window = Window.starting(world.nowMicros() / 1000, 300_000);
       send(deployments.pay(user, Deployments.address((user + 1) % USERS), 5, window));
-      world.after(50_000, this::pay);
+      world.after(payMicros, this::pay);
     }
   }
 
@@ -233,20 +247,20 @@ final class EpochRig {
         .isEqualTo(proof.receipt());
   }
 
-  private static Committee committeeOf(int size) {
-    return FakeSignatures.committee(Cluster.DOMAIN, size, List.of("here"));
+  private PublicKey identity(int key) {
+    return everyone.members().get(key).identity();
   }
 
-  private static PublicKey identity(int key) {
-    return EVERYONE.members().get(key).identity();
-  }
-
-  private static int keyOf(Committee committee, int seat) {
-    return EVERYONE.indexOf(committee.members().get(seat).identity()).orElseThrow();
+  private int keyOf(Committee committee, int seat) {
+    return everyone.indexOf(committee.members().get(seat).identity()).orElseThrow();
   }
 
   final class Machine {
     final int key;
+
+    /** What its next epoch sees of its disk. */
+    UnaryOperator<Disk> watched = it -> it;
+
     private MemoryDisk disk = new MemoryDisk();
     private FakeLoop loop = new FakeLoop(world);
     private @Nullable Validator validator;
@@ -404,7 +418,10 @@ final class EpochRig {
       Committee ours = committees.get(epoch);
       liar = null;
       return new Host(
-          loop, sitsIn(ours) ? networkOf(ours) : sources(), disk, world.random().split());
+          loop,
+          sitsIn(ours) ? networkOf(ours) : sources(),
+          watched.apply(disk),
+          world.random().split());
     }
 
     /** A follower's sources are the first two machines, and it forwards nothing. */
