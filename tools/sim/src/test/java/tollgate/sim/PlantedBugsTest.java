@@ -219,7 +219,7 @@ class PlantedBugsTest {
 
   @Test
   void anyValidatorThatCarriesOnAtAHandover() throws Exception {
-    plant(SUCCESSION, "return incumbent.isReady()", "return true || incumbent.isReady()");
+    plant(SUCCESSION, "return (incumbent.isReady()", "return true || (incumbent.isReady()");
     assertFails("ChangingCommitteeTest", "anOldDiskThatRepeatsAHandoverIsNotReadyAtOnce");
   }
 
@@ -274,11 +274,10 @@ class PlantedBugsTest {
   }
 
   @Test
-  void anEpochThatIsClearedBeforeItsLastStateIsSaved() throws Exception {
+  void anEpochThatIsRecordedBeforeItsFirstStateIsSaved() throws Exception {
     plant(
         "network/validator/src/main/java/tollgate/validator/Epoch.java",
-        "lasting.keeper().snapshots.newestHeight() < committee.start().height()",
-        "false");
+        "settlement = Optional.of(record);", "record.run();");
     assertFails(
         "RunningHandoverTest", "aPowerCutEverywhereBeforeAnySaveLosesNoReceiptOfTheNextEpoch");
   }

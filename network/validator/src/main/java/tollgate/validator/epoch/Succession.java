@@ -314,10 +314,21 @@ public final class Succession {
 
   /** Whether a validator that takes its ledger to the next epoch may {@link Consensus#carryOn}. */
   public boolean isUnbroken() {
-    return incumbent.isReady()
+    return (incumbent.isReady() || hasCarriedRecovery())
         && !hasGoneOn
         && last != null
         && Math.abs(host.loop().wallMicros() - 1000 * last.timeMs()) < UNBROKEN_MICROS;
+  }
+
+  /**
+   * A recovery ends before anyone is past the fence. But a survivor that voted in it has heard every
+   * other in this epoch, so no later one had begun.
+   */
+  private boolean hasCarriedRecovery() {
+    return hasServed
+        && recovery != null
+        && handover().filter(it -> it.next().isRecovery()).isPresent()
+        && incumbent.voteMemory() == VoteMemory.OWN;
   }
 
   /**

@@ -214,9 +214,6 @@ final class HandoverCrashTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/late-after-a-recovery-waits.md",
-      withExceptions = AssertionError.class)
   void soDoesOneThatHearsOfTheEndLate() {
     EpochRig rig = withALostDiskRestartedAsARecoveryEnds(4);
     rig.untold.set(2);

@@ -121,10 +121,10 @@ final class RunningHandoverTest {
     EpochRig rig = unsaved(new EpochRig(1, 5, 10, Rig.SETTINGS.outwaitingSilence()), SECOND);
     long lastHeight = rig.handovers.getFirst().last().height();
     assertThat(rig.saved.values()).anyMatch(it -> it.receipt().height() > lastHeight);
+    assertThat(rig.members()).allMatch(it -> it.validator().status().snapshotHeight() < lastHeight);
     rig.machines.subList(0, 5).forEach(Machine::losePower);
     rig.untold.set(0, 5);
     rig.machines.subList(0, 3).forEach(Machine::start);
-    assertThat(rig.machines).allMatch(it -> it.epoch() == 0);
     rig.audit();
   }
 
