@@ -277,7 +277,8 @@ class PlantedBugsTest {
   void anEpochThatIsRecordedBeforeItsFirstStateIsSaved() throws Exception {
     plant(
         "network/validator/src/main/java/tollgate/validator/Epoch.java",
-        "settlement = Optional.of(record);", "record.run();");
+        "settlement = Optional.of(record);",
+        "record.run();");
     assertFails(
         "RunningHandoverTest", "aPowerCutEverywhereBeforeAnySaveLosesNoReceiptOfTheNextEpoch");
   }

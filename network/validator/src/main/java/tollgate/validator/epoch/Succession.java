@@ -321,8 +321,8 @@ public final class Succession {
   }
 
   /**
-   * A recovery ends before anyone is past the fence. But a survivor that voted in it has heard every
-   * other in this epoch, so no later one had begun.
+   * A recovery ends before anyone is past the fence. But a survivor that voted in it has heard
+   * every other in this epoch, so no later one had begun.
    */
   private boolean hasCarriedRecovery() {
     return hasServed

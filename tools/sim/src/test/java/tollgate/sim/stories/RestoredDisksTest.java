@@ -75,7 +75,9 @@ class RestoredDisksTest {
     EpochRig epochs = new EpochRig(1, 4);
     epochs.at(3).losePower();
     epochs.propose(0, epochs.change(List.of(1, 0, 2, 3)));
-    epochs.await("the epoch ends", () -> epochs.members().stream().anyMatch(EpochRig.Machine::hasSeenTheEnd));
+    epochs.await(
+        "the epoch ends",
+        () -> epochs.members().stream().anyMatch(EpochRig.Machine::hasSeenTheEnd));
     range(0, 3).forEach(it -> epochs.at(it).loop().pause());
     epochs.world.runFor(30 * SECOND);
     range(0, 3).forEach(it -> epochs.at(it).loop().resume());
