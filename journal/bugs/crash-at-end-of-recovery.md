@@ -14,4 +14,4 @@ The mark does not make the disk intact: in the old epoch it must hear the surviv
 
 **Not done.** Formatting on the order alone would also spare a validator that was never started in the old epoch. But an old order on a disk that was wiped later would then let a key vote twice.
 
-One that reaches the next epoch over 10 s after it began [may still wait for its operator](late-after-a-recovery-waits.md).
+One that reached the next epoch over 10 s after it began [once waited for its operator](late-after-a-recovery-waits.md).

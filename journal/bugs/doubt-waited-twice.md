@@ -18,3 +18,6 @@ Three disk images from just before the handover see exactly what these three see
 `HandoverCrashTest.oldImagesThatRepeatAHandoverWaitAgainForOneWhoSawTheirLaterVotes` shows that, and guards the wait. Carrying the first wait's trust into the next epoch would drop the same wait.
 
 **Not tried.** Having the first wait also ask every member's API for its epoch, so that silence there covers both. That is a new rule on which safety would rest, to gain 10 s.
+
+Changing the committee inside the process does not touch this. The two stories cannot both pass as they stand: one wants under 15 s, and the other, which looks the same from inside, wants 10 s in the old epoch and 5 s in the new.
+The wait to drop is the first. A checkpoint's vote can never conflict, so a doubted disk could sign the last one at once, and wait only in the new epoch. That needs a new rule for voting, and a new guard story.

@@ -1,11 +1,9 @@
 # A change of committee stops receipts for over 2 s in a large or busy network
 
 - Ids: N22
-- Status: open
+- Status: fixed
 - Found by: a model developer, on real validators
 - Test: [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java)
-- Exposed: large or busy networks, at a change of committee
-- Meanwhile: change the committee at a quiet time; clients retry by themselves
 
 **How it shows.** Silences of 3.6 and 4.2 s on 300 validators with about a core each. The witness measured nine handovers on 13, with 2 million purses and 833 deployments a second, on 32 shared cores:
 
@@ -28,4 +26,4 @@ In the simulator, with eight seeds, steps of 250 ms gave a silence of 2.4 to 3.8
 
 Syncing history and naming the snapshot remain, and then opening it. Leaving out the first as well would gain 0.2 s of those 1.2, and could lose receipts.
 
-**Not tried.** Carrying the open ledger into the next epoch, and saving behind its first cuts. That would remove the first three steps. But [nothing may be signed before its grounds are on disk](handover-crash-loses-state.md), and a second's gain is not worth that risk.
+**Fix.** The ledger, the API and the links stay open, and the state is saved behind the next epoch's first cuts. The test passes with its limit and steps unchanged. See [the design and its figures](../changing-the-committee-in-place.md).

@@ -1,7 +1,7 @@
 # A validator that comes late to the epoch after a recovery may wait for its operator
 
 - Ids: none
-- Status: open
+- Status: fixed
 - Found by: a story of the simulator, when other changes moved its random draws
 - Test: [`HandoverCrashTest.soDoesOneThatHearsOfTheEndLate`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java)
 
@@ -11,7 +11,7 @@
 
 **The story** had left the news of the handover to a draw with no bound, which this time took 12 s. A real node asks within 2.5 s. So it now gets the news within 5 s, with its seeds and assertions unchanged, and the late case has a story of its own.
 
-**A fix to try.** The survivors have run since before the epoch began, so they have forgotten nothing, like ready peers. Their answers could say so. It must not count those whom an operator has vouched for, or a third wrongly resumed would draw the rest after them.
+**Fix.** A survivor that voted in the recovery, and ran its last cut within 5 s, starts the next epoch ready, as one that was ready before does. Survivors outnumber what a quorum leaves out, so their answers end a latecomer's wait. It counts only where the certified handover names the recovery, so one operator's word makes no one ready. The test passes unchanged.
 
 **A second reader,** a model, swept the delay on two seeds. The code from before those other changes behaves alike: a validator that arrives 9.3 s after the end votes, and one at 11.3 s or later waits. Its operator's word ended each wait within 0.7 s.
 Without [the fix that it was written for](crash-at-end-of-recovery.md), the changed story fails on all six seeds.
