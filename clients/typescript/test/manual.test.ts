@@ -23,10 +23,19 @@ async function compileAndRun(program: string): Promise<string> {
   return (await node(`${program}.js`)).stdout;
 }
 
-test("buy.ts buys, reads, is sponsored and follows", async () => {
-  const receipt = await net.run("deploy", "shop.rho", "--arg", "price=30", "--json");
+async function deployAndBind(service: string, ...options: string[]): Promise<void> {
+  const receipt = await net.run("deploy", `${service}.rho`, ...options, "--json");
   await net.reach((JSON.parse(receipt) as { height: number }).height);
-  net.write("shop.ts", await net.run("bindings", "shop.rho", "--typescript"));
+  net.write(`${service}.ts`, await net.run("bindings", `${service}.rho`, "--typescript"));
+}
+
+test("books.ts finds its dollars in the feed", async () => {
+  await deployAndBind("bank");
+  assert.equal(await compileAndRun("books"), "payment 90n\n");
+});
+
+test("buy.ts buys, reads, is sponsored and follows", async () => {
+  await deployAndBind("shop", "--arg", "price=30");
   assert.match(await compileAndRun("buy"), /^ticket 1 is held by tg1.*\nexecuted with 2\. /);
 });
 

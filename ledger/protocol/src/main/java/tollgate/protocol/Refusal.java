@@ -25,6 +25,7 @@ public sealed interface Refusal {
   /** It would have been delayed, but too many wait already, on this purse or in all. */
   record QueueFull(Hash purse) implements Refusal {}
 
+  /** Its validity window had closed. */
   record Expired(long untilMs) implements Refusal {}
 
   /** The pinned deployment was judged, and the name is retired or was never its. */
