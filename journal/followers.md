@@ -55,6 +55,27 @@ In those runs the reads' statuses were counted, and their proofs not verified. T
 Two changes came before the first run, and were not timed apart: a follower's budget for reads is ten times a validator's, and errands go to a worker up to 32 at a time.
 What limits it next is that budget, and then a receipt's look-up, which decodes its whole cut and builds its tree.
 
+### With every answer verified
+
+A model tester ran it again on twelve reserved cores: one for each validator, and four for each follower, which the generators shared. There were 200,000 purses. Each row is one run with new seeds, and every audit was clean.
+
+| Readers | The rest of the machine's load | Result | The load's p99, alone and beside |
+|---|---|---|---|
+| Reads, at `3054e8ce` | 67 | 12,124 a second, p99 of 55 ms. All 243,214 held | 539, 469 |
+| Reads, with the look-up below | 30 | **21,605** a second, p99 of 25 ms. All 433,446 held | 458, 475 |
+| 26,000 streams on 26,000 connections, at `3054e8ce` | 42 | Lag of 89 ms at the p99 on one follower, and 24 on the other; none lost | 445, 434 |
+
+The witness verifies afterwards, and not as they come. It holds each balance and receipt to one chain of checkpoints, whose newest signature it checks. A third are views, which have no proof and are compared with a validator's.
+An earlier run gave no figure, since [the witness crashed](bugs/witness-overflows-on-a-balance.md).
+
+A look-up decoded its cut, and then encoded it twice: for the tree, and to weigh it. It now hashes the stored bytes. On one follower of the shared machine, new, old and new in turn, the bulk worker took 28 and 31, 46 and 45, and 28 and 34 µs a read.
+That is its gain by itself. Most of the step between the first two rows is probably the machine's: the old build served 10,000 a second from one follower in a calm minute, and took 123 µs a read in a busy one.
+The limit is now the API's budget for reads, at about 11,000 a second for each follower.
+
+**40,000 streams on two followers were not reached, and cannot be under this limit on open files.** A stream follows one subject on one HTTP/1.1 connection, and no route carries several.
+With 20,000 files a follower takes 13,260 streams, and keeps the rest for other clients and its own files. Of 14,000 it held just so many, and its log asked for a limit of 76,047.
+The 26,000 belonged to two clients, one for each follower. A route that follows many subjects would let a gateway hold more, but not 40,000 separate users. It was not built.
+
 ## Slow readers
 
 9,000 streams that no one reads, half of `/v1/live` and half of busy purses from the genesis, beside 1,000 prompt ones, on one validator of the shared machine (`--followers 0 --streams 1000 --slow 9000`):
@@ -67,16 +88,19 @@ What limits it next is that budget, and then a receipt's look-up, which decodes 
 Turns were fair by connection, so a prompt reader had one share in 4,500. And the kernel took megabytes for each socket, so a reader who read nothing was served as fast as any. Four changes went in together:
 streams that are behind, and `/v1/live`, have budgets of their own; the kernel holds 16 KiB unsent; stalled answers give up memory first; and a stream that waits 5 s for the disk is ended.
 
+The same on a follower, with all processes on six reserved cores: a balance took at most 430 ms, and prompt streams lagged by 176 at the p99. On an overloaded machine, where the load's p99 was 3.2 s with no reader, those were 5,606 and 203.
+
 ## Archives
 
 A shelf of 20 million made-up receipts, 42 to a cut, took 3.2 GB with its indexes. With its files dropped from the page cache, 2,000 look-ups at random took 3 ms at the median, 26 at the p99 and 117 at most, and each proof was verified.
 That is the shelf alone, without HTTP, on the busy machine. Deflating each cut's receipts saved a third of a real devnet's at 100 a second. They are mostly hashes, so more would take a dictionary of purses and programs.
+Built again with the present look-up, and deflated to 1.3 GB, two such runs gave 1.4 and 1.7 ms at the median, 17 and 11 at the p99, and 119 and 62 at most. No running archive has held so many.
 Only followers compress receipts, since 0.5.0 would take such a file for damage, and a validator may have to go back to it.
 
 A gap in an archive's cuts is filled with the feed's own pages, since a page proves itself to the committee of its height. A source that lacks a cut says where its own begin again, so two with a part each make a whole.
 Bisecting for that height would need no new field, but misses an island. Gaps are found from the files' directories, 64 at a time, and are not noted on the disk, where a note could disagree with them.
 On real processes a late archive got heights 339 to 506 from validators, and the rest, across a handover, from another archive over TLS. It was then replayed from the genesis.
-Damage inside a file whose directory is whole is still only logged.
+Damage inside a file [becomes a gap too](bugs/damaged-cuts-only-logged.md), and an archive [keeps its cuts while it votes](bugs/joining-archive-drops-cuts.md).
 
 ## Listed followers
 
@@ -94,3 +118,7 @@ A false list of changes counted as no lie at all, and rested a peer for 4 s each
 `sim --contracts followers` passed seeds 1 to 40. It catches a follower that runs a cut which its certificate does not name, one that keeps forwarding to a source that swallows, and one that joins with a formatted log after a wipe.
 `tools/witness/run followers` was clean over eleven rounds at 200 a second, and caught a build that passed a source's refusal on as `expired`.
 After the changes to joining, gaps and budgets it was clean again, with four validators and seed 17478: 56,175 answers.
+So it was after the repair of damaged cuts, with services and seed 61907: 61,154 answers.
+
+A model tester added three followers to four validators under load: one killed and restarted before the handover, one with a copied key and `--format` that was paused across it, and one that was down.
+With two founders then killed, a payment needed all three, and went through. `--format` was refused on a used folder, and on a wiped one whose key had voted.
