@@ -45,16 +45,12 @@ final class Books {
   /** So many runs of a stack are paid however little is left of the slice. */
   private static final int RUNS_PAID_AT_ONCE = 4;
 
-  // What is counted for each purse.
-  private static final int HELD = 0;
-  private static final int BALANCE = 1;
-
   private final State state;
   private final Meter meter;
   private final Slice slice;
   private final Queues queues;
   private final Map<Hash, Report> reports;
-  private final Map<Hash, long[]> heldChanges;
+  private final PurseChanges changes;
   private final Encoder pairings = new Encoder();
   private final long heldAtStart;
   private @Nullable Report current;
@@ -69,7 +65,7 @@ final class Books {
 
   Books(State state, Meter meter, Slice slice, Queues queues, int deployments) {
     this.reports = LinkedHashMap.newLinkedHashMap(deployments);
-    this.heldChanges = LinkedHashMap.newLinkedHashMap(2 * deployments);
+    this.changes = new PurseChanges(2 * deployments);
     this.state = state;
     this.meter = meter;
     this.slice = slice;
@@ -96,8 +92,7 @@ final class Books {
 
   void debit(List<Instance.Claim> demand) {
     for (Instance.Claim claim : demand) {
-      changeHeld(claim.purse(), claim.amount());
-      changeOf(claim.purse())[BALANCE] -= claim.amount();
+      change(claim.purse(), claim.amount(), -claim.amount());
     }
   }
 
@@ -108,7 +103,7 @@ final class Books {
 
   /** Has {@link #emptied} look at a purse. */
   void watch(Hash purse) {
-    entryOf(purse);
+    changes.add(purse, 0, 0);
   }
 
   /** Takes over a run that ended in other books, which counted its work. It holds nothing. */
@@ -121,10 +116,10 @@ final class Books {
     // Its charge leaves out the tokens that it rehomed, and then burnt in a funding slot.
     spent += progress.reductions();
     for (Instance.Claim claim : demand) {
-      entryOf(claim.purse())[BALANCE] -= claim.amount();
+      changes.add(claim.purse(), 0, -claim.amount());
     }
     for (Progress.Credit credit : progress.credits()) {
-      entryOf(credit.purse())[BALANCE] += credit.amount();
+      changes.add(credit.purse(), 0, credit.amount());
     }
   }
 
@@ -242,18 +237,7 @@ final class Books {
 
   /** The purses that this cut leaves with no balance and nothing held, in order. */
   List<Hash> emptied(Purses purses, ToLongFunction<Hash> heldBefore) {
-    List<Hash> emptied = new ArrayList<>();
-    heldChanges.forEach(
-        (purse, change) -> {
-          if (change[BALANCE] <= 0
-              && change[HELD] <= 0
-              && purses.balance(purse) + change[BALANCE] == 0
-              && heldBefore.applyAsLong(purse) + change[HELD] == 0) {
-            emptied.add(purse);
-          }
-        });
-    emptied.sort(null);
-    return emptied;
+    return changes.emptied(purses, heldBefore);
   }
 
   List<Progress> progress() {
@@ -275,13 +259,9 @@ final class Books {
       }
     }
     long held = heldAtStart - unreleased;
-    Map<Hash, Long> byPurse = LinkedHashMap.newLinkedHashMap(heldChanges.size());
-    for (Map.Entry<Hash, long[]> change : heldChanges.entrySet()) {
-      long count = change.getValue()[HELD];
-      if (count != 0) {
-        held += count;
-        byPurse.put(change.getKey(), count);
-      }
+    Map<Hash, Long> byPurse = changes.held();
+    for (long count : byPurse.values()) {
+      held += count;
     }
     state.held().change(byPurse, timeMs);
     Invariant.check(held == state.heldTokens(), "the terms hold what came in and did not leave");
@@ -361,12 +341,12 @@ final class Books {
   }
 
   private void changeHeld(Hash purse, long count) {
-    changeOf(purse)[HELD] += count;
+    change(purse, count, 0);
   }
 
   private void credit(Hash purse, long count) {
     report().credit(purse, count);
-    changeOf(purse)[BALANCE] += count;
+    change(purse, 0, count);
   }
 
   private void note(Report report, Notice.Kind kind, Fault why, Hash program, int at) {
@@ -386,14 +366,7 @@ final class Books {
   /**
    * A purse's balance and its held total are written once in a cut, however often it is touched.
    */
-  private long[] changeOf(Hash purse) {
-    int known = heldChanges.size();
-    long[] change = entryOf(purse);
-    meter.count(2L * Cost.RECORD_TICKS * (heldChanges.size() - known));
-    return change;
-  }
-
-  private long[] entryOf(Hash purse) {
-    return heldChanges.computeIfAbsent(purse, _ -> new long[2]);
+  private void change(Hash purse, long moreHeld, long moreBalance) {
+    meter.count(changes.add(purse, moreHeld, moreBalance) ? 2L * Cost.RECORD_TICKS : 0);
   }
 }

@@ -138,10 +138,20 @@ final class Placeholders {
   void closePurses(ToLongFunction<Hash> held) {
     Elsewhere elsewhere = purses.elsewhere();
     elsewhere.drainedPurses().forEach(books::watch);
+    Purses afterServices =
+        new Purses() {
+          @Override
+          public long balance(Hash purse) {
+            return purses.balance(purse) + elsewhere.moved(purse);
+          }
+
+          @Override
+          public void prefetch(List<Hash> addresses) {
+            purses.prefetch(addresses);
+          }
+        };
     books
-        .emptied(
-            purse -> purses.balance(purse) + elsewhere.moved(purse),
-            purse -> held.applyAsLong(purse) + elsewhere.held(purse))
+        .emptied(afterServices, purse -> held.applyAsLong(purse) + elsewhere.held(purse))
         .forEach(purse -> remove(Subject.purse(purse)));
   }
 

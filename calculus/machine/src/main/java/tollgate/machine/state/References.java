@@ -5,7 +5,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
@@ -112,18 +111,28 @@ public final class References {
   public List<Key> takeChanged() {
     List<Key> names = new ArrayList<>();
     if (watches) {
-      new TreeSet<>(changed).forEach(this::wakeWatchers);
+      changed = distinct(changed);
+      List.copyOf(changed).forEach(this::wakeWatchers);
     }
-    changed.sort(null);
-    for (int i = 0; i < changed.size(); i++) {
-      Key name = changed.get(i);
-      if ((i == 0 || name.compareTo(changed.get(i - 1)) != 0)
-          && pager.onIndexOnly(() -> pager.table(name.owner()).first(keyOf(name, 0), 2) != null)) {
+    for (Key name : distinct(changed)) {
+      if (pager.onIndexOnly(() -> pager.table(name.owner()).first(keyOf(name, 0), 2) != null)) {
         names.add(name);
       }
     }
     forgetChanges();
     return names;
+  }
+
+  /** Sorts some names, and returns each once. */
+  private static List<Key> distinct(List<Key> names) {
+    names.sort(null);
+    List<Key> distinct = new ArrayList<>();
+    for (Key name : names) {
+      if (distinct.isEmpty() || name.compareTo(distinct.getLast()) != 0) {
+        distinct.add(name);
+      }
+    }
+    return distinct;
   }
 
   /** How often, since then, a new term has held a name that its own run made. */

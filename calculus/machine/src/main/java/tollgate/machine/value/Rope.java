@@ -251,27 +251,34 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
       this.whole = null;
       super.size = items.length;
       for (Value item : items) {
-        // Naming the common classes lets the compiler inline five calls for each item.
-        switch (item) {
-          case Name name -> weigh(name);
-          case Value.Blob blob -> weigh(blob);
-          case Value.Text text -> weigh(text);
-          case Value.Int number -> weigh(number);
-          case Stack stack -> weigh(stack);
-          case Stack.Tokens run -> weigh(run);
-          default -> weigh(item);
+        // Naming the commonest classes saves six calls through the interface for each item.
+        if (item instanceof Stack.Tokens run) {
+          weigh(run.depth(), run.bytes(), run.tokens(), run.footprint());
+        } else if (item instanceof Value.Blob blob) {
+          weigh(blob.depth(), blob.bytes(), blob.tokens(), blob.footprint());
+        } else if (item instanceof Value.Int number) {
+          weigh(number.depth(), number.bytes(), number.tokens(), number.footprint());
+        } else if (item instanceof Name name) {
+          weigh(name.depth(), name.bytes(), name.tokens(), name.footprint());
+          noteCode(name.newestRun(), name.holdsCode());
+        } else {
+          weigh(item.depth(), item.bytes(), item.tokens(), item.footprint());
+          noteCode(item.newestRun(), item.holdsCode());
         }
       }
       super.footprint += Footprint.ofShared(super.bytes);
     }
 
-    private void weigh(Value item) {
-      super.depth = Math.max(super.depth, item.depth());
-      super.bytes += item.bytes();
-      super.tokens += item.tokens();
-      super.newestRun = Math.max(super.newestRun, item.newestRun());
-      super.holdsCode |= item.holdsCode();
-      super.footprint += item.footprint();
+    private void weigh(int depth, long bytes, long tokens, long footprint) {
+      super.depth = Math.max(super.depth, depth);
+      super.bytes += bytes;
+      super.tokens += tokens;
+      super.footprint += footprint;
+    }
+
+    private void noteCode(long newestRun, boolean holdsCode) {
+      super.newestRun = Math.max(super.newestRun, newestRun);
+      super.holdsCode |= holdsCode;
     }
 
     private Leaf merge(Leaf after) {
