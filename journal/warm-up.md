@@ -13,7 +13,7 @@ after all are ready. These short loads were not audited. Waits are p50 / p99 in 
 
 ## What was kept
 
-1. **C2 runs at nice 10** once the validator serves (`CompilerPriority`). It then gets the idle time, and about a tenth of a thread's
+1. **C2 runs at nice 10** once the validator serves (`BackgroundPriority`). It then gets the idle time, and about a tenth of a thread's
    share of a full core.
 2. **A trained cache.** `tollgate train` records a loaded validator once for each build. The JVM then starts with its classes linked
    and its methods' profiles in hand, and with `AOTCompileEagerly` it compiles them before clients come.

@@ -16,11 +16,11 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
 /**
- * Makes the optimising compiler give way to the validator, whose core it shares. The JVM's own
- * option for this would also slow the quick compiler, which is what gets code out of the
- * interpreter. Lowering a priority needs no privilege.
+ * Makes the optimising compiler and the collector's marking give way to the validator, whose core
+ * they share. The JVM's own option for this would also slow the quick compiler, which is what gets
+ * code out of the interpreter. Lowering a priority needs no privilege.
  */
-final class CompilerPriority {
+final class BackgroundPriority {
   /**
    * A third of another thread's share. With a tenth, a core that slow code had filled stayed full
    * for minutes. See journal/wakes-and-compilers.md.
@@ -31,11 +31,11 @@ final class CompilerPriority {
   private static final int PRIO_PROCESS = 0;
   private static final int CALLING_THREAD = 0;
 
-  private CompilerPriority() {}
+  private BackgroundPriority() {}
 
   /** A validator's options start all of its compiler threads with the JVM. */
   static void lower() {
-    lower(CompilerPriority::compilerThreads);
+    lower(BackgroundPriority::threads);
   }
 
   /** For a thread that only gives the compiler work, and must not outrun it. */
@@ -54,12 +54,12 @@ final class CompilerPriority {
     }
   }
 
-  /** Linux's ids of the optimising compiler's threads. */
-  static List<Integer> compilerThreads() throws IOException {
+  /** Linux's ids of the threads that optimise or mark. */
+  static List<Integer> threads() throws IOException {
     List<Integer> ids = new ArrayList<>();
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       for (Path thread : threads.toList()) {
-        if (isCompiler(thread)) {
+        if (isBackground(thread)) {
           ids.add(Integer.parseInt(thread.getFileName().toString()));
         }
       }
@@ -67,9 +67,10 @@ final class CompilerPriority {
     return ids;
   }
 
-  private static boolean isCompiler(Path thread) throws IOException {
+  private static boolean isBackground(Path thread) throws IOException {
     try {
-      return Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+      String name = Files.readString(thread.resolve("comm"));
+      return name.startsWith("C2 Compiler") || name.startsWith("G1 Conc");
     } catch (NoSuchFileException ended) {
       return false;
     }

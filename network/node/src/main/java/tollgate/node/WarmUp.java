@@ -27,12 +27,12 @@ final class WarmUp {
   private static void run(Supplier<Phase> phase) {
     try {
       awaitState(phase);
-      CompilerPriority.lower();
+      BackgroundPriority.lower();
       while (!isServing(phase.get())) {
         Thread.sleep(POLL);
       }
       awaitCalmCompilers();
-      CompilerPriority.lowerOwn();
+      BackgroundPriority.lowerOwn();
       VectorWarmUp.run();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -7,18 +7,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
-class CompilerPriorityTest {
+class BackgroundPriorityTest {
   private static final int NICENESS_FIELD = 16;
 
   @Test
   void theCompilerGivesWayAndOtherThreadsDoNot() throws IOException {
     // Further compiler threads come and go in a test's JVM. The first stays.
-    Path compiler = Path.of("/proc/self/task/" + CompilerPriority.compilerThreads().getFirst());
+    Path compiler = Path.of("/proc/self/task/" + BackgroundPriority.threads().getFirst());
     int own = nicenessOf(Path.of("/proc/thread-self"));
 
-    CompilerPriority.lower();
+    BackgroundPriority.lower();
 
-    assertThat(nicenessOf(compiler)).isGreaterThanOrEqualTo(CompilerPriority.NICENESS);
+    assertThat(nicenessOf(compiler)).isGreaterThanOrEqualTo(BackgroundPriority.NICENESS);
     assertThat(nicenessOf(Path.of("/proc/thread-self"))).isEqualTo(own);
   }
 
