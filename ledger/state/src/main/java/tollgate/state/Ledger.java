@@ -218,6 +218,10 @@ public final class Ledger {
         : 0;
   }
 
+  public int delayedCount() {
+    return engine().delayedCount();
+  }
+
   public boolean isDelayed(Hash id) {
     return engine().isDelayed(id);
   }

@@ -191,8 +191,7 @@ public final class Door {
   private void check(List<Submission> batch, LongConsumer done) {
     boolean checksDraws = lane.gate().overdrafts.areTooMany();
     executor.ask(
-        ledger ->
-            batch.stream().map(each -> Inspection.against(ledger, each, checksDraws)).toList(),
+        ledger -> Inspection.against(ledger, batch, checksDraws),
         first -> {
           if (first.isPresent()) {
             checkProofs(first.get(), done);

@@ -49,7 +49,17 @@ sealed interface Inspection {
   record Passed(Submission submission, long balance, Pending pending) implements Inspection {}
 
   /** The first check, on the worker that owns the ledger. */
-  static Inspection against(Ledger ledger, Submission submission, boolean checksDraws) {
+  static List<Inspection> against(Ledger ledger, List<Submission> batch, boolean checksDraws) {
+    long[] balances = ledger.balances(batch.stream().map(Submission::payer).toList());
+    List<Inspection> results = new ArrayList<>(batch.size());
+    for (int i = 0; i < balances.length; i++) {
+      results.add(against(ledger, batch.get(i), balances[i], checksDraws));
+    }
+    return results;
+  }
+
+  private static Inspection against(
+      Ledger ledger, Submission submission, long balance, boolean checksDraws) {
     Deployment deployment = submission.deployment();
     Hash id = deployment.id();
     if (ledger.isJudged(deployment)) {
@@ -63,7 +73,7 @@ sealed interface Inspection {
     }
     return new Fresh(
         submission,
-        ledger.balance(submission.payer()),
+        balance,
         ledger.idDeposit(deployment.window()),
         checksDraws ? Optional.of(Drawable.of(deployment.intent(), ledger)) : Optional.empty(),
         ledger.program(deployment.programHash()),
@@ -133,7 +143,7 @@ sealed interface Inspection {
   /** Shipping it would cost every validator, only for the merge to drop it. */
   private static boolean mustWaitInACrowd(Ledger ledger, Deployment deployment) {
     return !deployment.intent().imports().isEmpty()
-        && ledger.sizes().delayed() >= Merge.DELAYED_MAX / 4
+        && ledger.delayedCount() >= Merge.DELAYED_MAX / 4
         && awaitsImport(ledger, deployment);
   }
 
