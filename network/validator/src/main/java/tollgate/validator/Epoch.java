@@ -251,7 +251,9 @@ final class Epoch implements Feeder.Origin {
 
   /** Call it after each save. No snapshot may be named that a restart could not verify. */
   void settleIfSaved() {
-    if (lasting.keeper().snapshots.newestHeight() < committee.start().height()) {
+    long first = committee.start().height();
+    if (lasting.keeper().snapshots.newestHeight() < first
+        || lasting.keeper().writer.owesHandoverAt(first)) {
       return;
     }
     settlement.ifPresent(it -> host.loop().work(Loop.Worker.BULK, it, () -> isSettled = true));

@@ -284,6 +284,16 @@ class PlantedBugsTest {
   }
 
   @Test
+  void aLaneThatLeavesItsLastBlocksInTheOldEpoch() throws Exception {
+    plant(
+        "network/validator/src/main/java/tollgate/validator/door/Lane.java",
+        "mempool.queueProposedAgain();",
+        "");
+    assertFails(
+        "RunningHandoverTest", "aDoorStaysOpenAndAllThatItHasAdmittedRunsWithoutBeingSentAgain");
+  }
+
+  @Test
   void aRestartThatForgetsThatItHadMovedOn() throws Exception {
     plant(SUCCESSION, "hasGoneOn = note.exists();", "");
     assertFails("RunningHandoverTest", "aVoteLogThatIsLostBeforeTheSaveIsNotFormattedAgain");

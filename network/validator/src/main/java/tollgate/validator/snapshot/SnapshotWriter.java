@@ -1,5 +1,9 @@
 package tollgate.validator.snapshot;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +25,8 @@ public final class SnapshotWriter {
   private final BooleanSupplier isUrgent;
   private boolean isWriting;
   private @Nullable Snapshot awaitingTurn;
-  private @Nullable Snapshot next;
-  private long handoverHeight = -1;
+  private final Deque<Snapshot> next = new ArrayDeque<>();
+  private final Set<Long> owedHandovers = new HashSet<>();
 
   /**
    * A restart replays only from the snapshot, so {@code syncHistory} must make earlier receipts
@@ -42,6 +46,11 @@ public final class SnapshotWriter {
     this.isUrgent = isUrgent;
   }
 
+  /** Whether an epoch's last state has yet to be written, in the place of any earlier run's. */
+  public boolean owesHandoverAt(long height) {
+    return owedHandovers.contains(height);
+  }
+
   public boolean isWriting() {
     return isWriting;
   }
@@ -52,7 +61,7 @@ public final class SnapshotWriter {
     var snapshot =
         new Snapshot(anchor, certified, pin.root(), pin.purpose() != Pin.Purpose.RESTART);
     if (pin.purpose() == Pin.Purpose.HANDOVER) {
-      handoverHeight = snapshot.height();
+      owedHandovers.add(snapshot.height());
       loop.after(0, this::takeTurn);
     }
     if (view != null) {
@@ -60,8 +69,9 @@ public final class SnapshotWriter {
       snapshots.hold(new Source(view, keys, anchor, certified), pin.root());
     } else if (!isWriting) {
       begin(snapshot);
-    } else if (snapshot.isOffered() && (next == null || next.height() != handoverHeight)) {
-      next = snapshot;
+    } else if (snapshot.isOffered()) {
+      next.removeIf(older -> !owesHandoverAt(older.height()));
+      next.add(snapshot);
     }
   }
 
@@ -73,7 +83,7 @@ public final class SnapshotWriter {
     isWriting = true;
     awaitingTurn = snapshot;
     boolean waits =
-        snapshot.isOffered() && snapshot.height() != handoverHeight && !isUrgent.getAsBoolean();
+        snapshot.isOffered() && !owesHandoverAt(snapshot.height()) && !isUrgent.getAsBoolean();
     loop.after(waits ? snapshots.turnMicros() : 0, this::takeTurn);
   }
 
@@ -81,13 +91,13 @@ public final class SnapshotWriter {
     Snapshot snapshot = awaitingTurn;
     awaitingTurn = null;
     if (snapshot != null) {
-      syncHistory.accept(() -> snapshots.add(snapshot, this::finish));
+      syncHistory.accept(() -> snapshots.add(snapshot, () -> finish(snapshot)));
     }
   }
 
-  private void finish() {
-    Snapshot waiting = next;
-    next = null;
+  private void finish(Snapshot written) {
+    owedHandovers.remove(written.height());
+    Snapshot waiting = next.poll();
     isWriting = false;
     onWritten.run();
     if (waiting != null) {

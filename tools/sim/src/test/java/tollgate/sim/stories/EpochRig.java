@@ -322,6 +322,10 @@ final class EpochRig {
       return epoch;
     }
 
+    int recordedEpoch() {
+      return recordedEpoch;
+    }
+
     /** Formats a new key's disk, and starts it in the present epoch. */
     void join() {
       recordedEpoch = handovers.size();

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,24 @@ final class RunningHandoverTest {
     }
     rig.cutOff.clear();
     rig.audit();
+  }
+
+  /** A replay saves the last state again, and deletes the first run's snapshot to do so. */
+  @Test
+  void aRestartRecordsTheNextEpochOnlyOnAStateThatStays() {
+    EpochRig rig = new EpochRig(1, 4);
+    Machine machine = rig.at(1);
+    rig.propose(0, rig.change(REVERSED));
+    rig.await("it moves on", () -> machine.epoch() == 1);
+    String saved = "snapshot-v[0-9]+-0*" + rig.handovers.getFirst().last().height();
+    BooleanSupplier isSaved =
+        () -> machine.disk().names().stream().anyMatch(it -> it.matches(saved));
+    rig.await("it saves", isSaved);
+    assertThat(machine.recordedEpoch()).isZero();
+
+    machine.start();
+    rig.await("it settles", () -> machine.recordedEpoch() == 1);
+    assertThat(rig.world.runUntil(() -> !isSaved.getAsBoolean(), SECOND)).isFalse();
   }
 
   @Test
