@@ -2,6 +2,7 @@ package tollgate.consensus;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message.Appeal;
@@ -37,7 +38,7 @@ final class Agreement {
   private final Attendance attendance;
   private final Proposer proposer;
   private List<Ballot> votesToResend = List.of();
-  private int lastLeader;
+
   private boolean wasVoting;
   private long newsMicros;
 
@@ -292,10 +293,7 @@ final class Agreement {
       voter.voteToSkip();
     }
     lanes.onLeaders(trustedLeaders());
-    if (leader() != lastLeader && certificates.hasFailedSinceFinal() && isFit) {
-      lanes.onSuccessor(leader());
-    }
-    lastLeader = leader();
+    lanes.onSuccessor(isFit ? successor() : OptionalInt.empty());
     if (!pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))) {
       proposer.next().ifPresent(this::lead);
     }
@@ -313,6 +311,18 @@ final class Agreement {
     }
     int coming = context.terms().leaderOf(view + BLOCK_REACH_VIEWS);
     return coming == leader() ? new int[] {coming} : new int[] {leader(), coming};
+  }
+
+  /** While terms are being skipped, who is likely to make the next cut. */
+  private OptionalInt successor() {
+    long view = certificates.currentView();
+    long term = context.terms().termOf(view);
+    if (voter.hasSkipped(view)) {
+      return OptionalInt.of(pacemaker.election().favouriteFor(term + 1));
+    }
+    return certificates.hasFailedSinceFinal()
+        ? OptionalInt.of(pacemaker.election().favouriteFor(term))
+        : OptionalInt.empty();
   }
 
   /**

@@ -1,7 +1,6 @@
 package tollgate.consensus;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -34,15 +33,14 @@ final class Election {
   /** In {@link Patience delays}: for the slowest to nominate, and for the mandate to come back. */
   private static final double WAIT = 2;
 
-  /** With a third out, one term in 243 needs a second call. */
-  private static final int CALLED_AT_ONCE = 5;
+  private record Choice(int member, long atMicros) {}
 
   private final Context context;
   private final Terms terms;
   private final Patience patience;
   private final RollCall rollCall;
   private final LongConsumer onElected;
-  private final NavigableMap<Long, Long> nominatedMicrosByTerm = new TreeMap<>();
+  private final NavigableMap<Long, Choice> choicesByTerm = new TreeMap<>();
   private final NavigableMap<Long, Tally> ownTalliesByTerm = new TreeMap<>();
   private long term;
 
@@ -60,11 +58,19 @@ final class Election {
   void onTerm(long begun, boolean followsSkip) {
     term = begun;
     if (followsSkip) {
-      nominatedMicrosByTerm.replace(term, context.nowMicros());
+      choicesByTerm.computeIfPresent(term, (_, it) -> new Choice(it.member, context.nowMicros()));
     }
-    nominatedMicrosByTerm.headMap(term).clear();
+    choicesByTerm.headMap(term).clear();
     ownTalliesByTerm.headMap(term).clear();
     terms.forgetMandatesBelow(term - 1);
+  }
+
+  /** Who leads a term, or will if our nomination succeeds. */
+  int favouriteFor(long any) {
+    Choice choice = choicesByTerm.get(any);
+    return choice != null && terms.mandateFor(any) == null
+        ? choice.member
+        : terms.leaderOfTerm(any);
   }
 
   /** Asks those who could stand in for a term whether they are up. */
@@ -85,14 +91,14 @@ final class Election {
     if (vacant == 0 || !isOpen(vacant)) {
       return false;
     }
-    Long nominatedMicros = nominatedMicrosByTerm.get(vacant);
-    if (nominatedMicros != null) {
-      return !patience.hasPassed(WAIT, nominatedMicros);
+    Choice choice = choicesByTerm.get(vacant);
+    if (choice != null) {
+      return !patience.hasPassed(WAIT, choice.atMicros);
     }
     IntStream neighbours = isPlanned ? neighboursOf(vacant, hasDeclined) : IntStream.empty();
     OptionalInt first = firstNotAway(IntStream.concat(neighbours, drawnFor(vacant)));
     if (first.isPresent() && rollCall.hasAnswered(first.getAsInt())) {
-      nominatedMicrosByTerm.put(vacant, context.nowMicros());
+      choicesByTerm.put(vacant, new Choice(first.getAsInt(), context.nowMicros()));
       Nomination own = sign(terms.firstViewOf(vacant), first.getAsInt());
       context.peers().send(own.member(), own);
       onNomination(context.self(), own);
@@ -154,8 +160,9 @@ final class Election {
 
   private void announce(Nomination mandate) {
     context.counters().count("mandates_sent");
-    context.peers().sendToAll(mandate);
     appoint(mandate);
+    // In a later turn, so that our first cut leaves first.
+    context.loop().after(0, () -> context.peers().sendToAll(mandate));
   }
 
   private void appoint(Nomination mandate) {
@@ -177,17 +184,11 @@ final class Election {
     return terms.mandateFor(vacant) == null && context.peers().canAllFollowStandIns();
   }
 
+  /** Calls all at once: with one region out and another unwilling, most cannot stand in. */
   private OptionalInt firstNotAway(IntStream candidates) {
-    List<Integer> inTheRunning = new ArrayList<>();
-    for (var rest = candidates.iterator();
-        rest.hasNext() && inTheRunning.size() < CALLED_AT_ONCE; ) {
-      int candidate = rest.nextInt();
-      rollCall.call(candidate);
-      if (rollCall.mayStandIn(candidate)) {
-        inTheRunning.add(candidate);
-      }
-    }
-    return inTheRunning.stream().mapToInt(it -> it).findFirst();
+    int[] all = candidates.toArray();
+    Arrays.stream(all).forEach(rollCall::call);
+    return Arrays.stream(all).filter(rollCall::mayStandIn).findFirst();
   }
 
   /**

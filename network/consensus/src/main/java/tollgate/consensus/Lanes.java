@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalInt;
 import tollgate.consensus.Message.Blocks;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signatures;
@@ -63,8 +64,8 @@ final class Lanes {
     return ownLane.microsUntilBlock();
   }
 
-  void onSuccessor(int leader) {
-    ownLane.onSuccessor(leader);
+  void onSuccessor(OptionalInt likely) {
+    ownLane.onSuccessor(likely);
   }
 
   void onLeaders(int[] trusted) {

@@ -69,10 +69,6 @@ public sealed interface Message {
       return domain.statement("cut", cut.hash());
     }
 
-    Proposal toForward() {
-      return carrying(certificates, blocks, true);
-    }
-
     /** The same signed cut. */
     public Proposal carrying(List<Votes> others, List<Block> attached, boolean isToForward) {
       return new Proposal(cut, signature, others, attached, isToForward, mandate);

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /**
@@ -33,6 +34,11 @@ final class OwnLane {
 
   private static final double NEARLY_IDLE_SHARE = 0.1;
 
+  /**
+   * Every lane writes to a successor at once, so a fuller one leaves its blocks to the bundlers.
+   */
+  private static final int SUCCESSOR_BYTES_MAX = 32 << 10;
+
   private static final class Pending {
     final Block block;
     final long madeMicros;
@@ -56,6 +62,7 @@ final class OwnLane {
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
   private final Deque<Pending> passedOver = new ArrayDeque<>();
   private int[] leaders = {};
+  private OptionalInt successor = OptionalInt.empty();
   private long pendingBytes;
   private long lastSequence;
   private long madeMicros = Peers.LONG_AGO;
@@ -124,11 +131,20 @@ final class OwnLane {
     }
   }
 
-  /** What went round a failed leader may have met relays that failed with it. */
-  void onSuccessor(int leader) {
-    List<Block> ours = pending.values().stream().map(it -> it.block).toList();
-    if (!ours.isEmpty() && ours.stream().mapToLong(Block::sizeBytes).sum() < Peers.BULKY_BYTES) {
-      context.peers().send(leader, new Message.Blocks(Message.Hop.TO_LEADER, ours));
+  /**
+   * Says who is likely to follow a leader that is failing, if one is. It gets our blocks directly,
+   * in time for its first cut, since bundlers may have failed too.
+   */
+  void onSuccessor(OptionalInt likely) {
+    if (!likely.equals(successor)) {
+      successor = likely;
+      sendToSuccessor(pending.values().stream().map(it -> it.block).toList());
+    }
+  }
+
+  private void sendToSuccessor(List<Block> ours) {
+    if (successor.isPresent() && !ours.isEmpty() && pendingBytes < SUCCESSOR_BYTES_MAX) {
+      context.peers().send(successor.getAsInt(), new Message.Blocks(Message.Hop.TO_LEADER, ours));
     }
   }
 
@@ -249,6 +265,7 @@ final class OwnLane {
       context.peers().send(leaders, new Message.Blocks(Message.Hop.TO_LEADER, List.of(block)));
     } else {
       ours.isShared = true;
+      sendToSuccessor(List.of(block));
       bundler.publish(List.of(block));
     }
     offer();

@@ -97,7 +97,6 @@ final class OwnVotes {
   void onTick() {
     if (context.microsSince(appealedMicros) > hedgeOf(Ballot.Kind.SKIP).longestMicros()
         && isStuck(Hedge::micros)) {
-      doubtedView = context.terms().reachOf(certificates.currentView());
       appeal();
     }
   }
@@ -121,6 +120,7 @@ final class OwnVotes {
    */
   private void appeal() {
     appealedMicros = context.nowMicros();
+    doubtedView = context.terms().reachOf(certificates.currentView());
     List<Votes> votes = new ArrayList<>(open.values().stream().map(Sent::vote).toList());
     if (votes.size() > APPEAL_VOTES_MAX) {
       votes.subList(APPEAL_VOTES_MAX / 2, votes.size() - APPEAL_VOTES_MAX / 2).clear();

@@ -28,6 +28,12 @@ final class Pacemaker {
   /** The most that a leader may owe, and how long a cut's blocks may follow it. */
   private static final double DEBT = 0.5;
 
+  /**
+   * The share of the slowest pace by which successors are called before a cut is overdue. It takes
+   * a whole delay to find one silent, which is longer than the debt that ends the term.
+   */
+  private static final double CALL_AHEAD = 0.4;
+
   /** How long a term may go without a finalization. Twice that, once it has a notarized cut. */
   private static final double STALL = 10 / 3.0;
 
@@ -306,9 +312,14 @@ final class Pacemaker {
   /** As a term ends or seems to fail, finds out who can lead the next. */
   private void lookAhead(boolean hasFailed) {
     boolean isInDoubt =
-        hasFailed || untilDueMicros < 0 || patience.hasPassed(IDLE_CUT + DEBT, cutMicros);
-    if (isInDoubt || (lateness.micros() > 0 && isLeaderAway())) {
+        hasFailed
+            || untilDueMicros < 0
+            || patience.hasPassed(IDLE_CUT + DEBT, cutMicros)
+            || (lateness.micros() > 0 && isLeaderAway());
+    if (isInDoubt) {
       rollCall.call(leader());
+    }
+    if (isInDoubt || untilDueMicros < patience.micros(CALL_AHEAD * busyCut)) {
       int next = context.terms().leaderOfTerm(term + 1);
       rollCall.call(next);
       // If links show the leader's end and not the next one's, that is likely to be up.

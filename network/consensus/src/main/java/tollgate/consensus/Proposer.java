@@ -85,18 +85,36 @@ final class Proposer {
   }
 
   /**
-   * Sends a proposal through its relays. An epoch's first, and the first after a skip, go to
-   * everyone, to be heard at once.
+   * Sends a proposal through its relays. An epoch's first goes to everyone instead. The first after
+   * a skip goes to everyone too, to be heard at once, but leaves its blocks to the relays.
    */
   void send(Proposal proposal, Roster roster) {
     boolean isFirst = proposal.cut().height() == context.committee().start().height() + 1;
-    if (!context.usesRelays() || isFirst || !proposal.certificates().isEmpty()) {
+    if (!context.usesRelays() || isFirst) {
       sendToAll(proposal);
       return;
     }
-    context.peers().send(roster.onDuty(Duty.PROPOSAL), proposal.toForward());
+    List<Block> blocks =
+        mayGroupsLackBlocks()
+            ? order.blocks().getAll(proposal.cut().blocks()).orElseThrow()
+            : proposal.blocks();
+    context
+        .peers()
+        .send(
+            roster.onDuty(Duty.PROPOSAL), proposal.carrying(proposal.certificates(), blocks, true));
     forward(context.self(), proposal, roster);
+    if (!proposal.certificates().isEmpty()) {
+      context.peers().sendToAll(proposal.carrying(proposal.certificates(), List.of(), false));
+    }
     relayed.add(new Sent(proposal, context.nowMicros()));
+  }
+
+  /**
+   * A leader seldom fails alone, and each forwarder that fails with it costs its group a bundle. So
+   * relays are sent all of a cut's blocks, and pass on those that they had not got themselves.
+   */
+  private boolean mayGroupsLackBlocks() {
+    return order.certificates().hasFailedSinceFinal();
   }
 
   /** On thin links a voter lacks large blocks because they are still on their way. */
@@ -128,7 +146,9 @@ final class Proposer {
               .map(order.blocks()::get)
               .filter(Objects::nonNull)
               .toList();
-      Proposal own = proposal.carrying(List.of(), held, false);
+      List<Block> lacking =
+          mayGroupsLackBlocks() ? held.stream().filter(order.blocks()::isUnshared).toList() : held;
+      Proposal own = proposal.carrying(List.of(), lacking, false);
       context.peers().sendToGroup(own, place);
       boolean isFirstHand = sender == context.terms().leaderOf(view) && sender != context.self();
       if (isFirstHand) {

@@ -27,6 +27,22 @@ final class ElectionTest {
     assertThat(outage.watch(4).firstMicros()).isLessThan(3 * SECOND / 2);
   }
 
+  /** A third of the bundlers and forwarders are silent too, and every other vote is needed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aStandInsFirstCutTakesWhatHasWaitedAndNeedsNoFetch(long seed) {
+    Cluster cluster = new Cluster(seed, 60, TUNING, new Costs(1.5));
+    cluster.awaitReady();
+    cluster.load(400, 2);
+    Outage outage = new Outage(cluster, 400);
+    outage.takeLeaders(10);
+    cluster.seemAllLinked = true;
+
+    assertThat(outage.watch(2).firstMicros()).isLessThan(1_250_000);
+    cluster.assertAllServed();
+    assertThat(cluster.waitMs(1)).isLessThan(1_300);
+  }
+
   @Test
   void aLeaderThatIsKnownToBeSilentOrDeclinesCostsNoSkip() {
     Cluster cluster = busy(new Cluster(1, 16, SHORT_TERMS));

@@ -47,7 +47,7 @@ final class HostileTest {
       tell(new Message.Blocks(Message.Hop.LAST, part));
     }
     long before = cluster.bytesSent;
-    tell(proposal(4, List.of(blocks.getFirst().id()), blocks).toForward());
+    tell(proposal(4, List.of(blocks.getFirst().id()), blocks).carrying(List.of(), blocks, true));
     assertThat(cluster.bytesSent - before).isBetween(2 * 250_000L, 2 * 251_000L);
   }
 
