@@ -111,6 +111,7 @@ final class Agreement {
   /** If the next term is ours and we are not fit, its stand-in can be elected beside the skip. */
   void onCalled(int sender) {
     rollCall().onCalled(sender);
+    proposer.onCalled(sender);
     if (wantsExcusing() && context.peers().canAllFollowStandIns()) {
       pacemaker.declineNext();
     }

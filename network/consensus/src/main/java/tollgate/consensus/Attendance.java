@@ -94,8 +94,16 @@ final class Attendance {
       if (voters.cardinality() >= CANDIDATES_MIN) {
         context.groups().members(group).stream().forEach(it -> heardViews[it] = Peers.LONG_AGO);
       }
-      if (!voters.isEmpty()) {
-        onReport(voters.nextSetBit(0), voters);
+    }
+    onHeard(votes.voters());
+  }
+
+  /** Takes members of any group who are known to be up. */
+  void onHeard(BitSet members) {
+    for (int group = 0; group < reportViews.length; group++) {
+      BitSet heard = context.groups().within(group, members);
+      if (!heard.isEmpty()) {
+        onReport(heard.nextSetBit(0), heard);
       }
     }
   }

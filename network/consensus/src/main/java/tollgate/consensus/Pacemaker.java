@@ -29,10 +29,10 @@ final class Pacemaker {
   private static final double DEBT = 0.5;
 
   /**
-   * The share of the slowest pace by which successors are called before a cut is overdue. It takes
-   * a whole delay to find one silent, which is longer than the debt that ends the term.
+   * The share of the slowest pace by which the roll call comes before a cut is overdue. It takes a
+   * whole delay, which is longer than the debt that ends the term.
    */
-  private static final double CALL_AHEAD = 0.4;
+  private static final double CALL_AHEAD = 1 / 3.0;
 
   /** How long a term may go without a finalization. Twice that, once it has a notarized cut. */
   private static final double STALL = 10 / 3.0;
@@ -313,13 +313,14 @@ final class Pacemaker {
   private void lookAhead(boolean hasFailed) {
     boolean isInDoubt =
         hasFailed
-            || untilDueMicros < 0
+            || untilDueMicros < patience.micros(CALL_AHEAD * busyCut)
             || patience.hasPassed(IDLE_CUT + DEBT, cutMicros)
             || (lateness.micros() > 0 && isLeaderAway());
-    if (isInDoubt) {
+    // Its answer also brings the certificates that silent relays may have kept from us.
+    if (isInDoubt || patience.hasPassed(DEBT, usefulMicros)) {
       rollCall.call(leader());
     }
-    if (isInDoubt || untilDueMicros < patience.micros(CALL_AHEAD * busyCut)) {
+    if (isInDoubt) {
       int next = context.terms().leaderOfTerm(term + 1);
       rollCall.call(next);
       // If links show the leader's end and not the next one's, that is likely to be up.

@@ -40,6 +40,7 @@ final class Proposer {
   private final NavigableSet<Long> forwardedViews = new TreeSet<>();
   private long proposedView;
   private long resentView;
+
   private long waryView;
   private long notarizedMicros = Peers.LONG_AGO;
   private long proposedMicros = Peers.LONG_AGO;
@@ -162,6 +163,15 @@ final class Proposer {
     }
   }
 
+  /** The caller may have lost our newest cut to silent relays, and so take us for late. */
+  void onCalled(int caller) {
+    if (!relayed.isEmpty()) {
+      context
+          .peers()
+          .reply(caller, relayed.getLast().proposal.carrying(List.of(), List.of(), false));
+    }
+  }
+
   boolean hasForwarded(long view) {
     return forwardedViews.contains(view);
   }
@@ -173,6 +183,7 @@ final class Proposer {
       hedge.onRound(context.microsSince(relayed.removeFirst().atMicros));
       notarizedMicros = context.nowMicros();
     }
+
     if (!relayed.isEmpty()
         && context.microsSince(Math.max(relayed.getFirst().atMicros, notarizedMicros))
             > hedge.micros()) {
@@ -197,6 +208,11 @@ final class Proposer {
     List<Block> blocks =
         picker.pick(view, order.chain().pathTo(parent).orElseThrow(), before.get());
     boolean followsSkip = parent.view() + 1 < view;
+    var mandate = context.terms().mandateAt(view);
+    if (mandate != null && context.terms().opensTerm(view)) {
+      // Relays may have learnt too late that we lead, and told us nothing.
+      attendance.onHeard(mandate.voters());
+    }
     if (!blocks.isEmpty() || context.terms().opensTerm(view)) {
       hurry();
     } else if (context.microsSince(proposedMicros) < emptyPaceMicros()) {
@@ -220,7 +236,6 @@ final class Proposer {
     context.counters().time("cut_pace", paceMicros);
     Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));
     List<Votes> justification = followsSkip ? order.certificates().frontier() : List.of();
-    var mandate = context.terms().mandateAt(view);
     return Optional.of(
         new Proposal(cut, signature, justification, picker.toAttach(blocks), false, mandate));
   }
