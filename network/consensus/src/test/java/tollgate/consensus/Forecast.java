@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.logging.LogManager;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -46,6 +48,7 @@ final class Forecast {
     cluster.measureFromNow();
     long frames = cluster.links.framesSent();
     long height = cluster.height();
+    long startMicros = cluster.world.nowMicros();
     cluster.load(rate, seconds);
     List<Cluster.Member> live = cluster.live();
     long framesEach = (cluster.links.framesSent() - frames) / live.size() / seconds;
@@ -63,5 +66,21 @@ final class Forecast {
         framesEach,
         100 * busy[busy.length / 2] / (seconds * SECOND),
         100 * busy[busy.length - 1] / (seconds * SECOND));
+    long firstMicros =
+        cluster.waits.stream().mapToLong(it -> it.sentMicros() + it.micros()).min().orElseThrow();
+    System.out.println(
+        "first receipt after "
+            + (firstMicros - startMicros) / 1000
+            + " ms; p50/p99 in us-east, us-west, europe and asia "
+            + byRegion(cluster));
+  }
+
+  static List<String> byRegion(Cluster cluster) {
+    return cluster.waits.stream()
+        .collect(Collectors.groupingBy(it -> it.member() % 4, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(waits -> Cluster.waitMs(0.5, waits) + "/" + Cluster.waitMs(0.99, waits))
+        .toList();
   }
 }

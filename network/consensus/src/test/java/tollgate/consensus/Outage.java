@@ -37,6 +37,7 @@ record Outage(Cluster cluster, int perSecond) {
       }
       case "pause" -> pause(shuffled().subList(0, cluster.members.size() / 10), 5 * SECOND);
       case "pause-leader" -> pause(List.of(cluster.leader()), 5 * SECOND);
+      case "noise" -> cluster.members.forEach(member -> steal(member, 0));
       case "slow-leader" -> stutter(cluster.leader());
       case "restart" -> restart(cluster.members);
       case "silence-others" -> {
@@ -89,6 +90,19 @@ record Outage(Cluster cluster, int perSecond) {
     cluster.isDoor = member -> !victims.contains(member);
     victims.forEach(victim -> victim.loop.pause());
     cluster.world.after(micros, () -> victims.forEach(victim -> victim.loop.resume()));
+  }
+
+  /** A host takes a third of the core, in slices of 15 ms on average, in one second of ten. */
+  private void steal(Cluster.Member victim, long untilMicros) {
+    var random = cluster.world.random();
+    if (cluster.world.nowMicros() < untilMicros) {
+      double micros = 15_000 * random.nextExponential();
+      victim.loop.run(() -> victim.core.submit(() -> victim.core.charge(micros)));
+      cluster.world.after((long) micros + 30_000, () -> steal(victim, untilMicros));
+    } else {
+      long calmMicros = (long) (9 * SECOND * random.nextExponential());
+      cluster.world.after(calmMicros, () -> steal(victim, cluster.world.nowMicros() + SECOND));
+    }
   }
 
   /** It runs for 50 ms in every 900. */
