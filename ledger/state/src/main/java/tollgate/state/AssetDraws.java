@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.check.Instance.AssetClaim;
 import tollgate.kernel.service.AssetAccount;
+import tollgate.merge.Demand;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Refusal;
@@ -22,20 +23,36 @@ final class AssetDraws {
   private final Map<Hash, AssetAccount> accounts = new HashMap<>();
 
   AssetDraws(AssetRecords records, List<Candidate> candidates) {
-    List<AssetClaim> claims = new ArrayList<>(0);
+    List<Candidate> drawing = new ArrayList<>(0);
     for (Candidate candidate : candidates) {
       if (candidate.call().drawsAssets()) {
-        claims.addAll(candidate.call().instance().assetDemand());
+        drawing.add(candidate);
       }
     }
-    if (!claims.isEmpty()) {
-      List<Hash> keys = claims.stream().map(AssetDraws::keyOf).toList();
-      records.prefetch(keys);
-      for (int i = 0; i < keys.size(); i++) {
-        AssetClaim claim = claims.get(i);
-        accounts.computeIfAbsent(keys.get(i), _ -> records.account(claim.asset(), claim.purse()));
+    if (!drawing.isEmpty()) {
+      read(records, drawing);
+    }
+  }
+
+  /** The reads overlap, with those of the accounts that new calls are likely to pay. */
+  private void read(AssetRecords records, List<Candidate> drawing) {
+    Map<Hash, AssetClaim> claims = new HashMap<>();
+    List<Hash> keys = new ArrayList<>();
+    for (Candidate candidate : drawing) {
+      List<AssetClaim> own = candidate.call().instance().assetDemand();
+      Demand demand = candidate.demand();
+      for (int i = 0; i < own.size(); i++) {
+        claims.put(demand.purse(demand.size() - own.size() + i), own.get(i));
+      }
+      if (candidate.origin() != null) {
+        Hash asset = own.getFirst().asset();
+        Entries.likelyPayees(candidate.call())
+            .forEach(it -> keys.add(AssetAccount.recordKey(asset, it)));
       }
     }
+    keys.addAll(claims.keySet());
+    records.prefetch(keys);
+    claims.forEach((key, it) -> accounts.put(key, records.account(key, it.asset(), it.purse())));
   }
 
   /** A claim as a part of a demand. */
@@ -47,10 +64,14 @@ final class AssetDraws {
    * For the purses of demands. Anyone can pay tokens to an account's key, and those do not count.
    */
   long[] balances(List<Hash> purses, Balances tokens) {
-    long[] balances = tokens.of(purses);
-    for (int i = 0; !accounts.isEmpty() && i < balances.length; i++) {
+    if (accounts.isEmpty()) {
+      return tokens.of(purses);
+    }
+    long[] ofTokens = tokens.of(purses.stream().filter(it -> !has(it)).toList());
+    long[] balances = new long[purses.size()];
+    for (int i = 0, next = 0; i < balances.length; i++) {
       AssetAccount account = accounts.get(purses.get(i));
-      balances[i] = account == null ? balances[i] : account.balance();
+      balances[i] = account == null ? ofTokens[next++] : account.balance();
     }
     return balances;
   }

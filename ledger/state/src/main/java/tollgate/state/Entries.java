@@ -15,6 +15,8 @@ import tollgate.codec.Workers;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Type;
 import tollgate.machine.Need;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Admitted;
@@ -163,10 +165,7 @@ final class Entries {
   }
 
   private static Hash[] pursesOf(Call call) {
-    List<Hash> purses = new ArrayList<>();
-    if (call.isDirect()) {
-      addAddresses(call.instance().arguments(), 1 + call.argumentBytes() / BYTES_PER_GUESS, purses);
-    }
+    List<Hash> purses = likelyPayees(call);
     for (Instance.Claim claim : call.instance().demand()) {
       purses.add(claim.purse());
     }
@@ -174,13 +173,25 @@ final class Entries {
   }
 
   /** A direct call's proof names no payee, but most are among its arguments. */
-  private static void addAddresses(List<Data> values, int sizeMax, List<Hash> purses) {
-    for (int i = 0; i < values.size() && purses.size() < sizeMax; i++) {
-      if (values.get(i) instanceof Data.Blob blob && blob.size() == Hash.BYTES) {
-        purses.add(Hash.read(blob.value().array(), 0));
-      } else {
-        addAddresses(values.get(i).children(), sizeMax, purses);
+  static List<Hash> likelyPayees(Call call) {
+    List<Hash> purses = new ArrayList<>();
+    Direct direct = call.program().program().direct();
+    int sizeMax = 1 + call.argumentBytes() / BYTES_PER_GUESS;
+    for (int i = 0; direct != null && i < direct.parameters().size(); i++) {
+      if (direct.parameters().get(i).kind() != Type.Kind.ASSET) {
+        addAddresses(call.instance().arguments().get(i), sizeMax, purses);
       }
+    }
+    return purses;
+  }
+
+  private static void addAddresses(Data value, int sizeMax, List<Hash> purses) {
+    if (purses.size() < sizeMax && value instanceof Data.Blob blob && blob.size() == Hash.BYTES) {
+      purses.add(Hash.read(blob.value().array(), 0));
+    }
+    List<Data> parts = value.children();
+    for (int i = 0; i < parts.size() && purses.size() < sizeMax; i++) {
+      addAddresses(parts.get(i), sizeMax, purses);
     }
   }
 

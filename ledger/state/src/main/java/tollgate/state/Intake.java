@@ -22,6 +22,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Type;
 import tollgate.machine.CutSize;
 import tollgate.machine.state.Directory.ProgramSize;
 import tollgate.protocol.Intent;
@@ -37,7 +38,7 @@ final class Intake {
    */
   private static final int BYTES_PER_WEIGHT = 384;
 
-  /** And so many purses and names in its header, each of which is read from the state. */
+  /** And so many purses, accounts and names in its header, each of which is read from the state. */
   private static final int LOOKUPS_PER_WEIGHT = 4;
 
   /** And so many methods that it assumes of services, each of which the merge compares. */
@@ -261,6 +262,9 @@ final class Intake {
       lookups += header.publications().size() + header.opens().size();
     }
     Direct direct = own == null ? null : own.program().direct();
+    for (int i = 0; direct != null && i < direct.draws().size(); i++) {
+      lookups += direct.draws().get(i).bound() == Type.TOKEN ? 0 : 1;
+    }
     return Math.max(1, direct != null ? weigh(direct) : 3 * intent.imports().size() - 1)
         + intent.arguments().length() / BYTES_PER_WEIGHT
         + lookups / LOOKUPS_PER_WEIGHT;

@@ -12,6 +12,7 @@ import tollgate.kernel.service.AssetAccount;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Budget;
+import tollgate.machine.CutSize;
 import tollgate.protocol.Amount;
 import tollgate.protocol.AssetFlow;
 import tollgate.protocol.Receipt;
@@ -90,6 +91,16 @@ class AssetsTest {
     String twice = "let a = draw<usd>(wallet, 21); refund(join(a, draw<usd>(wallet, 20), wallet))";
     assertThat(story.call(1, twice).refusal())
         .isEqualTo(new Refusal.ShortOfAsset(usd, wallet(1), 41, 40, 0));
+  }
+
+  @Test
+  void eachAccountThatACallDrawsOnWeighsInItsCut() {
+    String draws = "refund(draw<usd>(wallet, 1))\n".repeat(16);
+    int most = CutSize.ONE_CORE.deploymentsMax() / 5;
+    Applied applied =
+        exchange.cutOf(
+            List.of(Stream.generate(() -> story.block(1, draws)).limit(most + 9).toList()));
+    assertThat(applied.receipts()).hasSizeBetween(most - 9, most);
   }
 
   @Test

@@ -13,6 +13,7 @@ import tollgate.kernel.service.AssetAccount;
 public final class AssetCut {
   /** One account as it was before the cut, and what committed transactions have done to it. */
   private static final class Entry {
+    final Hash key;
     final AssetAccount before;
     long debited;
     long credited;
@@ -25,7 +26,8 @@ public final class AssetCut {
     Hash lastDeployment = Hash.ZERO;
     boolean changesList;
 
-    Entry(AssetAccount before) {
+    Entry(Hash key, AssetAccount before) {
+      this.key = key;
       this.before = before;
       this.held = before.held();
       this.isFrozen = before.isFrozen();
@@ -52,7 +54,7 @@ public final class AssetCut {
   public record Closed(Hash deployment, Hash depositor, Hash issuer) {}
 
   private final AssetRecords records;
-  private final Map<Hash, Entry> entries = new LinkedHashMap<>();
+  private final Map<Holder, Entry> entries = new LinkedHashMap<>();
   private final Map<Hash, Sums> touched = new LinkedHashMap<>();
   private int changedLists;
 
@@ -118,7 +120,7 @@ public final class AssetCut {
             .map(it -> it.before.purse())
             .toList());
     List<Closed> closed = new ArrayList<>();
-    entries.forEach((key, entry) -> write(key, entry, closed));
+    entries.values().forEach(entry -> write(entry, closed));
     touched.forEach(
         (asset, sums) -> {
           Issue issue = records.issue(asset).orElseThrow().plus(0, sums.balances, sums.held);
@@ -130,7 +132,7 @@ public final class AssetCut {
     return closed;
   }
 
-  private void write(Hash key, Entry entry, List<Closed> closed) {
+  private void write(Entry entry, List<Closed> closed) {
     AssetAccount after = entry.after();
     Hash depositor = entry.depositor;
     Invariant.check(after.held() >= 0, "a service gives back only what it holds");
@@ -138,7 +140,7 @@ public final class AssetCut {
     if (depositor == null || after.equals(entry.before)) {
       return;
     }
-    records.replace(key, entry.before, after);
+    records.replace(entry.key, entry.before, after);
     Sums sums = touched.computeIfAbsent(after.asset(), _ -> new Sums());
     sums.balances += after.balance() - entry.before.balance();
     sums.held += after.held() - entry.before.held();
@@ -149,7 +151,11 @@ public final class AssetCut {
   }
 
   private Entry entry(Hash asset, Hash purse) {
-    return entries.computeIfAbsent(
-        AssetAccount.recordKey(asset, purse), key -> new Entry(records.account(key, asset, purse)));
+    return entries.computeIfAbsent(new Holder(asset, purse), this::read);
+  }
+
+  private Entry read(Holder holder) {
+    Hash key = AssetAccount.recordKey(holder.asset(), holder.purse());
+    return new Entry(key, records.account(key, holder.asset(), holder.purse()));
   }
 }

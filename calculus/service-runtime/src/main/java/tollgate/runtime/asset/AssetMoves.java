@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tollgate.codec.Hash;
-import tollgate.kernel.service.AssetAccount;
 import tollgate.runtime.asset.AssetMove.Kind;
 
 /** What one transaction does to accounts. It reaches the cut only when the transaction is over. */
@@ -16,9 +15,8 @@ public final class AssetMoves {
   private final AssetCut cut;
   private final List<AssetMove> moves = new ArrayList<>();
 
-  // By each account's key.
-  private final Set<Hash> collected = new HashSet<>();
-  private final Map<Hash, AssetMove> opening = new LinkedHashMap<>();
+  private final Set<Holder> collected = new HashSet<>();
+  private final Map<Holder, AssetMove> opening = new LinkedHashMap<>();
 
   private int movesAtSavepoint;
   private int movesWithAccounts;
@@ -35,7 +33,7 @@ public final class AssetMoves {
 
   /** Takes what earlier cuts paid to a service, and returns how much that is. */
   public long collect(Hash asset, Hash address) {
-    boolean isFirst = collected.add(AssetAccount.recordKey(asset, address));
+    boolean isFirst = collected.add(new Holder(asset, address));
     long amount = isFirst ? cut.available(asset, address) : 0;
     add(Kind.DEBIT, asset, address, amount);
     return amount;
@@ -43,13 +41,13 @@ public final class AssetMoves {
 
   /** Opens the accounts in which the moves so far leave something, and returns each one's asset. */
   public List<Hash> open() {
-    Map<Hash, AssetMove> unopened = new LinkedHashMap<>();
-    Map<Hash, Long> gains = new HashMap<>();
-    Map<Hash, Long> freezes = new HashMap<>();
+    Map<Holder, AssetMove> unopened = new LinkedHashMap<>();
+    Map<Holder, Long> gains = new HashMap<>();
+    Map<Holder, Long> freezes = new HashMap<>();
     for (; movesWithAccounts < moves.size(); movesWithAccounts++) {
       AssetMove move = moves.get(movesWithAccounts);
       if (move.kind() != Kind.ISSUE && !cut.isOpen(move.asset(), move.purse())) {
-        Hash key = AssetAccount.recordKey(move.asset(), move.purse());
+        Holder key = new Holder(move.asset(), move.purse());
         unopened.put(key, move);
         if (move.kind() == Kind.FREEZE) {
           freezes.put(key, move.amount());

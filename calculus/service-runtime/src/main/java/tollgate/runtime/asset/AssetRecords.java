@@ -59,7 +59,8 @@ public final class AssetRecords {
     records.prefetch(keys);
   }
 
-  AssetAccount account(Hash key, Hash asset, Hash purse) {
+  /** For whoever has worked out its key already. */
+  public AssetAccount account(Hash key, Hash asset, Hash purse) {
     byte[] record = records.get(key);
     return record == null
         ? AssetAccount.absent(asset, purse)

@@ -143,7 +143,7 @@ public record Specimen(
               2,
               256,
               64),
-          service(NEW_ACCOUNT, 8, 3, 256, 64),
+          service(NEW_ACCOUNT, 8, 2, 256, 64),
           service(NEW_ACCOUNT, 8, 1, 1, DEPLOYMENTS_MAX),
           service("burn(mint(coin, 1))", 8, 4, 256, 64),
           service("tick() at now()", 8, 2, 256, 64));
