@@ -17,6 +17,7 @@ final class LinksTest {
   private static final Path ROOT = Path.of(System.getProperty("tollgate.root")).normalize();
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```.*?^```");
   private static final Pattern LINK = Pattern.compile("]\\(([^)#:\\s]*)(?:#([^)\\s]+))?\\)");
+  private static final Pattern UNFIXED = Pattern.compile("(?m)^- Status: (open|no fix)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)");
 
   @Test
@@ -37,6 +38,21 @@ final class LinksTest {
     }
     assertThat(broken).isEmpty();
     assertThat(pages).contains(ROOT.resolve("ledger/README.md"));
+  }
+
+  @Test
+  void theKnownIssuesLinkToEveryBugThatIsNotFixed() throws IOException {
+    String issues = prose(ROOT.resolve("docs/known-issues.md"));
+    List<String> misfiled = new ArrayList<>();
+    try (var bugs = Files.newDirectoryStream(ROOT.resolve("journal/bugs"), "*.md")) {
+      for (Path bug : bugs) {
+        String link = "bugs/" + bug.getFileName();
+        if (UNFIXED.matcher(prose(bug)).find() != issues.contains(link)) {
+          misfiled.add(link);
+        }
+      }
+    }
+    assertThat(misfiled).as("fixed but listed, or open but not").isEmpty();
   }
 
   private static boolean isPage(Path file) {
