@@ -39,7 +39,9 @@ final class FloodOptions {
   @Option(
       names = "--hostile-connections",
       paramLabel = "N",
-      description = "How many connections carry them, in all. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How many connections wait for answers, in all. What finds none free goes on a new one,"
+              + " which hangs up after 0.1 s. Default: ${DEFAULT-VALUE}.")
   int connections = 2_048;
 
   @Option(

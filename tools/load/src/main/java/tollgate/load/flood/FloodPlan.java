@@ -11,7 +11,7 @@ import tollgate.protocol.Deployment;
  * @param abuses sent in equal shares
  * @param bytesMax sizes double from {@code bytesMin} up to this, each as likely as the others
  * @param keys how many keys sign it
- * @param connections how many it may have open, in all
+ * @param connections how many wait for answers, in all. The rest of the flood is {@link Overflow}
  * @param targets the validators, by their place in the network's file
  * @param patienceMs how long it waits for an answer before it hangs up and connects again
  */

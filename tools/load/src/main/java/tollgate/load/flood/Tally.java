@@ -12,6 +12,7 @@ import tollgate.schema.Json;
 /** Counts what a flood's threads did. */
 final class Tally {
   static final String ADMITTED = "admitted";
+  static final String UNANSWERED = "no-answer";
 
   private static final int SAMPLE_MAX = 300;
 
