@@ -194,11 +194,9 @@ final class Delivery implements Dispatch.Job {
     if (problem.reason().equals("busy")) {
       dispatch.onBusy();
     }
-    // One slow door must not leave in the backlog what others are about to call.
-    boolean isRationed =
-        NO_ROOM.contains(problem.reason())
-            && !(setbacks < QUICK_RETRIES && dispatch.publishes(deployment));
-    refusalsOfRoom += isRationed ? 1 : 0;
+    boolean isRationed = NO_ROOM.contains(problem.reason());
+    // What others are about to call never joins the backlog.
+    refusalsOfRoom += isRationed && !dispatch.publishes(deployment) ? 1 : 0;
     // A window that is open by our clock will soon be so by a ledger's that lags.
     boolean isRebuff =
         REBUFFS.contains(problem.reason())
@@ -216,7 +214,7 @@ final class Delivery implements Dispatch.Job {
     dispatch
         .retries()
         .retry(
-            setbacks,
+            refusalsOfRoom,
             () -> {
               boolean isWanted = !result.isDone() && current == null;
               if (isWanted) {

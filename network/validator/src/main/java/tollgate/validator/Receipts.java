@@ -42,6 +42,13 @@ public final class Receipts {
   /** Four seconds at 8,000 a second. */
   private static final int RECENT_IDS_MIN = 32_768;
 
+  /** A client that asks a second validator for a slow receipt is seldom more cuts late. */
+  private static final int FRESH_CUTS = 6;
+
+  // The fields of a recent id's row, which say where its newest receipt is.
+  private static final int HEIGHT = 0;
+  private static final int INDEX = 1;
+
   private record Held(long height, Runnable read) {}
 
   /** One who waits for a final receipt, and also hears if none will come by this door. */
@@ -59,7 +66,8 @@ public final class Receipts {
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> shortWaiters = new HashMap<>();
   private final SequencedSet<Held> held = new LinkedHashSet<>();
   private final SequencedSet<Hash> unsearched = new LinkedHashSet<>();
-  private final RecentRows recent = new RecentRows(RECENT_IDS_MIN, 0);
+  private final RecentRows recent = new RecentRows(RECENT_IDS_MIN, 2);
+  private final Map<Long, CertifiedCut> fresh = new HashMap<>();
   private int searches;
 
   Receipts(
@@ -180,24 +188,40 @@ public final class Receipts {
   }
 
   void onCertified(CertifiedCut cut) {
+    long height = cut.record().height();
     List<Receipt> receipts = cut.record().receipts();
+    fresh.put(height, cut);
+    fresh.keySet().removeIf(older -> older <= height - FRESH_CUTS);
     for (int i = 0; i < receipts.size(); i++) {
-      recent.open(receipts.get(i).id());
+      int row = recent.open(receipts.get(i).id());
+      recent.set(row, HEIGHT, height);
+      recent.set(row, INDEX, i);
       if (isAwaited(receipts.get(i).id())) {
         deliverIfFinal(cut.receipt(i));
       }
     }
-    stopHoldingFor(cut.record().height());
+    stopHoldingFor(height);
   }
 
   /**
    * A receipt that awaits its certificate will come unasked, and a vain search reads every index.
    */
   void searchHistoryFor(Hash id) {
-    if (isAwaited(id) && !certifier.hasUncertified(id)) {
+    Optional<CertifiedReceipt> atHand = freshReceiptOf(id);
+    if (atHand.isPresent()) {
+      loop.after(0, () -> deliverIfFinal(atHand.get()));
+    } else if (isAwaited(id) && !certifier.hasUncertified(id)) {
       unsearched.add(id);
       searchOn();
     }
+  }
+
+  /** History would read its cut back, and hash all of that cut's receipts again. */
+  private Optional<CertifiedReceipt> freshReceiptOf(Hash id) {
+    int row = recent.find(id);
+    return Optional.ofNullable(row == RecentRows.ABSENT ? null : fresh.get(recent.get(row, HEIGHT)))
+        .map(cut -> cut.receipt((int) recent.get(row, INDEX)))
+        .filter(proof -> proof.receipt().status().isFinal());
   }
 
   /** A few at a time, so that none is lost to a full queue, or made for one who has left. */

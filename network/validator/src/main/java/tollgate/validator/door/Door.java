@@ -84,6 +84,9 @@ public final class Door {
       case Verdict.Rejected<Deployment>(Invalid reason) ->
           counted.accept(new Admission.Rejected(reason));
       case Verdict.Valid<Deployment>(Deployment read) -> {
+        if (arrival.isRetry()) {
+          lane.gate().onShed(read.id());
+        }
         Submission submission =
             new Submission(
                 source,
@@ -91,7 +94,7 @@ public final class Door {
                 read,
                 arrival.payer(),
                 lane.programInLedger(read.programHash()),
-                arrival.isRetry(),
+                lane.gate().isRetry(read.id()),
                 loop.nowMicros(),
                 counted);
         if (closed.isPresent()) {
@@ -105,11 +108,8 @@ public final class Door {
 
   /** What any retry would now be told, so that a batch of them need not even be decoded. */
   public Optional<Unavailable> whyNoRetries() {
-    return Optional.of(Denial.RETRY.answer).filter(_ -> !hasRoomForRetries());
-  }
-
-  private boolean hasRoomForRetries() {
-    return lane.gate().backlog.hasRoomForRetries(prompt.retriesCost());
+    return Optional.of(Denial.RETRY.answer)
+        .filter(_ -> !lane.gate().backlog.hasRoomForRetries(prompt.retriesCost()));
   }
 
   /**
@@ -161,13 +161,8 @@ public final class Door {
     if (!hasDiskFor(submission, 0)) {
       return Optional.of(Denial.DISK);
     }
-    if (submission.isRetry()
-        && !hasRoomForRetries()
-        && !lane.gate().isUnderWay(submission.deployment().id())) {
-      return Optional.of(Denial.RETRY);
-    }
     return lane.gate().connections.grantsCheck(submission.source(), submission.checkCost())
-        ? lane.denialOf(submission, 0, 0)
+        ? lane.denialOf(submission, 0, 0, prompt.retriesCost())
         : Optional.of(Denial.FAILING);
   }
 

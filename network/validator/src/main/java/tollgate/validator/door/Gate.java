@@ -22,6 +22,9 @@ import tollgate.validator.metrics.Stage;
 final class Gate {
   private static final int EXECUTED_IDS_MIN = 32_768;
 
+  /** Some seconds of an overload. One that comes again within them is remembered anew. */
+  private static final int SHED_IDS_MIN = 65_536;
+
   /** A block that is not final after this long was a liar's, or went to a leader that failed. */
   static final long LOST_MICROS = 10_000_000;
 
@@ -42,6 +45,7 @@ final class Gate {
   private final Pauses pauses;
   private final SequencedMap<Hash, Flight> unexecuted = new LinkedHashMap<>();
   private final RecentRows executed = new RecentRows(EXECUTED_IDS_MIN, 0);
+  private final RecentRows shed = new RecentRows(SHED_IDS_MIN, 0);
   private final Queue<Landed> uncertified = new ArrayDeque<>();
   private long ranHeight;
 
@@ -67,6 +71,11 @@ final class Gate {
    * while it was gone would enter together.
    */
   Optional<Denial> denialOf(Claim claim, long source, long pausedMicros) {
+    return denialOf(claim, source, pausedMicros, 0);
+  }
+
+  /** The same for one that would be checked after retries of that cost. */
+  Optional<Denial> denialOf(Claim claim, long source, long pausedMicros, long retriesAhead) {
     forgetLost();
     long since = now() - pausedMicros;
     Turn turn = connections.turnOf(source, claim.cost(), since);
@@ -81,9 +90,24 @@ final class Gate {
     }
     // Shedding one that publishes strands all its callers, who then cost more than it would have.
     long graceMicros = claim.publishes() && !needsSpareRoom(claim, rank) ? Backlog.WAIT_MICROS : 0;
-    return backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros)
+    if (!backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros)) {
+      if (graceMicros == 0) {
+        onShed(claim.id());
+      }
+      return Optional.of(Denial.BACKLOG);
+    }
+    return !isRetry(claim.id()) || backlog.hasRoomForRetries(retriesAhead)
         ? Optional.empty()
-        : Optional.of(Denial.BACKLOG);
+        : Optional.of(Denial.RETRY);
+  }
+
+  /** This door has had no room for it, or its sender says that others have had none. */
+  void onShed(Hash id) {
+    shed.open(id);
+  }
+
+  boolean isRetry(Hash id) {
+    return shed.find(id) != RecentRows.ABSENT;
   }
 
   /** Runs one of the two, the second after listening to the other doors. */
@@ -114,6 +138,9 @@ final class Gate {
       unexecuted.put(claim.id(), new Flight(claim, rank, lane == self, now(), new BitSet(0)));
       shares.countPending(claim, 1);
       backlog.add(rank, claim.cost(), lane == self);
+      if (lane == self && isRetry(claim.id())) {
+        backlog.onRetry(claim.cost());
+      }
       metrics.count(Count.COST, claim.cost());
       if (needsSpareRoom(claim, rank)) {
         takeSpareRoom(rank, Math.max(claim.cost(), Cost.ORDINARY));

@@ -229,24 +229,23 @@ public final class Lane {
   }
 
   /** Why there is no room for it now. A copy of what is under way takes none. */
-  Optional<Denial> denialOf(Submission submission, long bound, long pausedMicros) {
+  Optional<Denial> denialOf(
+      Submission submission, long bound, long pausedMicros, long retriesAhead) {
     return gate.isUnderWay(submission.deployment().id())
         ? Optional.empty()
-        : gate.denialOf(claimOf(submission, bound), submission.source(), pausedMicros);
+        : gate.denialOf(
+            claimOf(submission, bound), submission.source(), pausedMicros, retriesAhead);
   }
 
   /** Takes in what has passed every check, unless it is denied. Then call {@link #offer}. */
   Optional<Denial> admit(Submission submission, Pending pending) {
     Claim claim = claimOf(submission, pending.fuel);
-    Optional<Denial> denial = denialOf(submission, pending.fuel, 0);
+    Optional<Denial> denial = denialOf(submission, pending.fuel, 0, 0);
     if (denial.isPresent()) {
       return denial;
     }
     gate.connections.onPassed(submission.source(), claim.cost());
     mempool.add(pending);
-    if (submission.isRetry()) {
-      gate.backlog.onRetry(claim.cost());
-    }
     gate.pause(
         claim,
         submission.source(),
@@ -275,7 +274,7 @@ public final class Lane {
       return;
     }
     Optional<Denial> denial =
-        denialOf(submission, pending.fuel, loop.nowMicros() - pending.admittedMicros);
+        denialOf(submission, pending.fuel, loop.nowMicros() - pending.admittedMicros, 0);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
       mempool.withdraw(pending, denial.get().answer);

@@ -72,11 +72,12 @@ final class Load {
   }
 
   /**
-   * The wait that shows no queue: the usual one while cuts keep this validator busy, and up to a
-   * span of memory as it falls idle, so that the rate can grow.
+   * The wait that shows no queue: the usual one unless the load is easy, and up to a span of memory
+   * as this validator falls idle, so that the rate can grow. Past an easy load cuts slow down, and
+   * everyone waits longer.
    */
   long unqueuedMicros() {
-    double idle = Math.max(0, 1 - busy.get(loop.nowMicros()) / memoryMicros);
+    double idle = Math.max(0, 1 - busyShare(0) / EASY_SHARE);
     return (long) (usualWaitMicros + idle * idle * Math.max(0, memoryMicros - usualWaitMicros));
   }
 

@@ -108,12 +108,9 @@ final class Doors {
     gate.pause(claim, source, enter, enter);
   }
 
-  /** Whether a door takes one that says it is a retry. */
-  boolean takesRetry(int door, Claim claim) {
-    Backlog backlog = gates.get(door).backlog;
-    boolean hasRoom = backlog.hasRoomForRetries(0);
-    backlog.onRetry(hasRoom ? claim.cost() : 0);
-    return hasRoom;
+  /** Its sender says that it is a retry. */
+  void markAsRetry(int door, Claim claim) {
+    gates.get(door).onShed(claim.id());
   }
 
   /** Whether a valid deployment is checked. No more follows from this alone. */

@@ -5,7 +5,6 @@ import static tollgate.validator.door.Doors.SECOND;
 import static tollgate.validator.door.Traffic.PEAK;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.validator.door.Traffic.Flow;
 
 /** Who goes first when four doors are offered far more than their 2,500 a second. */
@@ -44,9 +43,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/waits-near-the-limit.md",
-      withExceptions = AssertionError.class)
   void waitsAreAsUsualFiveSecondsAfterABurstThatMarksNoRetries() {
     Flow burst = traffic.freight(2 * LIMIT).neverMarkingRetries();
     traffic.run(10);

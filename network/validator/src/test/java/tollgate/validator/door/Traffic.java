@@ -221,9 +221,8 @@ final class Traffic {
                 () -> deliver(flow, order, anyDoor(), sentMicros, setbacks + 1));
           }
         };
-    if (setbacks >= flow.setbacksOfARetry && !doors.takesRetry(door, order.claim())) {
-      onDenied.run();
-      return;
+    if (setbacks >= flow.setbacksOfARetry) {
+      doors.markAsRetry(door, order.claim());
     }
     doors.submit(
         door,
