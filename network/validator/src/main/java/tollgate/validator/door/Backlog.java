@@ -19,6 +19,9 @@ final class Backlog {
   /** Of an even part. */
   private static final double OWN_PART = 0.125;
 
+  /** The part of the queue that is given up when everything is being shed. */
+  private static final double YIELDING = 0.7;
+
   final Load load;
   private final Loop loop;
   private final int lanes;
@@ -26,6 +29,7 @@ final class Backlog {
   private final long[] inOurLane = new long[Shares.RANKS];
   private final DecayingSum ourLastWait = new DecayingSum(WAIT_MICROS);
   private final RankedSum ourLastJourney = new RankedSum(Pauses.JOURNEY_MICROS);
+  private final DecayingSum ourShed = new DecayingSum(WAIT_MICROS);
   private final DecayingSum ourRetries = new DecayingSum(WAIT_MICROS);
 
   Backlog(Loop loop, int lanes) {
@@ -41,7 +45,7 @@ final class Backlog {
    *     counted, so that much of the wait is gone already
    */
   boolean hasRoomFor(int rank, long lateMicros) {
-    double room = load.room();
+    double room = load.room() * waitMicros() / WAIT_MICROS;
     long heard = upTo(rank, inAllLanes);
     double underWay = heard + (heard < room / 2 ? 0 : unheardUpTo(rank));
     return underWay < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
@@ -62,6 +66,20 @@ final class Backlog {
     return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
         || upTo(rank, inAllLanes) + unheardUpTo(rank) + checking * lanes
             < load.doneIn(unheardMicros + load.unqueuedMicros());
+  }
+
+  void onShed(long cost) {
+    ourShed.add(cost, loop.nowMicros());
+  }
+
+  /**
+   * A queue is there to take a burst whole. While most is shed anyway it only makes everyone wait,
+   * and leaves the slowest validator no moment in which to catch up.
+   */
+  private double waitMicros() {
+    double shed = ourShed.get(loop.nowMicros());
+    double shedShare = shed / (1 + shed + ourLastWait.get(loop.nowMicros()));
+    return WAIT_MICROS - YIELDING * shedShare * Math.max(0, WAIT_MICROS - load.unqueuedMicros());
   }
 
   void onRetry(long cost) {

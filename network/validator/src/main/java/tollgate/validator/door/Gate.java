@@ -91,6 +91,7 @@ final class Gate {
     // Shedding one that publishes strands all its callers, who then cost more than it would have.
     long graceMicros = claim.publishes() && !needsSpareRoom(claim, rank) ? Backlog.WAIT_MICROS : 0;
     if (!backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros)) {
+      backlog.onShed(claim.cost());
       if (graceMicros == 0) {
         onShed(claim.id());
       }
