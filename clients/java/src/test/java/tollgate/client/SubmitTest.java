@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -170,18 +171,25 @@ class SubmitTest {
   }
 
   @Test
-  void whatPublishesTriesAFewDoorsAsNew() {
+  void whatPublishesIsNeverMarkedAsARetry() {
     Problem busy = new Problem(ErrorCode.NOT_ADMITTED, "busy", "no room");
-    for (int validator = 0; validator < 2; validator++) {
-      network.get(validator).onSubmit = _ -> Optional.of(i -> new Answer.Rejected(i, busy));
+    AtomicInteger tries = new AtomicInteger();
+    for (int validator = 0; validator < 4; validator++) {
+      var honest = network.get(validator).onSubmit;
+      network.get(validator).onSubmit =
+          it ->
+              tries.incrementAndGet() > 6
+                  ? honest.apply(it)
+                  : Optional.of(i -> new Answer.Rejected(i, busy));
     }
     String source = "new bid in { publish bid as \"bid\" | contract bid(@n: Nat) = { Nil } }";
     Deployment opening =
         new Draft(network.file.domain(), Prover.prove(source).orThrow().program())
             .signedBy(DevelopmentPurses.key(0))
             .build();
-    assertThat(client.submit(opening, IN_ORDER).join().validator()).isEqualTo(2);
-    assertThat(network.get(2).queries).noneMatch(it -> it.contains("retry"));
+    assertThat(client.submit(opening, IN_ORDER).join().fate()).isInstanceOf(Fate.Final.class);
+    assertThat(Stream.of(0, 1, 2, 3).flatMap(it -> network.get(it).queries.stream()))
+        .noneMatch(it -> it.contains("retry"));
   }
 
   /** The options alone would wait for ever. */

@@ -45,9 +45,14 @@ final class Backlog {
    *     counted, so that much of the wait is gone already
    */
   boolean hasRoomFor(int rank, long lateMicros) {
+    return hasRoomFor(rank, lateMicros, 0);
+  }
+
+  /** The same behind what this door is still {@code checking}, which will have entered by then. */
+  boolean hasRoomFor(int rank, long lateMicros, long checking) {
     double room = load.room() * waitMicros() / WAIT_MICROS;
     long heard = upTo(rank, inAllLanes);
-    double underWay = heard + (heard < room / 2 ? 0 : unheardUpTo(rank));
+    double underWay = heard + (heard < room / 2 ? 0 : checking + unheardUpTo(rank, checking));
     return underWay < room * (WAIT_MICROS - lateMicros) / WAIT_MICROS
         || upTo(rank, inOurLane) < room * OWN_PART / lanes;
   }
@@ -64,7 +69,7 @@ final class Backlog {
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
     return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
-        || upTo(rank, inAllLanes) + unheardUpTo(rank) + checking * lanes
+        || upTo(rank, inAllLanes) + unheardUpTo(rank, 0) + checking * lanes
             < load.doneIn(unheardMicros + load.unqueuedMicros());
   }
 
@@ -103,13 +108,13 @@ final class Backlog {
    * What the other doors have taken that we have yet to hear of, if they did as we did, each in its
    * usual measure. Without it, all would let their whole crowds in whenever some room came free.
    */
-  private double unheardUpTo(int rank) {
+  private double unheardUpTo(int rank, long checking) {
     long now = loop.nowMicros();
-    double ours = ourLastJourney.upTo(rank, now);
+    double ours = ourLastJourney.upTo(rank, now) + checking;
     return ours * (Math.clamp(load.doneIn(WAIT_MICROS) / (1 + ourLastWait.get(now)), 1, lanes) - 1);
   }
 
-  private static long upTo(int rank, long[] costs) {
+  static long upTo(int rank, long[] costs) {
     long sum = 0;
     for (int better = 0; better <= rank; better++) {
       sum += costs[better];

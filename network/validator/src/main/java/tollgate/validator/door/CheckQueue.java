@@ -50,7 +50,6 @@ final class CheckQueue {
   private final FairQueue<Long, Submission> queue;
   private final TokenBucket waste;
   private long nextMicros;
-  private long retriesCost;
   private int batches;
   private boolean isBatchDue;
   private boolean isGathering;
@@ -75,22 +74,14 @@ final class CheckQueue {
 
   void add(Submission submission) {
     queue.add(submission.source(), submission.checkCost(), submission);
-    retriesCost += submission.retryCost();
     while (queue.isOverfull()) {
-      Submission last = queue.evict();
-      retriesCost -= last.retryCost();
-      evict.accept(last);
+      evict.accept(queue.evict());
     }
     if (isGathering && isWorthABatch()) {
       isGathering = false;
       checkAfter(nextMicros - loop.nowMicros());
     }
     scheduleBatch();
-  }
-
-  /** Of the retries that wait or are being checked. */
-  long retriesCost() {
-    return retriesCost;
   }
 
   /** Waits for the end of the loop's turn at least, so that a client's batch stays one batch. */
@@ -146,7 +137,6 @@ final class CheckQueue {
         batch,
         admittedCost -> {
           waste.spend(Math.max(0, batchCost - 2 * admittedCost), loop.nowMicros());
-          retriesCost -= batch.stream().mapToLong(Submission::retryCost).sum();
           batches--;
           scheduleBatch();
         });

@@ -94,7 +94,6 @@ public final class Door {
                 read,
                 arrival.payer(),
                 lane.programInLedger(read.programHash()),
-                lane.gate().isRetry(read.id()),
                 loop.nowMicros(),
                 counted);
         if (closed.isPresent()) {
@@ -108,8 +107,7 @@ public final class Door {
 
   /** What any retry would now be told, so that a batch of them need not even be decoded. */
   public Optional<Unavailable> whyNoRetries() {
-    return Optional.of(Denial.RETRY.answer)
-        .filter(_ -> !lane.gate().backlog.hasRoomForRetries(prompt.retriesCost()));
+    return Optional.of(Denial.RETRY.answer).filter(_ -> !lane.gate().hasRoomForRetries());
   }
 
   /**
@@ -143,12 +141,14 @@ public final class Door {
     } else if (lane.mempool().isFull()) {
       deny(submission, Denial.QUEUE_FULL);
     } else {
-      denialOf(submission).ifPresentOrElse(why -> deny(submission, why), () -> queue(submission));
+      Claim claim = lane.claimOf(submission, 0);
+      denialOf(submission, claim)
+          .ifPresentOrElse(why -> deny(submission, why), () -> queue(submission, claim));
     }
   }
 
   /** A copy of what is pending here takes no room, so a client may always come back to wait. */
-  private Optional<Denial> denialOf(Submission submission) {
+  private Optional<Denial> denialOf(Submission submission, Claim claim) {
     if (lane.isPending(submission.deployment().id())) {
       return Optional.empty();
     }
@@ -161,9 +161,13 @@ public final class Door {
     if (!hasDiskFor(submission, 0)) {
       return Optional.of(Denial.DISK);
     }
-    return lane.gate().connections.grantsCheck(submission.source(), submission.checkCost())
-        ? lane.denialOf(submission, 0, 0, prompt.retriesCost())
-        : Optional.of(Denial.FAILING);
+    Gate gate = lane.gate();
+    if (!gate.connections.grantsCheck(submission.source(), submission.checkCost())) {
+      return Optional.of(Denial.FAILING);
+    }
+    return gate.isUnderWay(claim.id())
+        ? Optional.empty()
+        : gate.denialOfCheck(claim, submission.source());
   }
 
   private boolean hasDiskFor(Submission submission, long bound) {
@@ -172,10 +176,13 @@ public final class Door {
         || (ration.takesCuts() && !submission.claim(bound, submission.known().isEmpty()).isDear());
   }
 
-  private void queue(Submission submission) {
-    boolean isPromising =
-        lane.gate().connections.isPromising(submission.source(), submission.checkCost());
-    (isPromising ? prompt : doubtful).add(submission);
+  private void queue(Submission submission, Claim claim) {
+    Gate gate = lane.gate();
+    if (gate.connections.isPromising(submission.source(), submission.checkCost())) {
+      prompt.add(submission.whenAnswered(gate.onChecking(claim)));
+    } else {
+      doubtful.add(submission);
+    }
   }
 
   private void deny(Submission submission, Denial denial) {

@@ -47,6 +47,8 @@ final class Gate {
   private final RecentRows executed = new RecentRows(EXECUTED_IDS_MIN, 0);
   private final RecentRows shed = new RecentRows(SHED_IDS_MIN, 0);
   private final Queue<Landed> uncertified = new ArrayDeque<>();
+  private final long[] checking = new long[Shares.RANKS];
+  private long checkingRetries;
   private long ranHeight;
 
   /** {@code lateMicros} tells how long the oldest final cut has waited to run here. */
@@ -71,11 +73,30 @@ final class Gate {
    * while it was gone would enter together.
    */
   Optional<Denial> denialOf(Claim claim, long source, long pausedMicros) {
-    return denialOf(claim, source, pausedMicros, 0);
+    return judge(claim, source, pausedMicros, /* isChecked= */ true);
   }
 
-  /** The same for one that would be checked after retries of that cost. */
-  Optional<Denial> denialOf(Claim claim, long source, long pausedMicros, long retriesAhead) {
+  /** The same for one that has yet to be checked, behind those that are being checked now. */
+  Optional<Denial> denialOfCheck(Claim claim, long source) {
+    return judge(claim, source, 0, /* isChecked= */ false);
+  }
+
+  /**
+   * Keeps its room while it is checked, and returns what ends that. Otherwise, whenever some room
+   * came free, a whole crowd would be checked for it.
+   */
+  Runnable onChecking(Claim claim) {
+    int rank = shares.rankOf(claim);
+    long retryCost = isRetry(claim.id()) ? claim.cost() : 0;
+    checking[rank] += claim.cost();
+    checkingRetries += retryCost;
+    return () -> {
+      checking[rank] -= claim.cost();
+      checkingRetries -= retryCost;
+    };
+  }
+
+  private Optional<Denial> judge(Claim claim, long source, long pausedMicros, boolean isChecked) {
     forgetLost();
     long since = now() - pausedMicros;
     Turn turn = connections.turnOf(source, claim.cost(), since);
@@ -90,14 +111,15 @@ final class Gate {
     }
     // Shedding one that publishes strands all its callers, who then cost more than it would have.
     long graceMicros = claim.publishes() && !needsSpareRoom(claim, rank) ? Backlog.WAIT_MICROS : 0;
-    if (!backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros)) {
+    long ahead = isChecked ? 0 : Backlog.upTo(rank, checking);
+    if (!backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros, ahead)) {
       backlog.onShed(claim.cost());
       if (graceMicros == 0) {
         onShed(claim.id());
       }
       return Optional.of(Denial.BACKLOG);
     }
-    return !isRetry(claim.id()) || backlog.hasRoomForRetries(retriesAhead)
+    return !isRetry(claim.id()) || backlog.hasRoomForRetries(isChecked ? 0 : checkingRetries)
         ? Optional.empty()
         : Optional.of(Denial.RETRY);
   }
@@ -107,7 +129,11 @@ final class Gate {
     shed.open(id);
   }
 
-  boolean isRetry(Hash id) {
+  boolean hasRoomForRetries() {
+    return backlog.hasRoomForRetries(checkingRetries);
+  }
+
+  private boolean isRetry(Hash id) {
     return shed.find(id) != RecentRows.ABSENT;
   }
 

@@ -229,18 +229,16 @@ public final class Lane {
   }
 
   /** Why there is no room for it now. A copy of what is under way takes none. */
-  Optional<Denial> denialOf(
-      Submission submission, long bound, long pausedMicros, long retriesAhead) {
+  private Optional<Denial> denialOf(Submission submission, long bound, long pausedMicros) {
     return gate.isUnderWay(submission.deployment().id())
         ? Optional.empty()
-        : gate.denialOf(
-            claimOf(submission, bound), submission.source(), pausedMicros, retriesAhead);
+        : gate.denialOf(claimOf(submission, bound), submission.source(), pausedMicros);
   }
 
   /** Takes in what has passed every check, unless it is denied. Then call {@link #offer}. */
   Optional<Denial> admit(Submission submission, Pending pending) {
     Claim claim = claimOf(submission, pending.fuel);
-    Optional<Denial> denial = denialOf(submission, pending.fuel, 0, 0);
+    Optional<Denial> denial = denialOf(submission, pending.fuel, 0);
     if (denial.isPresent()) {
       return denial;
     }
@@ -264,7 +262,7 @@ public final class Lane {
     }
   }
 
-  private Claim claimOf(Submission submission, long bound) {
+  Claim claimOf(Submission submission, long bound) {
     Hash program = submission.deployment().programHash();
     return submission.claim(bound, !mempool.hasProgram(program) && !ledgerHasProgram(program));
   }
@@ -274,7 +272,7 @@ public final class Lane {
       return;
     }
     Optional<Denial> denial =
-        denialOf(submission, pending.fuel, loop.nowMicros() - pending.admittedMicros, 0);
+        denialOf(submission, pending.fuel, loop.nowMicros() - pending.admittedMicros);
     if (denial.isPresent()) {
       metrics.count(denial.get().count);
       mempool.withdraw(pending, denial.get().answer);

@@ -78,7 +78,8 @@ final class Load {
    */
   long unqueuedMicros() {
     double idle = Math.max(0, 1 - busyShare(0) / EASY_SHARE);
-    return (long) (usualWaitMicros + idle * idle * Math.max(0, memoryMicros - usualWaitMicros));
+    return (long)
+        (usualWaitMicros + idle * idle * idle * idle * Math.max(0, memoryMicros - usualWaitMicros));
   }
 
   /** {@code lateMicros} is how long the oldest final cut has waited to run. */

@@ -19,7 +19,6 @@ record Submission(
     Deployment deployment,
     Hash payer,
     Optional<VerifiedProgram> known,
-    boolean isRetry,
     long submittedMicros,
     Consumer<Admission> answer) {
 
@@ -27,8 +26,9 @@ record Submission(
     return Cost.ofChecking(deployment, bytes.length(), known.isEmpty() && isProgramAttached());
   }
 
-  long retryCost() {
-    return isRetry ? checkCost() : 0;
+  Submission whenAnswered(Runnable task) {
+    return new Submission(
+        source, bytes, deployment, payer, known, submittedMicros, answer.andThen(_ -> task.run()));
   }
 
   Claim claim(long bound, boolean isProgramNew) {

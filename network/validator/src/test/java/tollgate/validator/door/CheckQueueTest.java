@@ -93,14 +93,7 @@ class CheckQueueTest {
     for (int i = 0; i < count; i++) {
       queue.add(
           new Submission(
-              0,
-              Bytes.wrap(new byte[bytes]),
-              deployment,
-              Hash.ZERO,
-              Optional.empty(),
-              false,
-              0,
-              _ -> {}));
+              0, Bytes.wrap(new byte[bytes]), deployment, Hash.ZERO, Optional.empty(), 0, _ -> {}));
       world.runFor(1_000);
     }
     world.runFor(1_000_000);

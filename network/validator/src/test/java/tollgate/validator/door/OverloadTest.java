@@ -4,8 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.validator.door.Doors.SECOND;
 import static tollgate.validator.door.Traffic.PEAK;
 
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Hash;
+import tollgate.host.Host;
+import tollgate.host.fake.FakeLoop;
+import tollgate.host.fake.World;
 import tollgate.validator.door.Traffic.Flow;
+import tollgate.validator.metrics.Metrics;
 
 /** Who goes first when four doors are offered far more than their 2,500 a second. */
 class OverloadTest {
@@ -20,6 +29,47 @@ class OverloadTest {
     traffic.finish();
 
     assertThat(openings.waitMicros(1)).isLessThan(2 * SECOND);
+  }
+
+  @Test
+  void thoseWhoGetInWaitUnderASecondOnceMostAreShed() {
+    traffic.freight(3 * LIMIT);
+    traffic.run(4);
+    traffic.doors.longestQueueMicros = 0;
+    traffic.run(4);
+
+    assertThat(traffic.doors.longestQueueMicros).isLessThan(SECOND * 8 / 10);
+  }
+
+  @Test
+  void aCrowdIsNotCheckedForTheRoomOfAFew() {
+    World world = new World(1);
+    Gate gate =
+        new Gate(
+            new Host(new FakeLoop(world), null, null, world.random()),
+            0,
+            1,
+            () -> 0,
+            new Metrics());
+    Iterator<Claim> claims =
+        LongStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> new Hash(i, 0, 0, 0))
+            .map(it -> new Claim(it, it, 100))
+            .iterator();
+    for (long cost = 0; cost < Backlog.COST_MIN - 1_000; cost += 100) {
+      gate.onEntered(claims.next(), 0);
+    }
+    List<Runnable> checks = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      Claim claim = claims.next();
+      if (gate.denialOfCheck(claim, 0).isEmpty()) {
+        checks.add(gate.onChecking(claim));
+      }
+    }
+
+    assertThat(checks).hasSize(10);
+    checks.getFirst().run();
+    assertThat(gate.denialOfCheck(claims.next(), 0)).isEmpty();
   }
 
   @Test
