@@ -16,5 +16,5 @@ Only the chosen side of each choice was built. `ServiceUpgradeTest` in `ledger/s
 
 A posting reserves for the largest program and the most cells, about 500 units of room, and 800,000 ticks for checking it. What it does not use comes back at once.
 
-**Left out.** The design lets one method ask for more room to grow than the rest. A call's bytes do not say that its service is upgradable, so a co-signer with no network is not told. The intake weighs an importer by its imports' sizes at its birth, though a cut counts their real loading.
+**Left out.** The design lets one method ask for more room to grow than the rest. A call's bytes do not say that its service is upgradable, so a co-signer with no network is told only that this is unchecked. The intake weighs an importer by its imports' sizes at its birth, though a cut counts their real loading.
 The reference model does not upgrade.

@@ -113,6 +113,7 @@ final class BalanceCommand implements Action {
 
   private static List<String> rows(AssetBalances assets, Session session) {
     List<String> rows = new ArrayList<>();
+    session.fetchAssets(assets.accounts().stream().map(AssetAccount::asset).toList());
     for (AssetAccount account : assets.accounts()) {
       rows.add(row("asset", describe(account, AssetNames.shown(account.asset(), session))));
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.ApiException;
@@ -29,6 +30,8 @@ import tollgate.schema.Problem;
 
 /** A client that blocks, and turns whatever goes wrong into advice. */
 final class Session implements AutoCloseable {
+  private static final int ASSETS_AT_ONCE = 16;
+
   private final Client client;
   private final NetworkFile network;
   private final Options options;
@@ -69,6 +72,16 @@ final class Session implements AutoCloseable {
   /** Whose an asset is, asked once. Its supply changes with each cut, and is not borne out. */
   CompletableFuture<Asset> asset(Hash id) {
     return assets.computeIfAbsent(id, _ -> client.borneOut(it -> it.asset(id, 0), Asset::identity));
+  }
+
+  /** Asks about many assets, some at a time, so that {@link #asset} need not wait for each. */
+  void fetchAssets(List<Hash> ids) {
+    for (List<Hash> some : ids.stream().gather(Gatherers.windowFixed(ASSETS_AT_ONCE)).toList()) {
+      some.stream()
+          .map(id -> asset(id).handle((_, _) -> true))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
   }
 
   /** The tokens at the genesis. */

@@ -7,6 +7,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -93,6 +94,11 @@ final class StatementCommand implements Action {
     try (var _ = target;
         Statement statement = new Statement(target.session().client(), address, fromMs, toMs)) {
       Checkpoint now = statement.gather(anchors(address), minHeight);
+      if (before != null && toMs > now.timeMs()) {
+        console.progress(
+            "The period is not over, so the statement ends at "
+                + Instant.ofEpochMilli(now.timeMs()));
+      }
       Statement.Summary summary = write(statement, now, console);
       summary
           .prunedBelowHeight()
@@ -115,10 +121,10 @@ final class StatementCommand implements Action {
   private Statement.Summary write(Statement statement, Checkpoint now, Console console)
       throws IOException {
     Map<Hash, String> names = new HashMap<>();
-    for (Hash id : statement.assets()) {
-      if (!id.equals(Movements.TOKEN)) {
-        names.put(id, target.session().asset(id).join().fullName());
-      }
+    List<Hash> ids = statement.assets().stream().filter(id -> !id.equals(Movements.TOKEN)).toList();
+    target.session().fetchAssets(ids);
+    for (Hash id : ids) {
+      names.put(id, target.session().asset(id).join().fullName());
     }
     Function<Hash, String> nameOf = id -> names.getOrDefault(id, "");
     if (out == null) {

@@ -8,6 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -21,14 +26,19 @@ import tollgate.cli.statement.Anchor;
 import tollgate.cli.statement.Statement;
 import tollgate.client.Client;
 import tollgate.client.Feed;
+import tollgate.client.Subject;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Movements;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.History;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
 
 /** Assets, statements and what signers are told, against four real validators. */
 @Timeout(1800)
@@ -138,6 +148,48 @@ class BooksTest {
       Anchor other = new Anchor(purse, Movements.TOKEN, 0, DevelopmentPurses.BALANCE + 1);
       assertThatThrownBy(() -> statement.gather(List.of(other), 0))
           .hasMessageContaining("left out");
+    }
+  }
+
+  @Test
+  void aStatementSaysThatTheStartOfItsPeriodIsPrunedOnlyIfItIs() throws IOException {
+    send("transfer 9 --from dev:12 --to dev:11");
+    JsonValue kept = send("transfer 5 --from dev:12 --to dev:11 --json").json();
+    long low = kept.get("height").nat();
+    History page;
+    try (Client client = Client.open(network)) {
+      Subject purse = Subject.purse(DevelopmentPurses.purse(11, 0).address());
+      page = new History(client.history(purse, "", 1).join().items(), low + ".0", false, low);
+    }
+    Queue<StandIns.Reply> pages = new ConcurrentLinkedQueue<>();
+    StandIns.Reply pruned = StandIns.Reply.of(new Problem(ErrorCode.PRUNED, "gone"));
+    StandIns.Answers answers =
+        (_, path) ->
+            path.endsWith("/history")
+                ? Optional.of(Objects.requireNonNullElse(pages.poll(), pruned))
+                : Optional.empty();
+    try (StandIns standIns = new StandIns(network, answers)) {
+      Path file = Files.writeString(folder.resolve("pruned.json"), standIns.network.toText());
+      Function<Object, Call> since =
+          from -> {
+            pages.add(new StandIns.Reply(200, page.encode(new Encoder()).toArray()));
+            return Call.of(
+                "statement",
+                "dev:11",
+                "--from",
+                from,
+                "--network",
+                file,
+                "--validator=0",
+                "--timeout=600");
+          };
+      Call part = since.apply("2020-01-01");
+      assertThat(part.out())
+          .contains("\"pruned\"", "\"opening\",,1000000009", "\"payment\",5,1000000014");
+      assertThat(part.exitCode()).isOne();
+      Call whole = since.apply(Instant.ofEpochMilli(kept.get("timeMs").nat()));
+      assertThat(whole.out()).contains("\"opening\",,1000000009").doesNotContain("pruned");
+      assertThat(whole.exitCode()).isZero();
     }
   }
 

@@ -22,6 +22,7 @@ final class StandIns implements AutoCloseable {
     Optional<Reply> to(int validator, String path);
   }
 
+  /** Bytes are sent as they are. */
   record Reply(int status, Object json) {
     static Reply of(Problem problem) {
       return new Reply(problem.code().httpStatus(), problem.toJson());
@@ -46,7 +47,10 @@ final class StandIns implements AutoCloseable {
             if (own == null) {
               passOn(exchange, seat.api());
             } else {
-              reply(exchange, own.status(), Json.toBytes(own.json()));
+              reply(
+                  exchange,
+                  own.status(),
+                  own.json() instanceof byte[] binary ? binary : Json.toBytes(own.json()));
             }
           });
       server.start();
