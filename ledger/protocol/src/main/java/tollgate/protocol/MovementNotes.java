@@ -25,6 +25,7 @@ import tollgate.kernel.Leg;
 final class MovementNotes {
   private static final String PREFIX = "moves ";
   private static final int CHARS_IN_A_NAME = 120;
+  private static final List<Hash> ONLY_TOKEN = List.of(Movements.TOKEN);
   private static final Leg.Kind[] KINDS = Leg.Kind.values();
   private static final Base64.Encoder BASE64 = Base64.getEncoder().withoutPadding();
 
@@ -107,6 +108,9 @@ final class MovementNotes {
 
   /** The token, and then each flow's asset. */
   static List<Hash> idsOf(List<AssetFlow> flows) {
+    if (flows.isEmpty()) {
+      return ONLY_TOKEN;
+    }
     List<Hash> assets = new ArrayList<>(1 + flows.size());
     assets.add(Movements.TOKEN);
     flows.forEach(flow -> assets.add(flow.asset()));

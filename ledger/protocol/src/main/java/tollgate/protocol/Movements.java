@@ -54,11 +54,19 @@ public record Movements(
   /** Each purse that is debited or credited, in the order in which the flows first name them. */
   HashIndex purses() {
     HashIndex purses = new HashIndex(debits.size() + credits.size());
-    for (AssetFlow flow : flows()) {
-      flow.debits().forEach(it -> purses.number(it.purse()));
-      flow.credits().forEach(it -> purses.number(it.purse()));
+    number(debits, purses);
+    number(credits, purses);
+    for (int i = 0; i < assets.size(); i++) {
+      number(assets.get(i).debits(), purses);
+      number(assets.get(i).credits(), purses);
     }
     return purses;
+  }
+
+  private static void number(List<Amount> amounts, HashIndex purses) {
+    for (int i = 0; i < amounts.size(); i++) {
+      purses.number(amounts.get(i).purse());
+    }
   }
 
   Movements withLegs(List<Leg> stored) {
