@@ -17,8 +17,10 @@ final class HeapSizer {
   /** The share of the time that collecting may take in a small heap. */
   private static final double COLLECTING_MAX = 0.04;
 
-  /** Marking shrinks the heap until it is 55% full, so a fuller one has too little to give. */
-  private static final double OLD_SHARE_MAX = 0.5;
+  /**
+   * Marking shrinks the heap until it is 55% full, the young included. A fuller one gives nothing.
+   */
+  private static final double OLD_SHARE_MAX = 0.45;
 
   private static final int GROWTH = 10;
 

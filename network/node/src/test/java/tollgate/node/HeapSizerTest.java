@@ -40,8 +40,8 @@ class HeapSizerTest implements HeapSizer.Heap {
 
   @Test
   void aHeapThatLiveDataGrewIsMarkedOnlyIfItHasRoomToGive() {
-    assertThat(after(1000, 490, 0.03)).containsExactly("release", "mark");
-    assertThat(after(1000, 510, 0.03)).containsExactly("release");
+    assertThat(after(1000, 440, 0.03)).containsExactly("release", "mark");
+    assertThat(after(1000, 460, 0.03)).containsExactly("release");
   }
 
   private List<String> after(long heapBytes, long oldBytes, double collecting) {

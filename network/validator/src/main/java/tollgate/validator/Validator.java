@@ -480,6 +480,7 @@ public final class Validator implements Network.Receiver {
     if (freshness.phase() == Phase.READY) {
       epoch.recovery.onPresentReached();
     }
+    epoch.recovery.setMayHurry(freshness.phase() == Phase.READY && lane.isEasy());
     epoch.recovery.tick();
     reads.tick();
     epoch.succession.tick();

@@ -246,6 +246,7 @@ public abstract sealed class Rope extends Shared implements Iterable<Value> {
       this.whole = whole;
     }
 
+    @SuppressWarnings("IfChainToSwitch") // A switch on types is slow until it is optimised.
     private Leaf(Value[] items) {
       this.items = items;
       this.whole = null;

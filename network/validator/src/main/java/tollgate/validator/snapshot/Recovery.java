@@ -150,8 +150,12 @@ public final class Recovery {
     search.forgetFailures();
     snapshots.saved().setUnfinished(null);
     breakEven.onPresentReached();
+  }
+
+  /** Says whether there is time to spare for checking the state on the disk. */
+  public void setMayHurry(boolean mayHurry) {
     if (scrubber != null) {
-      scrubber.hurry();
+      scrubber.setHurried(mayHurry);
     }
   }
 

@@ -17,7 +17,7 @@ final class Scrubber {
   /** A state of more chunks would not be read in that time, and its replay needs the disk. */
   private static final int SMALL_CHUNKS_MAX = 1024;
 
-  /** After that it takes a tenth of the bulk worker's time, and half once the replay is over. */
+  /** After that it takes a tenth of the bulk worker's time, or half while it is hurried. */
   private static final int REST_PER_WORK = 9;
 
   private static final long RETRY_MICROS = 100_000;
@@ -72,8 +72,8 @@ final class Scrubber {
     return hasEnded;
   }
 
-  void hurry() {
-    isHurried = true;
+  void setHurried(boolean isHurried) {
+    this.isHurried = isHurried;
   }
 
   void stop() {
