@@ -112,7 +112,8 @@ final class TermGenerator {
     locals.addAll(ProgramGenerator.DRAWS);
     Term first = service == null ? invoke() : assign(new Term.Cell(1), Type.TOKENS);
     Term issue = issues ? all(issueTo(new Term.Purse(1)), issueTo(new Term.Purse(2))) : Term.UNIT;
-    return all(first, issue, block(Type.UNIT, random.nextInt(3)));
+    Term kept = service == null ? Term.UNIT : new Term.Assign(at(), new Term.Cell(4), usersStack());
+    return all(first, issue, kept, block(Type.UNIT, random.nextInt(3)));
   }
 
   private void enter(Signature signature, int methods, boolean alone) {
@@ -185,11 +186,24 @@ final class TermGenerator {
     };
   }
 
+  /** For a service to keep, so that freezes meet stacks that are held. */
+  private Term usersStack() {
+    Term.Place cell = new Term.Cell(3);
+    return issues
+        ? all(mintInto(cell), apply(REHOME, cell, new Term.Purse(2)))
+        : apply(MOVE, new Term.Local(2));
+  }
+
+  private Term mintInto(Term.Place cell) {
+    Term amount = literal(BigInteger.valueOf(5000));
+    return new Term.Assign(at(), cell, fallible(other, Primitive.MINT, assetOf(other), amount));
+  }
+
   private Term issueTo(Term address) {
     Term.Place cell = new Term.Cell(3);
     Term minted =
         fallible(other, Primitive.MINT, assetOf(other), literal(BigInteger.valueOf(5000)));
-    return all(new Term.Assign(at(), cell, minted), fallible(Type.UNIT, DEPOSIT, cell, address));
+    return all(mintInto(cell), fallible(Type.UNIT, DEPOSIT, cell, address));
   }
 
   private Term assign(Term.Place place, Type type) {

@@ -19,7 +19,6 @@ import tollgate.load.workload.Example;
 import tollgate.load.workload.Invocation;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
-import tollgate.protocol.Purse;
 import tollgate.prover.Prover;
 import tollgate.sim.world.Cluster;
 import tollgate.validator.Settings;
@@ -119,26 +118,29 @@ class FloodTest {
 
   @Test
   void drawsOfAnAssetThatAreBoundToBeRefusedAreThrottledFromManyKeys() {
-    Purse holder = DevelopmentPurses.purse(FIRST_HOSTILE_USER - 1, 0);
-    Deployment issuer = example("voucher.rho", FIRST_HOSTILE_USER - 2, "", 5);
+    int holders = 8;
+    Deployment issuer = example("voucher.rho", 0, "", holders);
     Hash asset = new Service.Asset("voucher", false).idIn(issuer.id());
     rig.deploy(0, issuer);
-    rig.deploy(0, example("pay.rho", FIRST_HOSTILE_USER - 2, asset, holder.address(), 5));
+    for (int i = 0; i < holders; i++) {
+      rig.deploy(0, example("pay.rho", 0, asset, Deployments.address(FIRST_HOSTILE_USER + i), 1));
+    }
     IntConsumer hostile =
-        door -> send(door, example("pay.rho", hostileUser(), asset, Hash.ZERO, 1));
+        door -> send(door, example("pay.rho", hostileUser(), asset, Hash.ZERO, 2));
 
     assertThat(flood(1000, hostile).entries()).isLessThan(350);
 
-    // Meanwhile one who has the asset, and has run nothing, is let in.
+    // Meanwhile those who have the asset, and have run nothing, are let in.
     int earlier = honest.size();
-    byte[] covered = example("pay.rho", FIRST_HOSTILE_USER - 1, asset, Hash.ZERO, 5).toBytes();
     run(
         1,
         1000,
         door -> {
           hostile.accept(door);
-          if (sent % 1000 == 500) {
-            rig.at(door).submit(1, covered, honest::add);
+          if (sent % 125 == 0) {
+            int holder = FIRST_HOSTILE_USER + sent / 125 % holders;
+            rig.at(door)
+                .submit(1, example("pay.rho", holder, asset, Hash.ZERO, 1).toBytes(), honest::add);
           }
         });
     assertThat(honest.subList(earlier, honest.size()))
