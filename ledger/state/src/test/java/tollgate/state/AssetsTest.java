@@ -170,6 +170,13 @@ class AssetsTest {
   }
 
   @Test
+  void anIssuerThatHasFrozenItselfMintsNothing() {
+    story.call(0, "bank.block(address(bank), true)", bank);
+    assertThat(Exchange.faults(story.call(0, "bank.issue(address(bank), 1)", bank)))
+        .containsExactly("frozen");
+  }
+
+  @Test
   void anAddressWithNothingIsFrozenForADeposit() {
     long kept = exchange.ledger.keptBytes();
     story.run(block(4, true));

@@ -201,8 +201,6 @@ final class TermGenerator {
 
   private Term issueTo(Term address) {
     Term.Place cell = new Term.Cell(3);
-    Term minted =
-        fallible(other, Primitive.MINT, assetOf(other), literal(BigInteger.valueOf(5000)));
     return all(mintInto(cell), fallible(Type.UNIT, DEPOSIT, cell, address));
   }
 
