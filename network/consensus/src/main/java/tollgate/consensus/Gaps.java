@@ -163,11 +163,10 @@ final class Gaps {
       boolean isRecent =
           currentView - view <= RECENT_VIEWS
               || (chain.isLinkedUp() && view > chain.tip().cut().view());
-      boolean isBestGuess =
-          attempt == 1 && isRecent && leader != context.self() && context.peers().isLinked(leader);
+      boolean isBestGuess = attempt == 1 && isRecent && leader != context.self();
       if (attempt % 2 == 0) {
         return List.of(gap.isOfBlocks() ? nearby : pickIn(context.ownGroup()));
-      } else if (view >= currentView || isBestGuess) {
+      } else if ((view >= currentView || isBestGuess) && context.peers().isLinked(leader)) {
         return List.of(leader);
       }
       // The roster is a leader's word, and may be a lie.
