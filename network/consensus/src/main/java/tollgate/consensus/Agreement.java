@@ -37,6 +37,8 @@ final class Agreement {
   private final Pacemaker pacemaker;
   private final Attendance attendance;
   private final Proposer proposer;
+  private final EarlyRuns earlyRuns;
+  private final Application application;
   private final Deputies deputies;
   private boolean hadDeputy;
   private List<Ballot> votesToResend = List.of();
@@ -62,6 +64,8 @@ final class Agreement {
     this.recovery = recovery;
     this.safetyWatch = safetyWatch;
     this.onCertified = onCertified;
+    this.application = application;
+    earlyRuns = new EarlyRuns(order, this::signCheckpoint);
     relay =
         new Relay(
             context, certificates, lanes.rosters(), this::onCertificate, application::onShortSum);
@@ -110,6 +114,23 @@ final class Agreement {
   void onPart(int sender, Message.Part part) {
     deputies.onPart(sender, part);
     act();
+  }
+
+  EarlyRuns earlyRuns() {
+    return earlyRuns;
+  }
+
+  private void runEarly(Cut voted) {
+    if (EarlyRuns.IS_ON && recovery.standing() == Standing.READY) {
+      voteLog.whenSynced(() -> earlyRuns.onSynced(voted));
+      earlyRuns.onFinalizeVote(
+          voted,
+          cut -> {
+            lanes.rosters().onFinal(cut.cut());
+            onFinalCut(cut.cut().height());
+            application.onFinal(cut);
+          });
+    }
   }
 
   void onExcuse(int sender) {
@@ -305,7 +326,7 @@ final class Agreement {
     }
     boolean isFit = lanes.fitness().isFit();
     if (isFit || pacemaker.isWaitingForVotes()) {
-      voter.voteToFinalize(recovery.firstVotableView());
+      voter.voteToFinalize(recovery.firstVotableView()).ifPresent(this::runEarly);
     }
     boolean isNeglected =
         leader() != context.self()

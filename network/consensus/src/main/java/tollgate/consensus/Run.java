@@ -177,7 +177,7 @@ final class Run implements Recovery.Progress {
   }
 
   void signCheckpoint(long height, Hash digest) {
-    agreement.signCheckpoint(height, digest);
+    agreement.earlyRuns().onResult(height, digest);
   }
 
   void jumpTo(Anchor anchor) {
@@ -377,7 +377,9 @@ final class Run implements Recovery.Progress {
           context.pace().onFinal(cut.cut().height(), cut.cut().timeMs(), cut.cut().sizeBytes());
           lanes.onFinal(cut);
           agreement.onFinalCut(cut.cut().height());
-          application.onFinal(cut);
+          if (!agreement.earlyRuns().onFinal(cut.cut())) {
+            application.onFinal(cut);
+          }
         });
     isDelivering = false;
   }
