@@ -37,10 +37,6 @@ final class Agreement {
   private final Pacemaker pacemaker;
   private final Attendance attendance;
   private final Proposer proposer;
-  private final EarlyRuns earlyRuns;
-  private final Application application;
-  private final Deputies deputies;
-  private boolean hadDeputy;
   private List<Ballot> votesToResend = List.of();
 
   private boolean wasVoting;
@@ -64,8 +60,6 @@ final class Agreement {
     this.recovery = recovery;
     this.safetyWatch = safetyWatch;
     this.onCertified = onCertified;
-    this.application = application;
-    earlyRuns = new EarlyRuns(order, this::signCheckpoint);
     relay =
         new Relay(
             context, certificates, lanes.rosters(), this::onCertificate, application::onShortSum);
@@ -76,7 +70,6 @@ final class Agreement {
     pacemaker = new Pacemaker(context, order, this::isUnwilling);
     attendance = new Attendance(context, certificates);
     proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
-    deputies = new Deputies(context, order, lanes, attendance, placement, this::act);
     pacemaker.onView(certificates.currentView());
   }
 
@@ -105,32 +98,6 @@ final class Agreement {
 
   void onObjection(int sender, Message.Objection objection) {
     pacemaker.objections().onObjection(sender, objection);
-  }
-
-  void onDepute(int sender) {
-    deputies.onDepute(sender);
-  }
-
-  void onPart(int sender, Message.Part part) {
-    deputies.onPart(sender, part);
-    act();
-  }
-
-  EarlyRuns earlyRuns() {
-    return earlyRuns;
-  }
-
-  private void runEarly(Cut voted) {
-    if (EarlyRuns.IS_ON && recovery.standing() == Standing.READY) {
-      voteLog.whenSynced(() -> earlyRuns.onSynced(voted));
-      earlyRuns.onFinalizeVote(
-          voted,
-          cut -> {
-            lanes.rosters().onFinal(cut.cut());
-            onFinalCut(cut.cut().height());
-            application.onFinal(cut);
-          });
-    }
   }
 
   void onExcuse(int sender) {
@@ -273,7 +240,6 @@ final class Agreement {
     deferred.takeIfDue().ifPresent(due -> takeCertificates(due.sender(), List.of(due.votes())));
     ownVotes.onTick();
     proposer.onTick();
-    deputies.onTick();
     if (wantsExcusing()) {
       attendance.askToBeExcused();
     }
@@ -311,13 +277,6 @@ final class Agreement {
 
   /** Does whatever the rules now allow. */
   void act() {
-    deputies.join(
-        cut -> {
-          hold(cut);
-          if (context.terms().leaderOf(cut.view()) == context.self()) {
-            proposer.onJoined(cut);
-          }
-        });
     if (!wasVoting || !recovery.mayVote()) {
       if (recovery.shouldResign()) {
         pacemaker.resign();
@@ -326,7 +285,7 @@ final class Agreement {
     }
     boolean isFit = lanes.fitness().isFit();
     if (isFit || pacemaker.isWaitingForVotes()) {
-      voter.voteToFinalize(recovery.firstVotableView()).ifPresent(this::runEarly);
+      voter.voteToFinalize(recovery.firstVotableView());
     }
     boolean isNeglected =
         leader() != context.self()
@@ -336,11 +295,7 @@ final class Agreement {
     }
     lanes.onLeaders(trustedLeaders());
     lanes.onSuccessor(isFit ? successor() : OptionalInt.empty());
-    if (Deputies.IS_ON && !isNeglected) {
-      voter.voteOnProposals();
-    }
-    if (!pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))
-        && !deputies.lead(voter.nextView())) {
+    if (!pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))) {
       proposer.next().ifPresent(this::lead);
     }
     if (!isNeglected) {
@@ -354,11 +309,6 @@ final class Agreement {
     long view = certificates.currentView();
     if (voter.hasSkipped(view) || certificates.hasFailedSinceFinal()) {
       return new int[0];
-    }
-    OptionalInt deputy = deputies.nearby();
-    if (deputy.isPresent() || hadDeputy) {
-      hadDeputy = deputy.isPresent();
-      return deputy.stream().toArray();
     }
     int coming = context.terms().leaderOf(view + BLOCK_REACH_VIEWS);
     return coming == leader() ? new int[] {coming} : new int[] {leader(), coming};

@@ -1,7 +1,6 @@
 package tollgate.consensus;
 
 import java.util.Arrays;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import tollgate.crypto.Committee;
@@ -67,7 +66,7 @@ final class Placement {
           IntStream.range(0, micros.length)
               .filter(peer -> micros[peer] < boundMicros && isKnown(peer))
               .count();
-      return 5 * better > (Deputies.IS_ON && equals(reaches) ? 1L : 2L) * micros.length;
+      return 5 * better > 2L * micros.length;
     }
   }
 
@@ -132,20 +131,8 @@ final class Placement {
         : IntStream.range(0, context.committee().size())
             .mapToLong(member -> roundTripsMicros[context.groups().of(member)])
             .sorted()
-            .skip(context.committee().size() * (Deputies.IS_ON ? 7L : 9L) / 10)
+            .skip(context.committee().size() * 9L / 10)
             .findFirst();
-  }
-
-  /** A group that is over twice as far as the rest. */
-  OptionalInt farGroup() {
-    long boundMicros = 2 * reachMicros().orElse(UNKNOWN) + MARGIN_MICROS;
-    return IntStream.range(0, roundTripsMicros.length)
-        .filter(it -> roundTripsMicros[it] > boundMicros)
-        .findFirst();
-  }
-
-  long roundTripMicros(int group) {
-    return roundTripsMicros[group];
   }
 
   boolean shouldOthersLead() {

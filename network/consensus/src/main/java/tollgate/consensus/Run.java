@@ -129,8 +129,6 @@ final class Run implements Recovery.Progress {
       case Message.Presence presence -> agreement.onPresence(peer, presence);
       case Message.Decline decline -> agreement.onDecline(peer, decline);
       case Message.Objection objection -> agreement.onObjection(peer, objection);
-      case Message.Depute _ -> agreement.onDepute(peer);
-      case Message.Part part -> agreement.onPart(peer, part);
       case Message.Excuse _ -> agreement.onExcuse(peer);
       case Message.Ask ask -> onAsk(peer, ask);
       case Message.Answer answer -> onAnswer(peer, answer);
@@ -177,7 +175,7 @@ final class Run implements Recovery.Progress {
   }
 
   void signCheckpoint(long height, Hash digest) {
-    agreement.earlyRuns().onResult(height, digest);
+    agreement.signCheckpoint(height, digest);
   }
 
   void jumpTo(Anchor anchor) {
@@ -377,9 +375,7 @@ final class Run implements Recovery.Progress {
           context.pace().onFinal(cut.cut().height(), cut.cut().timeMs(), cut.cut().sizeBytes());
           lanes.onFinal(cut);
           agreement.onFinalCut(cut.cut().height());
-          if (!agreement.earlyRuns().onFinal(cut.cut())) {
-            application.onFinal(cut);
-          }
+          application.onFinal(cut);
         });
     isDelivering = false;
   }

@@ -94,7 +94,7 @@ final class Voter {
     }
   }
 
-  Optional<Cut> voteToFinalize(long firstVotableView) {
+  void voteToFinalize(long firstVotableView) {
     Certificates certificates = order.certificates();
     Cut.Link cut = certificates.newestNotarized();
     if (cut != null
@@ -103,11 +103,8 @@ final class Voter {
         && cut.view() >= firstVotableView
         && order.chain().get(cut) != null
         && !hasSkipped(cut.view())) {
-      Cut voted = order.chain().get(cut);
       cast(new Ballot(Kind.FINALIZE, cut.view(), cut.hash()));
-      return Optional.ofNullable(voted);
     }
-    return Optional.empty();
   }
 
   /** Votes to skip the rest of the term. Our finalize votes all lie below the current view. */

@@ -43,9 +43,6 @@ final class Cluster {
     {2, 78, 86, 237}, {78, 2, 147, 166}, {86, 147, 2, 171}, {237, 166, 171, 2}
   };
 
-  /** Free runs bound what any preparing of a cut could gain. */
-  private static final int RUN_SHARE = Boolean.getBoolean("tollgate.freeRuns") ? 0 : 1;
-
   private static final int BATCH_BYTES = 32 << 10;
 
   record Wait(int member, long sentMicros, long micros) {}
@@ -397,9 +394,9 @@ final class Cluster {
       }
       long height = cut.cut().height();
       executedHeight = height;
-      costs.charge(RUN_SHARE * Costs.RUN_CUT_MICROS);
+      costs.charge(Costs.RUN_CUT_MICROS);
       for (Block block : cut.blocks()) {
-        costs.charge(RUN_SHARE * Costs.RUN_DEPLOYMENT_MICROS * numbersIn(block).size());
+        costs.charge(Costs.RUN_DEPLOYMENT_MICROS * numbersIn(block).size());
         if (block.lane() == index) {
           numbersIn(block).forEach(number -> assertThat(heights.put(number, height)).isNull());
         }
