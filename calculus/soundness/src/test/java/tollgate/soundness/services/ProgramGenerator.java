@@ -74,7 +74,11 @@ final class ProgramGenerator {
   }
 
   static VerifiedProgram verified(Program draft) {
-    return Checker.check(ProgramCodec.encode(Checker.price(draft))).orThrow();
+    // Decoded types are not shared, so joining them can pass a limit that the draft kept.
+    return switch (Checker.check(ProgramCodec.encode(Checker.price(draft)))) {
+      case VerifiedProgram program -> program;
+      case Refusal refusal -> throw new Refused(refusal.cause(), refusal.message());
+    };
   }
 
   /**
