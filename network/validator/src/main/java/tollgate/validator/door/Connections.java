@@ -27,7 +27,10 @@ final class Connections {
   /** A door that sees more than its even part of so many failures a second is flooded. */
   static final double FAILURES_MAX = 100;
 
-  /** And stays so for this long. */
+  /** Honest senders are throttled too, and try again. So it takes many to count as one failure. */
+  private static final int THROTTLES_PER_FAILURE = 20;
+
+  /** A door stays flooded for this long. */
   static final long FLOODED_MICROS = 5_000_000;
 
   private static final int TRACKED_MAX = 16_384;
@@ -70,7 +73,7 @@ final class Connections {
       forFailing.spend(cost, loop.nowMicros());
       return true;
     }
-    countFailure();
+    countFailure(THROTTLES_PER_FAILURE);
     return false;
   }
 
@@ -96,7 +99,19 @@ final class Connections {
 
   void onFailed(long source) {
     addToRecord(source, Math.max(FAILURE, RECORD_MIN - recordOf(source)));
-    countFailure();
+    countFailure(THROTTLES_PER_FAILURE);
+  }
+
+  /** A flood may be all valid, and show only in how much room strangers ask for. */
+  void onThrottled(long source) {
+    if (recordOf(source) <= 0) {
+      countFailure(1);
+    }
+  }
+
+  /** Whether the door is flooded, and has had nothing good from this connection. */
+  boolean mayBeOfTheFlood(long source) {
+    return isFlooded() && recordOf(source) <= 0;
   }
 
   private void addToRecord(long source, long change) {
@@ -105,9 +120,9 @@ final class Connections {
         .add(change, loop.nowMicros());
   }
 
-  private void countFailure() {
-    failures.add(1, loop.nowMicros());
-    if (lanes * failures.get(loop.nowMicros()) > FAILURES_MAX) {
+  private void countFailure(int throttles) {
+    failures.add(throttles, loop.nowMicros());
+    if (lanes * failures.get(loop.nowMicros()) > FAILURES_MAX * THROTTLES_PER_FAILURE) {
       floodedFromMicros = isFlooded() ? floodedFromMicros : loop.nowMicros();
       floodedUntilMicros = loop.nowMicros() + FLOODED_MICROS;
     }

@@ -101,20 +101,21 @@ final class Gate {
     long since = now() - pausedMicros;
     Turn turn = connections.turnOf(source, claim.cost(), since);
     if (turn == Turn.NEVER || (turn == Turn.LAST && !spare.ofTheLast().hasHadRoomSince(since))) {
+      connections.onThrottled(source);
       return Optional.of(Denial.FAILING);
     }
     int rank = shares.rankOf(claim);
     boolean isCrowded = pausedMicros == 0 && pauses.isFullFor(claim, rank);
     if (isCrowded
         || (needsSpareRoom(claim, rank) && !spare.hasRoomFor(rank, claim.cost(), since))) {
+      connections.onThrottled(source);
       return Optional.of(Denial.NO_SPARE_ROOM);
     }
-    // Shedding one that publishes strands all its callers, who then cost more than it would have.
-    long graceMicros = claim.publishes() && !needsSpareRoom(claim, rank) ? Backlog.WAIT_MICROS : 0;
+    long graceMicros = graceMicros(claim, rank, source);
     long ahead = isChecked ? 0 : Backlog.upTo(rank, checking);
     if (!backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros, ahead)) {
-      backlog.onShed(claim.cost());
       if (graceMicros == 0) {
+        backlog.onShed(claim.cost());
         onShed(claim.id());
       }
       return Optional.of(Denial.BACKLOG);
@@ -122,6 +123,15 @@ final class Gate {
     return !isRetry(claim.id()) || backlog.hasRoomForRetries(isChecked ? 0 : checkingRetries)
         ? Optional.empty()
         : Optional.of(Denial.RETRY);
+  }
+
+  /** How much longer than others' its wait may be, or how much shorter. */
+  private long graceMicros(Claim claim, int rank, long source) {
+    if (connections.mayBeOfTheFlood(source)) {
+      return -Backlog.WAIT_MICROS / 2;
+    }
+    // Shedding one that publishes strands all its callers, who then cost more than it would have.
+    return claim.publishes() && !needsSpareRoom(claim, rank) ? Backlog.WAIT_MICROS : 0;
   }
 
   /** This door has had no room for it, or its sender says that others have had none. */
