@@ -73,6 +73,19 @@ class OverloadTest {
   }
 
   @Test
+  void aValidFloodOfStrangersShedsNoOneWhoIsConnected() {
+    traffic.freight(PEAK);
+    traffic.run(2);
+    traffic.validStrangers(10_000);
+    traffic.run(2);
+    Flow beside = traffic.occasionalPayments(200);
+    traffic.run(4);
+    traffic.finish();
+
+    assertThat(beside.waitMicros(0.99)).isLessThan(SECOND);
+  }
+
+  @Test
   void aFloodThatPublishesSlowsQuietPayersButDoesNotShutThemOut() {
     Flow quiet = traffic.occasionalPayments(200);
     traffic.openings(2 * LIMIT, 100);

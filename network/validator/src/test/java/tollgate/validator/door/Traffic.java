@@ -15,7 +15,7 @@ final class Traffic {
   static final int PEAK = 833;
   static final long PAYMENT = 125;
 
-  /** No check fails here, so connections make no difference. */
+  /** All but strangers share one connection to each door. */
   private static final long SOURCE = 0;
 
   /** From then on a client says that it is retrying. */
@@ -141,6 +141,18 @@ final class Traffic {
 
   Flow payments(int perSecond, int keys, long balance, boolean runs) {
     return hostile(perSecond, () -> order(hostileKey(keys), PAYMENT, balance, runs));
+  }
+
+  /** Each on a new connection: half are payments, and half are runs that are past any share. */
+  Flow validStrangers(int perSecond) {
+    return start(
+        new Flow(),
+        perSecond,
+        () -> {
+          long cost = doors.random.nextBoolean() ? PAYMENT : 5_000;
+          Order order = order(hostileKey(USERS), cost, AVERAGE_BALANCE, true);
+          doors.submit(anyDoor(), ids, order, _ -> {}, () -> {}, () -> {});
+        });
   }
 
   /** One great balance moves to a fresh key twice a second, whose spends are all refused. */
