@@ -146,7 +146,7 @@ final class Lanes {
     }
   }
 
-  private Roster roster() {
+  Roster roster() {
     return rosters.newest(context.terms().reachOf(order.certificates().currentView()));
   }
 

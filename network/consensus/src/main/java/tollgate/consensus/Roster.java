@@ -16,7 +16,8 @@ final class Roster {
     FINALIZE,
     CHECKPOINT,
     PROPOSAL,
-    BUNDLE;
+    BUNDLE,
+    PART;
 
     static Duty toRelay(Ballot.Kind kind) {
       return switch (kind) {
