@@ -37,8 +37,6 @@ final class Agreement {
   private final Pacemaker pacemaker;
   private final Attendance attendance;
   private final Proposer proposer;
-  private final Deputies deputies;
-  private boolean hadDeputy;
   private List<Ballot> votesToResend = List.of();
 
   private boolean wasVoting;
@@ -72,7 +70,6 @@ final class Agreement {
     pacemaker = new Pacemaker(context, order, this::isUnwilling);
     attendance = new Attendance(context, certificates);
     proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
-    deputies = new Deputies(context, order, lanes, attendance, placement, this::act);
     pacemaker.onView(certificates.currentView());
   }
 
@@ -101,15 +98,6 @@ final class Agreement {
 
   void onObjection(int sender, Message.Objection objection) {
     pacemaker.objections().onObjection(sender, objection);
-  }
-
-  void onDepute(int sender) {
-    deputies.onDepute(sender);
-  }
-
-  void onPart(int sender, Message.Part part) {
-    deputies.onPart(sender, part);
-    act();
   }
 
   void onExcuse(int sender) {
@@ -252,7 +240,6 @@ final class Agreement {
     deferred.takeIfDue().ifPresent(due -> takeCertificates(due.sender(), List.of(due.votes())));
     ownVotes.onTick();
     proposer.onTick();
-    deputies.onTick();
     if (wantsExcusing()) {
       attendance.askToBeExcused();
     }
@@ -290,13 +277,6 @@ final class Agreement {
 
   /** Does whatever the rules now allow. */
   void act() {
-    deputies.join(
-        cut -> {
-          hold(cut);
-          if (context.terms().leaderOf(cut.view()) == context.self()) {
-            proposer.onJoined(cut);
-          }
-        });
     if (!wasVoting || !recovery.mayVote()) {
       if (recovery.shouldResign()) {
         pacemaker.resign();
@@ -315,11 +295,7 @@ final class Agreement {
     }
     lanes.onLeaders(trustedLeaders());
     lanes.onSuccessor(isFit ? successor() : OptionalInt.empty());
-    if (Deputies.IS_ON && !isNeglected) {
-      voter.voteOnProposals();
-    }
-    if (!pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))
-        && !deputies.lead(voter.nextView())) {
+    if (!pacemaker.isGivenUp(context.terms().termOf(voter.nextView()))) {
       proposer.next().ifPresent(this::lead);
     }
     if (!isNeglected) {
@@ -333,11 +309,6 @@ final class Agreement {
     long view = certificates.currentView();
     if (voter.hasSkipped(view) || certificates.hasFailedSinceFinal()) {
       return new int[0];
-    }
-    OptionalInt deputy = deputies.nearby();
-    if (deputy.isPresent() || hadDeputy) {
-      hadDeputy = deputy.isPresent();
-      return deputy.stream().toArray();
     }
     int coming = context.terms().leaderOf(view + BLOCK_REACH_VIEWS);
     return coming == leader() ? new int[] {coming} : new int[] {leader(), coming};

@@ -146,7 +146,7 @@ final class Lanes {
     }
   }
 
-  Roster roster() {
+  private Roster roster() {
     return rosters.newest(context.terms().reachOf(order.certificates().currentView()));
   }
 

@@ -22,7 +22,7 @@ public sealed interface Message {
   int TAG_END = 0x40;
 
   /** The last tag that this release reads. Frames with later ones are passed over. */
-  int LAST_TAG = 21;
+  int LAST_TAG = 19;
 
   int ITEMS_MAX = 8192;
 
@@ -199,47 +199,6 @@ public sealed interface Message {
   /** Goes ahead of the answer to a roll call: the sender would make a poor stand-in. */
   record Unwilling() implements Message {}
 
-  /** A leader asks the receiver to be its deputy for a second. See {@link Deputies}. */
-  record Depute() implements Message {}
-
-  /** Part of a cut. The place is 1 or 2 for a relay, who passes it to its group, or else 0. */
-  record Part(Head head, Bytes signature, List<Block> blocks, int place) implements Message {
-    /** A deputy's own has view 0. */
-    public record Head(
-        long view,
-        int deputy,
-        long fromSlot,
-        long toSlot,
-        long timeMs,
-        List<Block.Id> blocks,
-        BitSet present) {
-      Hash statement(Domain domain) {
-        return domain.statement("part", encode(new Encoder()).digest());
-      }
-
-      private Encoder encode(Encoder out) {
-        return out.nat(view)
-            .nat(deputy)
-            .nat(fromSlot)
-            .nat(toSlot)
-            .nat(timeMs)
-            .list(blocks, Block.Id::encode)
-            .bytes(present.toByteArray());
-      }
-
-      private static Head decode(Decoder in) {
-        return new Head(
-            in.nat(),
-            in.natUpTo(Committee.SIZE_MAX - 1),
-            in.nat(),
-            in.nat(),
-            in.nat(),
-            in.list(Cut.BLOCKS_MAX, Block.Id::decode),
-            BitSet.valueOf(in.bytes(Committee.SIZE_MAX / Byte.SIZE)));
-      }
-    }
-  }
-
   default byte[] toFrame() {
     return Encoder.bytesOf(this::encode);
   }
@@ -271,13 +230,6 @@ public sealed interface Message {
       case Objection m -> out.u8(16).nat(m.member).nat(m.term).bytes(m.signature.array());
       case Nomination m -> m.encode(out).bool(false);
       case Unwilling _ -> out.u8(19);
-      case Depute _ -> out.u8(20);
-      case Part m ->
-          m.head
-              .encode(out.u8(21))
-              .bytes(m.signature.array())
-              .list(m.blocks, Block::encode)
-              .nat(m.place);
       case Lag m -> out.u8(18).nat(m.micros);
     };
   }
@@ -323,13 +275,6 @@ public sealed interface Message {
       }
       case 18 -> new Lag(in.nat());
       case 19 -> new Unwilling();
-      case 20 -> new Depute();
-      case 21 ->
-          new Part(
-              Part.Head.decode(in),
-              Bytes.wrap(in.bytes(PublicKey.SIGNATURE_BYTES)),
-              in.list(Cut.BLOCKS_MAX, Block::decode),
-              in.natUpTo(2));
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import tollgate.consensus.Message.WantBlocks;
 
 /** Chooses the blocks for a leader's next cut. */
@@ -57,7 +56,7 @@ final class Picker {
   }
 
   /** Lanes take turns, one block each, so that a full cut is shared fairly. */
-  List<Block> pick(long view, List<Cut> openPath, Sequences sequences, IntPredicate isOurs) {
+  List<Block> pick(long view, List<Cut> openPath, Sequences sequences) {
     long openBytes = openPath.stream().mapToLong(Cut::sizeBytes).sum();
     long failedTerms =
         context.terms().termOf(view) - context.terms().termOf(order.chain().tip().cut().view());
@@ -70,7 +69,7 @@ final class Picker {
     for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
       int lane = (int) ((view + i) % lanes);
       List<Block> ready = readyIn(lane, sequences.of(lane));
-      if (!ready.isEmpty() && isOurs.test(lane) && !application.isHeldBack(lane)) {
+      if (!ready.isEmpty() && !application.isHeldBack(lane)) {
         turns.add(ready.iterator());
       }
     }

@@ -1,7 +1,6 @@
 package tollgate.consensus;
 
 import java.util.Arrays;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import tollgate.crypto.Committee;
@@ -134,18 +133,6 @@ final class Placement {
             .sorted()
             .skip(context.committee().size() * 9L / 10)
             .findFirst();
-  }
-
-  /** The farthest group, once all have been timed. */
-  OptionalInt farGroup() {
-    long mostMicros = Arrays.stream(roundTripsMicros).max().orElseThrow();
-    return IntStream.range(0, roundTripsMicros.length)
-        .filter(it -> roundTripsMicros[it] == mostMicros && mostMicros < UNKNOWN)
-        .findFirst();
-  }
-
-  long roundTripMicros(int group) {
-    return roundTripsMicros[group];
   }
 
   boolean shouldOthersLead() {

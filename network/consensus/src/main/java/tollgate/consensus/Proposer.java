@@ -172,17 +172,6 @@ final class Proposer {
     }
   }
 
-  /** Signs a cut that was joined from parts, so that it can be sent whole if votes stop. */
-  void onJoined(Cut cut) {
-    Bytes signature = context.signer().sign(Proposal.statement(cut, context.committee().domain()));
-    List<Block> blocks = picker.toAttach(order.blocks().getAll(cut.blocks()).orElse(List.of()));
-    var mandate = context.terms().mandateAt(cut.view());
-    proposedView = Math.max(proposedView, cut.view());
-    relayed.add(
-        new Sent(
-            new Proposal(cut, signature, List.of(), blocks, false, mandate), context.nowMicros()));
-  }
-
   boolean hasForwarded(long view) {
     return forwardedViews.contains(view);
   }
@@ -217,7 +206,7 @@ final class Proposer {
       return Optional.empty();
     }
     List<Block> blocks =
-        picker.pick(view, order.chain().pathTo(parent).orElseThrow(), before.get(), _ -> true);
+        picker.pick(view, order.chain().pathTo(parent).orElseThrow(), before.get());
     boolean followsSkip = parent.view() + 1 < view;
     var mandate = context.terms().mandateAt(view);
     if (mandate != null && context.terms().opensTerm(view)) {

@@ -16,8 +16,7 @@ final class Roster {
     FINALIZE,
     CHECKPOINT,
     PROPOSAL,
-    BUNDLE,
-    PART;
+    BUNDLE;
 
     static Duty toRelay(Ballot.Kind kind) {
       return switch (kind) {

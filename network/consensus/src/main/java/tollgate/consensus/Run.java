@@ -129,8 +129,6 @@ final class Run implements Recovery.Progress {
       case Message.Presence presence -> agreement.onPresence(peer, presence);
       case Message.Decline decline -> agreement.onDecline(peer, decline);
       case Message.Objection objection -> agreement.onObjection(peer, objection);
-      case Message.Depute _ -> agreement.onDepute(peer);
-      case Message.Part part -> agreement.onPart(peer, part);
       case Message.Excuse _ -> agreement.onExcuse(peer);
       case Message.Ask ask -> onAsk(peer, ask);
       case Message.Answer answer -> onAnswer(peer, answer);

@@ -1,6 +1,5 @@
 package tollgate.consensus;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Decoder;
@@ -50,23 +49,6 @@ public final class Sequences {
       next[block.lane()] = block.sequence();
     }
     return Optional.of(new Sequences(next));
-  }
-
-  Sequences atLeast(List<Block.Id> blocks) {
-    return after(rising(blocks)).orElseThrow();
-  }
-
-  /** Those of the blocks that may follow, in order. */
-  List<Block.Id> rising(List<Block.Id> blocks) {
-    long[] next = last.clone();
-    List<Block.Id> kept = new ArrayList<>();
-    for (Block.Id block : blocks) {
-      if (block.lane() < next.length && block.sequence() > next[block.lane()]) {
-        next[block.lane()] = block.sequence();
-        kept.add(block);
-      }
-    }
-    return kept;
   }
 
   public Hash digest() {
