@@ -26,3 +26,4 @@ The example uses `libsql`, which installs with no build step. Node.js 20 has no 
 | The indexer | | 8.8 s for 66,000 receipts and 186,000 items |
 
 Both commands asked for their assets' names one after another, and now ask for 16 at once. At 7,500 receipts a second the indexer is the slowest reader: it keeps up with the peak of 833, and not with 10,000.
+Adding all of a cut's rows in one statement, through `json_each`, gained nothing: 6.1 s of CPU against 5.6 for 24,000 deployments. The largest share of its time is inside SQLite.
