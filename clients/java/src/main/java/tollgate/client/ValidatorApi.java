@@ -300,7 +300,7 @@ public final class ValidatorApi {
   /** The same, for a reader who trusts neither the cursors nor the order. */
   CompletableFuture<History> unplacedHistory(Subject subject, String cursor, int limit) {
     String from = cursor.isEmpty() ? "" : "&cursor=" + encode(cursor);
-    return page(subject, "/history?limit=" + limit + from, 0);
+    return page(subject, "limit=" + limit + from, 0);
   }
 
   /**
@@ -310,7 +310,7 @@ public final class ValidatorApi {
    * @param cursor a page's or a receipt's; a height, to start above it; or {@code now}
    */
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
-    String query = "/history?order=oldest&waitMs=" + waitMs + "&cursor=" + encode(cursor);
+    String query = "order=oldest&waitMs=" + waitMs + "&cursor=" + encode(cursor);
     return page(subject, query, waitMs).thenCompose(page -> placed(page, Leg.after(cursor)));
   }
 
@@ -452,7 +452,7 @@ public final class ValidatorApi {
 
   private CompletableFuture<History> page(Subject subject, String query, long waitMs) {
     return certified(
-        binary(Call.get(subject.path() + query + "&assets=true"), waitMs, History::decode),
+        binary(Call.get(subject.path() + "/history?assets=true&" + query), waitMs, History::decode),
         claim ->
             new History(
                 claim.items().stream()
