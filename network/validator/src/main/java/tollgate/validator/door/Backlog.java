@@ -84,7 +84,7 @@ final class Backlog {
   private double waitMicros() {
     double shed = ourShed.get(loop.nowMicros());
     double shedShare = shed / (1 + shed + ourLastWait.get(loop.nowMicros()));
-    return WAIT_MICROS - YIELDING * shedShare * Math.max(0, WAIT_MICROS - Math.max(load.usualWaitMicros(), load.unqueuedMicros()));
+    return WAIT_MICROS - YIELDING * shedShare * Math.max(0, WAIT_MICROS - load.unqueuedMicros());
   }
 
   void onRetry(long cost) {

@@ -15,9 +15,6 @@ final class Load {
   /** Up to this share of the time with a cut to run, there is time for what can wait. */
   private static final double EASY_SHARE = 0.5;
 
-  /** What can wait comes in lumps, so it aims well below that. Past it cuts slow down for all. */
-  private static final double CALM_SHARE = 0.35;
-
   /** The usual wait is the least that was seen, and doubles in this long while none is as low. */
   private static final double FORGETTING_MICROS = 400_000_000;
 
@@ -75,19 +72,14 @@ final class Load {
   }
 
   /**
-   * The wait up to which more work leaves the load easy. It is a span of memory on an idle
-   * validator, so that the rate can grow, the usual wait at {@link #CALM_SHARE}, and then falls to
-   * nothing.
+   * The wait that shows no queue: the usual one unless the load is easy, and up to a span of memory
+   * as this validator falls idle, so that the rate can grow. Past an easy load cuts slow down, and
+   * everyone waits longer.
    */
   long unqueuedMicros() {
-    double idle = 1 - busyShare(0) / CALM_SHARE;
-    double slackMicros = idle * idle * idle * Math.max(0, memoryMicros - usualWaitMicros);
-    return (long) Math.max(0, usualWaitMicros + slackMicros);
-  }
-
-  /** How long the network takes when nothing queues. */
-  double usualWaitMicros() {
-    return usualWaitMicros;
+    double idle = Math.max(0, 1 - busyShare(0) / EASY_SHARE);
+    return (long)
+        (usualWaitMicros + idle * idle * idle * idle * Math.max(0, memoryMicros - usualWaitMicros));
   }
 
   /** {@code lateMicros} is how long the oldest final cut has waited to run. */
