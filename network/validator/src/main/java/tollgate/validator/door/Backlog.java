@@ -22,6 +22,9 @@ final class Backlog {
   /** The part of the queue that is given up when everything is being shed. */
   private static final double YIELDING = 0.7;
 
+  /** A door that has lately shed all for this long has an overload behind it, and not a burst. */
+  private static final long BURST_MICROS_MAX = 6_000_000;
+
   final Load load;
   private final Loop loop;
   private final int lanes;
@@ -31,6 +34,8 @@ final class Backlog {
   private final RankedSum ourLastJourney = new RankedSum(Pauses.JOURNEY_MICROS);
   private final DecayingSum ourShed = new DecayingSum(WAIT_MICROS);
   private final DecayingSum ourRetries = new DecayingSum(WAIT_MICROS);
+  private final DecayingSum sheddingMicros = new DecayingSum(Shares.MEMORY_MICROS);
+  private long shedAtMicros;
 
   Backlog(Loop loop, int lanes) {
     this.loop = loop;
@@ -62,19 +67,33 @@ final class Backlog {
    * that, so they cannot keep an overload alive. They have a part of their own, so they never
    * starve.
    *
+   * <p>A network that is full but has no queue is still a fifth slower. That is worth the few
+   * seconds in which it serves a burst whole. What an overload has left would fill it until their
+   * windows closed, so those get half as much.
+   *
    * @param checking the cost of the retries that this door is checking. Other doors are taken to
    *     have as many, or all would let a crowd in before the first of it had entered
    */
   boolean hasRoomForRetries(long checking) {
     int rank = Shares.FIRST_RANK_PAST_SHARE - 1;
     long unheardMicros = Pauses.JOURNEY_MICROS * (lanes - 1) / lanes;
+    long micros = unheardMicros + load.unqueuedMicros();
+    boolean wasBurst = sheddingMicros.get(loop.nowMicros()) < BURST_MICROS_MAX;
     return ourRetries.get(loop.nowMicros()) + checking < load.room() * OWN_PART / lanes
         || upTo(rank, inAllLanes) + unheardUpTo(rank, 0) + checking * lanes
-            < load.doneIn(unheardMicros + load.unqueuedMicros());
+            < load.doneIn(wasBurst ? micros : micros / 2);
   }
 
   void onShed(long cost) {
-    ourShed.add(cost, loop.nowMicros());
+    long now = loop.nowMicros();
+    sheddingMicros.add((long) (shedShare() * Math.min(now - shedAtMicros, WAIT_MICROS)), now);
+    shedAtMicros = now;
+    ourShed.add(cost, now);
+  }
+
+  private double shedShare() {
+    double shed = ourShed.get(loop.nowMicros());
+    return shed / (1 + shed + ourLastWait.get(loop.nowMicros()));
   }
 
   /**
@@ -82,9 +101,7 @@ final class Backlog {
    * and leaves the slowest validator no moment in which to catch up.
    */
   private double waitMicros() {
-    double shed = ourShed.get(loop.nowMicros());
-    double shedShare = shed / (1 + shed + ourLastWait.get(loop.nowMicros()));
-    return WAIT_MICROS - YIELDING * shedShare * Math.max(0, WAIT_MICROS - load.unqueuedMicros());
+    return WAIT_MICROS - YIELDING * shedShare() * Math.max(0, WAIT_MICROS - load.unqueuedMicros());
   }
 
   void onRetry(long cost) {

@@ -9,6 +9,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
@@ -39,6 +41,26 @@ class OverloadTest {
     traffic.run(4);
 
     assertThat(traffic.doors.longestQueueMicros).isLessThan(SECOND * 8 / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1, true", "20, 1, false", "20, 20, true"})
+  void retriesMayFillTheNetworkAfterABurstButNotAfterAnOverload(
+      int shedding, int calm, boolean may) {
+    World world = new World(1);
+    Backlog backlog = new Backlog(new FakeLoop(world), 1);
+    for (int tenth = 0; tenth < 10 * (shedding + calm); tenth++) {
+      world.runFor(SECOND / 10);
+      backlog.load.onRun(0);
+      backlog.onCertified(100_000, true, 400_000);
+      if (tenth < 10 * shedding) {
+        backlog.onShed(400_000);
+      }
+    }
+    backlog.onRetry(Backlog.COST_MIN);
+    backlog.add(0, 300_000, false);
+
+    assertThat(backlog.hasRoomForRetries(0)).isEqualTo(may);
   }
 
   @Test
