@@ -17,6 +17,9 @@ final class ClockWatch {
   /** How often a validator that needs everyone's clock asks each. */
   private static final long ROUND_MICROS = 3_000_000;
 
+  /** The answers also set the pace of cuts, which must follow a load that comes and goes. */
+  private static final long STRAINED_ASK_MICROS = 100_000;
+
   private static final long IDLE_ASK_MICROS = 1_000_000;
   private static final long REVIEW_MICROS = 1_000_000;
   private static final long REPEAT_MICROS = 60_000_000;
@@ -153,6 +156,7 @@ final class ClockWatch {
     roundTrips.onTick(isVoting, order.certificates().finalView());
     context.pace().onQuorumRoundTrip(roundTrips.quorumMicros());
     long gapMicros = ROUND_MICROS / askedMicros.length;
+    gapMicros = context.pace().isStrained() ? Math.min(gapMicros, STRAINED_ASK_MICROS) : gapMicros;
     gapMicros = needsAllClocks() ? gapMicros : Math.max(gapMicros, IDLE_ASK_MICROS);
     lastAskMicros = Math.max(lastAskMicros, context.nowMicros() - gapMicros - ROUND_MICROS / 30);
     while (isVoting && context.microsSince(lastAskMicros) >= gapMicros) {

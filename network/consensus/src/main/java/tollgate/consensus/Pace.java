@@ -69,6 +69,11 @@ final class Pace {
     return (long) (cutMicros * slowdownFor(strain));
   }
 
+  /** Whether our own core, or a quorum's, is short. */
+  boolean isStrained() {
+    return slowdown() > 1 || cutMicros() > cutMicros;
+  }
+
   /** Takes the {@link Placement#lagMicros lag} that a quorum keeps within, if it is known. */
   void onQuorumLag(OptionalLong lagMicros) {
     quorumStrain =

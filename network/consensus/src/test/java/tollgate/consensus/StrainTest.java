@@ -77,6 +77,21 @@ final class StrainTest {
     assertThat(seven.leader()).isSameAs(leader);
   }
 
+  @Test
+  void inASmallCommitteeTheySpeedUpWithinASecondOrSo() {
+    Cluster four = new Cluster(1, 4, Tuning.STANDARD);
+    four.awaitReady();
+    for (int round = 0; round < 3; round++) {
+      four.members.forEach(member -> member.seemingBusyShare = 1);
+      four.load(100, 5);
+      four.members.forEach(member -> member.seemingBusyShare = 0);
+      four.load(100, 1);
+      long height = four.height();
+      four.load(100, 1);
+      assertThat(four.height() - height).isGreaterThan(14);
+    }
+  }
+
   private static long cutsPerSecond(Cluster cluster, int rate) {
     cluster.load(rate, 5);
     long height = cluster.height();
