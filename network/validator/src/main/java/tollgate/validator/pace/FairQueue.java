@@ -10,6 +10,10 @@ import java.util.TreeSet;
  * A queue in the order in which its items would finish if all flows were served at once, in equal
  * shares. So a cheap item of a quiet flow overtakes a busy flow and any crowd of dear items, and
  * those wait for their share, not for ever.
+ *
+ * <p>A flow stops counting once it is empty, so the clock runs fast as a crowd thins, and the last
+ * third of a crowd that came together is not overtaken. If flows counted until their share was due,
+ * a stream of cheap items under new keys would starve the dear ones.
  */
 public final class FairQueue<K extends Comparable<K>, T> {
   private record Item<K, T>(double due, long arrival, K flow, long cost, T value) {}
