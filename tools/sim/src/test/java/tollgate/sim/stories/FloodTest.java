@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -43,7 +41,6 @@ class FloodTest {
   private final Rig rig = new Rig(1, DOORS, Settings.STANDARD);
 
   private final List<Admission> honest = new ArrayList<>();
-  private final Map<String, VerifiedProgram> examples = new HashMap<>();
   private int served;
   private int sent;
   private long longestWaitMicros;
