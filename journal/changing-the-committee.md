@@ -1,5 +1,7 @@
 # Changing the committee, and the way back from disaster
 
+The restart at the boundary has since [been replaced](changing-the-committee-in-place.md).
+
 ## The problem
 
 Up to 0.3.0 the committee was fixed at genesis. A leaked key or a departed operator used up the fault limit for good, and with a third of the disks lost the
