@@ -17,11 +17,10 @@ import tollgate.protocol.CommitteeChange.Approval;
 /**
  * A change that leaves out the seats which stay, and has one sum in place of its approvals.
  *
- * @param addresses of every seat, in a network's first change alone. Founders' addresses are in
- *     nothing that validators have agreed on, so their files may differ
+ * @param details of every seat, in a network's first change alone
  */
 public record CommitteeDifference(
-    AbridgedLineup seats, List<Addresses> addresses, Hash lineupHash, BitSet approvers, Bytes sum)
+    AbridgedLineup seats, List<Details> details, Hash lineupHash, BitSet approvers, Bytes sum)
     implements ApprovedChange {
   public static final int RULES_MIN = 6;
 
@@ -30,13 +29,26 @@ public record CommitteeDifference(
   /** A lineup can grow with each difference, and a page of handovers must fit in a response. */
   private static final int LINEUP_BYTES_MAX = 1_400 << 10;
 
-  public record Addresses(String peer, String api) {
-    private static Addresses decode(Decoder in) {
-      return new Addresses(in.text(Lineup.FIELD_BYTES_MAX), in.text(Lineup.FIELD_BYTES_MAX));
+  /** What validators have not agreed on about a founder, so that their files may differ. */
+  public record Details(Bytes possession, String peer, String api) {
+    private static final Details NONE = new Details(Bytes.EMPTY, "", "");
+
+    private static Details of(Lineup.Seat seat) {
+      return new Details(seat.member().possession(), seat.peer(), seat.api());
+    }
+
+    private static Details decode(Decoder in) {
+      int max = Lineup.FIELD_BYTES_MAX;
+      return new Details(Bytes.wrap(in.bytes(max)), in.text(max), in.text(max));
     }
 
     private void encode(Encoder out) {
-      out.text(peer).text(api);
+      out.bytes(possession.array()).text(peer).text(api);
+    }
+
+    private Lineup.Seat seatOf(Member it) {
+      return new Lineup.Seat(
+          new Member(it.identity(), it.voteKey(), possession, it.region()), peer, api);
     }
   }
 
@@ -64,9 +76,7 @@ public record CommitteeDifference(
             AbridgedLineup.of(
                 isFirst ? new Lineup(next.epoch(), bare(next.members()), next.survivors()) : next,
                 agreedSeats(present, handovers)),
-            isFirst
-                ? next.seats().stream().map(it -> new Addresses(it.peer(), it.api())).toList()
-                : List.of(),
+            isFirst ? next.seats().stream().map(Details::of).toList() : List.of(),
             next.hash(),
             approvers,
             present.scheme().add(votes).orElseThrow()));
@@ -76,7 +86,7 @@ public record CommitteeDifference(
     in.version(PAYLOAD_KIND, "a change of committee");
     return new CommitteeDifference(
         AbridgedLineup.decode(in),
-        in.list(Committee.SIZE_MAX, Addresses::decode),
+        in.list(Committee.SIZE_MAX, Details::decode),
         in.hash(),
         BitSet.valueOf(in.bytes(Committee.SIZE_MAX / Byte.SIZE)),
         Bytes.wrap(in.bytes(Votes.SIGNATURE_BYTES_MAX)));
@@ -84,7 +94,7 @@ public record CommitteeDifference(
 
   @Override
   public byte[] toPayload() {
-    Encoder out = seats.encode(new Encoder().u8(PAYLOAD_KIND)).list(addresses, Addresses::encode);
+    Encoder out = seats.encode(new Encoder().u8(PAYLOAD_KIND)).list(details, Details::encode);
     return out.hash(lineupHash).bytes(approvers.toByteArray()).bytes(sum.array()).toArray();
   }
 
@@ -103,7 +113,7 @@ public record CommitteeDifference(
                 .scheme()
                 .isVotedBy(approvers, CommitteeChange.statement(present, lineupHash), sum),
         "the sum of approvals is not those members', or is for another change");
-    Lineup next = addressed(seats.restored(agreedSeats(present, handovers)));
+    Lineup next = detailed(seats.restored(agreedSeats(present, handovers)));
     Require.that(next.hash().equals(lineupHash), "the seats are not those that were approved");
     Require.that(
         next.encode(new Encoder()).size() <= LINEUP_BYTES_MAX,
@@ -112,17 +122,16 @@ public record CommitteeDifference(
     return next;
   }
 
-  private Lineup addressed(Lineup lineup) {
-    if (addresses.isEmpty()) {
+  private Lineup detailed(Lineup lineup) {
+    if (details.isEmpty()) {
       return lineup;
     }
     List<Member> members = lineup.members();
-    Require.that(addresses.size() == members.size(), "each seat has its addresses");
+    Require.that(details.size() == members.size(), "each seat has its details");
     return new Lineup(
         lineup.epoch(),
         IntStream.range(0, members.size())
-            .mapToObj(
-                i -> new Lineup.Seat(members.get(i), addresses.get(i).peer, addresses.get(i).api))
+            .mapToObj(i -> details.get(i).seatOf(members.get(i)))
             .toList(),
         lineup.survivors());
   }
@@ -132,6 +141,6 @@ public record CommitteeDifference(
   }
 
   private static List<Lineup.Seat> bare(List<Member> members) {
-    return members.stream().map(it -> new Lineup.Seat(it, "", "")).toList();
+    return members.stream().map(Details.NONE::seatOf).toList();
   }
 }

@@ -229,8 +229,11 @@ public final class Succession {
 
   private void signLast(Checkpoint durable) {
     signed = durable;
-    signedMicros = host.loop().nowMicros();
-    incumbent.sign(durable);
+    // Until then a restart would begin an epoch earlier, and could pass over this one's cuts.
+    if (incumbent.isSettled()) {
+      signedMicros = host.loop().nowMicros();
+      incumbent.sign(durable);
+    }
   }
 
   public void onCertified(Certified certified) {

@@ -46,9 +46,10 @@
  *       become ready it saw a quorum still at work in the old epoch, which an old disk that replays
  *       the handover later cannot. So no earlier run of its key has voted in the new one.
  *   <li><b>The state arrives.</b> Too few may leave for all honest signers of the last checkpoint
- *       to be among them. Each syncs the last cut before it signs, so one who stays has the state,
- *       or replays to it before it moves on. A snapshot is certified, so a single server is enough.
- *       An epoch's votes and cuts are deleted only once its last state, or a later, is on the disk.
+ *       to be among them. Each settles, and syncs the last cut, before it signs, so one who stays
+ *       has the state, or replays to it before it moves on. A snapshot is certified, so a single
+ *       server is enough. An epoch's votes and cuts are deleted only once its last state, or a
+ *       later, is on the disk.
  * </ul>
  *
  * <h2>After a disaster</h2>

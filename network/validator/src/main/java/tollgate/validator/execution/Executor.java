@@ -188,7 +188,9 @@ public final class Executor {
     loop.work(
         Loop.Worker.EXECUTE,
         question(query),
-        value -> answer.accept(value.filter(_ -> current.equals(run))));
+        value ->
+            answer.accept(
+                value.filter(_ -> run != null && run.guarded().equals(current.guarded()))));
   }
 
   /** The same question, as a job that the caller gives to the execution worker in its own time. */

@@ -12,6 +12,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Domain;
+import tollgate.crypto.Member;
 import tollgate.crypto.SigningKey;
 import tollgate.crypto.ValidatorKey;
 import tollgate.crypto.Votes;
@@ -49,7 +50,7 @@ class ChangeFormTest {
     Committee founders = Committee.of(DOMAIN, lineup(0, 0, 1000).members());
     CommitteeChange first = approved(lineup(1, 1, 1001), founders);
     assertThat(Succession.fits(first)).isFalse();
-    assertThat(sent(first, founders, List.of()).length).isLessThan(50 << 10);
+    assertThat(sent(first, founders, List.of()).length).isLessThan(100 << 10);
 
     Committee later =
         founders.followedBy(first.next().members(), new Committee.Start(9, 0, Hash.ZERO));
@@ -67,6 +68,17 @@ class ChangeFormTest {
     assertThat(ChangeForm.of(small, four, List.of(), 5)).isEqualTo(small);
     assertThat(ChangeForm.of(unvoted, four, List.of(), 6)).isEqualTo(unvoted);
     assertThat(ChangeForm.of(small, four, List.of(), 6)).isInstanceOf(CommitteeDifference.class);
+  }
+
+  /** The fingerprint by which validators link leaves those proofs out. */
+  @Test
+  void aFileWithAFoundersProofAlteredJudgesADifferenceAlike() {
+    List<Member> altered =
+        four.members().stream()
+            .map(it -> new Member(it.identity(), it.voteKey(), it.voteKey(), it.region()))
+            .toList();
+    ApprovedChange sent = ApprovedChange.fromPayload(sent(small, four, List.of()));
+    assertThat(sent.verified(Committee.of(DOMAIN, altered), List.of())).isEqualTo(small.next());
   }
 
   @Test

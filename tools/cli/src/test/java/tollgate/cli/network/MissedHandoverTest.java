@@ -3,9 +3,11 @@ package tollgate.cli.network;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,8 +67,13 @@ class MissedHandoverTest {
     String founding = Files.readString(dir.resolve(NetworkFile.NAME));
     Path change = dir.resolve("change.json");
     Path card = dir.resolve("joiner/card.json");
+    byte[] status;
     try {
       devnet.up(_ -> {});
+      URI real = NetworkFile.read(dir).validators().getFirst().api();
+      try (InputStream in = real.resolve("/v1/status").toURL().openStream()) {
+        status = in.readAllBytes();
+      }
       int port = FoundingCommandsTest.freePortPair();
       ok(
           "validator-key",
@@ -103,6 +110,14 @@ class MissedHandoverTest {
               .add("Content-Type", isChange ? MediaType.JSON : MediaType.BINARY);
           exchange.sendResponseHeaders(isChange ? 400 : 200, body.length);
           exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    api.createContext(
+        "/v1/status",
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Type", MediaType.JSON);
+          exchange.sendResponseHeaders(200, status.length);
+          exchange.getResponseBody().write(status);
           exchange.close();
         });
     api.createContext(

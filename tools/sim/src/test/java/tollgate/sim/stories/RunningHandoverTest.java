@@ -76,6 +76,8 @@ final class RunningHandoverTest {
   void aDoorStaysOpenAndAllThatItHasAdmittedRunsWithoutBeingSentAgain() {
     EpochRig rig = new EpochRig(1, 4);
     Validator door = rig.at(3).validator();
+    // So that the move finds a question to the ledger under way.
+    rig.at(3).loop().setJobMicros(worker -> worker == Loop.Worker.EXECUTE ? 15_000 : 100);
     List<Long> heights = new ArrayList<>();
     door.subscribe(cut -> heights.add(cut.record().height()));
     Deployments deployments = new Deployments();
