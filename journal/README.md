@@ -120,6 +120,7 @@
 - [Upgrading a service](services-upgrades.md)
 - [Stand-ins for leaders that are away, far or slow](stand-ins.md)
 - [Four validators of six cores](six-cores.md)
+- [A margin on one core](margin-on-one-core.md)
 - [Typed calls, and the TypeScript client in a browser](typed-calls-and-browsers.md)
 - [Wakes and compilers on one core](wakes-and-compilers.md)
 - [An overload sheds last what others will call](overload-and-callers.md)

@@ -1,0 +1,57 @@
+# A margin on one core
+
+## The problem
+
+Four validators of one core should carry 8,000 deployments a second with services, and 5,500 plain, at a p99 of 1 s. Both passed in some runs and failed in others.
+Nor had full size or a hot load been measured since the store was rebuilt. Unless a row says otherwise, figures are single runs on one busy machine, and not audited.
+
+## What makes a bad second
+
+- **The optimising compiler is never done.** At those rates it had work for all of 130 s: about 4,100 methods, and 16 to 24 s of CPU. With plain, 18% of the samples were still in code that it had not reached.
+- **Young collections** stop a validator for 70 to 200 ms every 2 s with services, and for 40 to 100 with plain. They copy about 30 MB, most of it deployments in flight.
+- **Markings** came back to back, because one left the heap nearly as full as starts the next.
+- **A short stall has a long tail.** Once about a second of work has queued, some users wait 5 to 10 s, for the next 5 to 8 s. We saw that in a ramp, as all four heaps grew at once, and did not separate cause from effect.
+
+The rest of the profile is flat. Beside signatures and hashes, no method takes much over 1%. At 4,500 a second a plain deployment allocates 38 KB, half of it in the machine.
+
+## What was kept
+
+| Change | Effect |
+|---|---|
+| Compiled loops report to the JVM far less often, so few are optimised apart from their method | The optimiser's time, from 18.0 s to 13.4 |
+| A marking leaves 40% of the heap free, and runs at a low priority | Not measured alone |
+| Fewer objects in a decoded deployment; the machine's changes to purses in flat arrays, read together | A plain ledger alone, from 82 µs to 78, which is within the noise |
+| The door reads a batch's balances together | Aimed at a cold disk. The worst wait after a cold start fell from 6.1 s to 3.1 and 3.4, with other changes |
+| The check of the stored state hurries only under an easy load | It had taken 12% of a full core for two minutes. Not measured since |
+| History merges its catalogs in step with receipts, not heights | At high rates merging fell behind, and look-ups read every index |
+
+Options were compared on the four validators of one network, each with its own, so that all met the same load and the same noise.
+
+## What was not
+
+| Tried | Result |
+|---|---|
+| Much less inlining (levels 3, sizes 50 and 500) | The optimiser from 23.7 s to 15.6, but 12 to 15% more CPU for good |
+| No loops optimised apart at all | 16.5 to 13.2, but a rare long loop would stay interpreted |
+| Never inlining hashes, codecs and streams | 3 to 5% off the optimiser, for a list to keep up |
+| `Tier4BackEdgeThreshold` | Nothing: a trained profile overrides it |
+| Less speculation on types | Worse: the JVM then drops the trained profiles |
+| Other sizes of regions and cards; prefetching for allocation | Nothing |
+
+We guessed that the vectors' warm-up came late and caused the bad seconds. It comes early.
+
+## Full size
+
+One validator of one core, with no regions' delays, restarted with its files dropped from the page cache. That cache was not limited, even for 1 GiB.
+
+| Contracts, memory | Load | Ready after | p50, p99 | Most memory |
+|---|---|---|---|---|
+| Services, 8 GiB | 833, 2,500, then 5,000 a second | 27 s | 80, 251 | |
+| Services, 1 GiB | 833 | | p99 416 | 699 MB |
+| Plain, 1 GiB, before the door's change | 833 for 80 s | 35 s | 78, **3,800** | 975 MiB |
+| Plain, 1 GiB | 833 for 200 s | 23 s | 66, 569 | 952 MiB |
+| Plain, 8 GiB, before the door's change | 833, 2,000, then 4,000 for 50 s | 13 s | 928, **25,356** | 3.0 GiB |
+| Plain, 8 GiB | 833, 2,000, then 4,400 for 60 s | 18 s | 103, **4,470** | 3.5 GiB |
+
+In the first plain run of 8 GiB the check of the state ran throughout. In the second it had ended, and the waits began as a profiler was attached.
+In 1 GiB the replay at the start fills the heap: collections ran out of room several times, though none had to be a full one.
