@@ -31,7 +31,7 @@ Unless it says otherwise, a figure is simulated, on the real consensus code, one
 | `silence`: 99 silent, with the leader's region | 1,485; 831, 699, 700 | 1,472; 884, 687, 703 |
 | `kill`: the same, killed | 957; 689, 704, 706 | 941; 692, 705, 696 |
 
-In the first row the mandate comes 700 ms after the fault, and the first receipt at 1,690, so **1.5 s is missed at 300**. The first cut takes 490 ms to be notarized, where later ones take half that. I did not find out why.
+In the first row the mandate comes 700 ms after the fault, and the first receipt at 1,690, so 1.5 s was missed at 300. The first cut took 490 ms to be notarized, where later ones take half that. [The cause was found later](after-a-skip.md).
 With 160 validators the first receipt comes after 1,410 to 1,430, and with free CPU and 13 after 1,200.
 
 On eight real validators at 100 a second, the leader and the next were stopped for 6 s. The longest silence was 755 ms, the worst second's p99 1,196, and the audit clean. That is one run.
