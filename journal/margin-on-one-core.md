@@ -37,6 +37,7 @@ Options were compared on the four validators of one network, each with its own, 
 | `Tier4BackEdgeThreshold` | Nothing: a trained profile overrides it |
 | Less speculation on types | Worse: the JVM then drops the trained profiles |
 | Other sizes of regions and cards; prefetching for allocation | Nothing |
+| Fewer optimisations of loops, in three ways | Nothing: 17.3 to 18.8 s against 17.8 |
 
 We guessed that the vectors' warm-up came late and caused the bad seconds. It comes early.
 
