@@ -51,8 +51,12 @@ The whole was checked first, so its cold figure includes loading classes.
 | | in place | 683 | 1,121 | 812 | 851 |
 | 13, 300, 3702 | `3054e8ce` | 1,002 | 3,451 | 2,055 | 1,447 |
 | | in place | **2,727** | 4,260 | 2,770 | 633 |
+| 13, 300, 3704 | in place | **1,007** | 2,227 | 1,607 | 1,098 |
+| 13, 100, 3705, on busy shared cores | in place | **2,695** | 4,283 | 3,279 | 325 |
 
-The move itself took 10 to 29 ms on 4, and 17 to 185 on 13. **The cause of the 2,727 is not known,** nor whether it fell on a change, since that run kept no logs.
+The move itself took 10 to 29 ms on 4, and 17 to 250 on 13. **So 13 real validators miss the bound of 1 s.**
+
+The last row's silence came at its first change, and the other three cost a p99 of 1.3 s at most. The logs show ten new heights certified 1.5 s after the end, so at least the rest was spent on the way to the client, or in it. A suspect, not tested: the Java client's `Epochs.checked` asks for the handovers once for every answer that it cannot verify.
 
 The witness, on 7 validators at a load average of 120 to 140, saw 843 (a move), 1,043 (with two dead), 757 (a join) and 786 (a leave), and was clean.
 
