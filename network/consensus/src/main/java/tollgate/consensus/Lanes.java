@@ -137,7 +137,7 @@ final class Lanes {
   }
 
   void onTick() {
-    context.pace().onLoad(application.busyShare(), application.capacity());
+    context.pace().onLoad(application.busyShare());
     ownLane.onTick(picker.mayHoldBack(context.self()), fitness.isFit() && fitness.isInTouch());
     gaps.onTick(order.certificates().currentView(), roster());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {

@@ -43,9 +43,7 @@ final class Pace {
   private long lastSyncMicros;
   private long syncMicros;
 
-  private int capacity = 1;
-
-  /** The share of one core's full cut that recent cuts would have held at the usual pace. */
+  /** The share of a full cut that recent cuts would have held at the usual pace. */
   private double fullness;
 
   Pace(Loop loop, long cutMicros) {
@@ -60,13 +58,10 @@ final class Pace {
 
   /**
    * The least time between our cuts. A cut costs everyone, so it follows what a quorum can take, as
-   * far as we know that, and not our own core. But with several cores, timers are on time however
-   * busy the one thread is that runs cuts. Everyone runs the same cuts, so ours then counts too.
+   * far as we know that, and not our own core.
    */
   long cutMicros() {
-    double ofQuorum = quorumStrain.orElse(runStrain);
-    double strain = capacity > 1 ? Math.max(ofQuorum, runStrain) : ofQuorum;
-    return (long) (cutMicros * slowdownFor(strain));
+    return (long) (cutMicros * slowdownFor(quorumStrain.orElse(runStrain)));
   }
 
   /** Whether our own core, or a quorum's, is short. */
@@ -84,9 +79,7 @@ final class Pace {
 
   private double slowdownFor(double coreStrain) {
     double strain = Math.max(coreStrain, certifyStrain);
-    // Each core past the first lets the ledger judge half as much again.
-    double share = fullness / ((1 + capacity) / 2.0);
-    return Math.clamp(strain * share > 1 ? 1 / share : strain, 1, SLOWDOWN_MAX);
+    return Math.clamp(strain * fullness > 1 ? 1 / fullness : strain, 1, SLOWDOWN_MAX);
   }
 
   /** How many times slower than usual a quorum's links are. It stretches timeouts, and no pace. */
@@ -128,9 +121,8 @@ final class Pace {
     }
   }
 
-  /** Takes {@link Application#busyShare} and {@link Application#capacity}. */
-  void onLoad(double busyShare, int newCapacity) {
-    capacity = newCapacity;
+  /** Takes {@link Application#busyShare}. */
+  void onLoad(double busyShare) {
     runStrain = EASY_IDLE_SHARE / Math.max(1 - busyShare, EASY_IDLE_SHARE / SLOWDOWN_MAX);
   }
 
