@@ -125,6 +125,15 @@
 - [Wakes and compilers on one core](wakes-and-compilers.md)
 - [An overload sheds last what others will call](overload-and-callers.md)
 - [What the rebuilt path gained together](second-steps-of-the-rate.md)
+- [The first second after a third fails](after-a-skip.md)
+- [Assets](assets.md)
+- [Changing the committee inside the running process](changing-the-committee-in-place.md)
+- [Further figures](further-figures.md)
+- [Itemised movements](itemised-movements.md)
+- [Running a cut once it is notarized](running-early.md)
+- [A second proposer in the far region](second-proposer.md)
+- [Statements and the feed](statements-and-the-feed.md)
+- [A short manual](the-manual.md)
 
 ## Designs that have been replaced
 

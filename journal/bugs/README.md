@@ -13,9 +13,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
-| [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | none | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
-| [A validator that comes late to the epoch after a recovery may wait for its operator](late-after-a-recovery-waits.md) | none | [`HandoverCrashTest.soDoesOneThatHearsOfTheEndLate`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | none | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
@@ -66,6 +64,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A TypeScript stream of one busy purse fell behind without bound](busy-purse-outruns-typescript.md) | `exchange4/busy-purse-outruns-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [A buyer voided a timer that collects](buyer-voids-a-collecting-timer.md) | `buyer-voids-a-collecting-timer` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
+| [`call` exited with 0 although a message that its method sent then faulted](call-ignored-its-messages.md) | `call-ignored-its-messages` | [`BooksTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [A stranger voids a proved contract with an ordinary value](caller-can-fault-missed.md) | `programs/escrow-voided-by-a-stranger`, `programs/caller-can-fault-missed`, `programs/long-text-voids-state`, `programs/sort-in-let-is-not-tested` | [`RewritesTest.noCallerVoidsAnEscrowThatProves`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Service calls that draw nothing passed the capacity](calls-pass-capacity.md) | `calls-pass-capacity` | [`ServiceCallsTest.callsThatDrawNothingCannotPassTheCapacity`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
 | [Dismissing a censor gave the next leader more time](censor-stretches-timeouts.md) | F | [`BoundsUnderFaultsTest.aCensorBuysTheNextLeaderNoTime`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
@@ -77,6 +76,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Clients failed at a handover, called honest validators liars, and never moved to the new committee](clients-at-a-handover.md) | `clients/reads-die-at-handover`, `clients/slow-link-cannot-follow-handover`, `clients/java-follow-committee-freezes`, D | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A clock that was 40 s ahead stopped histories, names and dry runs](clock-ahead-stops-reads.md) | none | [`HistoryTest.aClockThatIsAheadStopsNoRead`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.anOldCheckpointNeedsAQuorumsWord`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
 | [In German, French or Spanish a closed pipe counts as a lost answer](closed-pipe-exits-3.md) | `break-clients7/closed-pipe-exits-3` | `test_release` in [`tools/test`](../../tools/test), where the C library's German messages are installed |
+| [A co-signer of a call was not told that its service is upgradable](co-signer-not-told-of-upgrades.md) | `co-signer-not-told-of-upgrades` | [`BooksTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [Calls are certified as executed, and dropped while their contract's state waits for room](collector-drops-waiting-calls.md) | `ledger/write-dropped-while-run-waits`, the lead on `Exits.takeStranded` | [`CollectorTest.callsWaitForStateThatWaitsForRoom`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [One heavy term stops the collector for everyone](collector-stuck.md) | `proofs/collector-stuck` | [`CollectorTest.aTermThatTakesACutsWholeShareToLoadStopsNoOne`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -92,6 +92,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A cursor such as `0.1` on a pruned validator skips every receipt up to the present](cursor-in-genesis-skips-all.md) | `break-clients6/cursor-0.1-skips-all` | [`ShelfTest.aCursorWithinTheGenesisSkipsNothingThatIsPruned`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One false cursor made a follower deaf for good](cursor-index-out-of-range.md) | `users/cursor-index-out-of-range` | [`HistoryTest.aCursorThatNoValidatorTakesIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a cursor that no validator takes" |
 | [Damage that a peer's request meets is ignored](damage-met-in-serving.md) | `ops/served-damage-stays-ready` | [`StateOnDiskTest.damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java), [`LogTest.damageThatAReadHasMetGoesWithTheRecordsAroundIt`](../../foundation/host/src/test/java/tollgate/host/LogTest.java) |
+| [Damage in an archive's cuts was only logged, or cost whole cuts too](damaged-cuts-only-logged.md) | none | [`DamagedCutsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedCutsTest.java) |
 | [A validator that finds its history damaged says that a payment never ran](damaged-history-denies-receipts.md) | `operator/damaged-newest-history-is-hidden`, `core/damage-answers-pruned` | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [A start with no whole snapshot makes a whole vote log count as lost](damaged-state-counts-as-lost.md) | `operator/damaged-state-counts-as-lost` | [`StateOnDiskTest.oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A deadline beats a call that was accepted in time but needs over one slice to arrive](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`DeadlineTest.soDoesALongOneThatImportsTheContract`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) and the three after it |
@@ -119,6 +120,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A list of no items hid a huge type](empty-list-hides-a-huge-type.md) | `empty-list-hides-a-huge-type` | [`ServiceRulesTest.java`](../../calculus/kernel/src/test/java/tollgate/kernel/service/ServiceRulesTest.java) |
 | [A call to an upgradable contract holds its publisher's timers after it has ended](ended-call-holds-deadlines.md) | `break-machine3/ended-call-holds-deadlines` | [`DeadlineTest.aRunThatHasEndedHoldsNoneOfThatPublishersTimers`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [An entry's own values got no check for a fault that comes on every call](entries-lock-their-tokens.md) | `programs4/keyed-entry-locks`, `programs4/heavy-argument-voids-close` | [`LocksTest.anEntryIsStateWhicheverCallMadeIt`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.anArgumentIsWeighedInAContractToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`TotalsTest.aTestOfATextsBytesKeepsItsEntryPayable`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java) |
+| [A second crash at a handover could leave a validator without its state](epoch-recorded-on-a-doomed-snapshot.md) | none | [`RunningHandoverTest.aRestartRecordsTheNextEpochOnlyOnAStateThatStays`](../../tools/sim/src/test/java/tollgate/sim/stories/RunningHandoverTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
 | [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
@@ -158,6 +160,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A validator that leaves never answers those who wait for what it had admitted](handover-drops-waiters.md) | none | [`ChangingCommitteeTest.aLeaverTellsAllWhoWaitForWhatNoCutHasTaken`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [Each handover leaves the state's files open](handover-leaks-files.md) | `operator/handover-leaks-state-files` | [`DataFolderTest.closingItClosesTheStoresFiles`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [A handover on the other branch of a fork is followed, and deletes the state](handover-of-another-branch.md) | `operator/fork-with-handover-destroys-branch` | [`ForkTest.aHandoverOnAnotherBranchStopsWhoeverHasGonePastItAndIsNeverFollowed`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [A change of committee stops receipts for over 2 s in a large or busy network](handover-pause.md) | N22 | [`ChangingCommitteeTest.norDoesOneWhoseStepsTakeTwiceAsLong`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [After about 600 changes of 300 validators, the committee can no longer change](handovers-have-a-ceiling.md) | none | [`NetworkFileTest.aCommitteeOf300CanChangeDailyForTenYears`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java), [`handovers.test.ts`](../../clients/typescript/test/handovers.test.ts) |
 | [After enough changes of committee, every validator halts for good](handovers-outgrow-their-file.md) | `operator/handovers-outgrow-their-file` | [`NetworkFileTest.aFileWithAllTheHandoversThatThereIsRoomForCanBeRead`](../../network/schema/src/test/java/tollgate/schema/NetworkFileTest.java) |
 | [A validator that never answered pages made proofs of old history slow](hanging-liar-slows-the-proof.md) | none | [`PageTallyTest.aValidatorThatHangsIsWaitedForOnlyWhileLittleIsProved`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -178,6 +181,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A Java follower that caught up kept every page, and ran out of heap](java-catch-up-fills-heap.md) | `exchange4/java-catch-up-fills-heap` | [`HistoryTest.aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [In a private join, `caller()` is whoever called first](join-names-earlier-caller.md) | `programs/join-names-an-earlier-caller` | [`RewritesTest.whoeverCalledIsTheCallerAtTheEndOfAnyChain`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [With pruned history and one member down, new validators never become ready](joiners-never-ready.md) | `operator/joiners-never-ready` | [`DenialsTest`](../../network/validator/src/test/java/tollgate/validator/history/DenialsTest.java) |
+| [An archive that joined the committee stopped keeping deployments](joining-archive-drops-cuts.md) | none | [`VotingArchiveTest`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [Followers that join a committee which needs their votes stop the network](joining-followers-stall.md) | `followers/joining-followers-stall` | [`PromotionTest.twoJoinAtOnceThoughThoseWhoStayAreNoQuorum`](../../tools/sim/src/test/java/tollgate/sim/stories/PromotionTest.java) |
 | [A joint purse's call to a contract that checks its caller and emits halts every validator](joint-caller-halts.md) | `proofs/caller-check-halts`, `ledger/joint-caller-halts-network` | [`PublishingTest`](../../calculus/machine/src/test/java/tollgate/machine/PublishingTest.java) |
 | [Batches of empty entries stall a validator, and then end it](junk-batches.md) | `guards/junk-batches-out-of-memory` | [`ReservationTest.leavingBuysNoMoreOfTheDoorsTime`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`CrossingTest`](../../network/api/src/test/java/tollgate/api/CrossingTest.java) |
@@ -186,6 +190,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A call with over 768 KiB of imports is never judged beside other traffic](large-imports-starved.md) | `core/large-imports-starved` | [`IntakeTest.aCallWhoseImportsOutweighACutStillRunsBesideOthers`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) |
 | [Two large programs fill a contract's list of names](large-programs-fill-a-list.md) | `programs/known-N15-large-programs-fill-a-list`, N15 | [`LimitsTest.aListHoldsTheNamesOfAnyProgramsAndACallLoadsFewOfThem`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java) |
 | [A lost disk never comes back once the state is over 1 GiB for each peer](large-state-never-fetched.md) | `storage/large-state-never-fetched` | [`PeersTest.aPeerIsServedHoweverMuchItHasHad`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java), [`SlowFetchTest.aFetchThatEveryServerInterruptsKeepsWhatItHasGot`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java), [`DiskTest.aLoaderGoesOnFromTheChunksOfUnfinishedOnes`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
+| [A validator that comes late to the epoch after a recovery may wait for its operator](late-after-a-recovery-waits.md) | none | [`HandoverCrashTest.soDoesOneThatHearsOfTheEndLate`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A leader that was 1 s late in everything was not replaced](late-leader-kept.md) | N63 | [`BoundsUnderFaultsTest.aLeaderThatIsLateInEverythingIsReplaced`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [An archive that was removed two changes after its own epoch serves nothing](later-leaver-serves-nothing.md) | `ops5/archive-away-two-changes-serves-nothing` | [`ChangingCommitteeTest.oneThatWasRemovedTwoChangesLaterServesItsHeightsAndDeniesNoReceipt`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A lying leader could leave out a few lanes, or leave one region behind, for its whole term](leader-leaves-out-a-lane.md) | N31 | [`BoundsUnderFaultsTest.aLeaderCannotLeaveOutOneLaneForItsTerm`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItPassOverMostOfALane`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItLeaveARegionBehind`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`ObjectionsTest`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) |
@@ -256,6 +261,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A fifth of the open runs that are allowed fill the heap](open-runs-fill-heap.md) | `ledger/open-runs-fill-heap` | [`OpenRunsTest`](../../calculus/machine/src/test/java/tollgate/machine/state/OpenRunsTest.java), for the deposits. The receipts have only the find's script |
 | [The clients failed in ordinary set-ups](ordinary-set-ups.md) | `url-password-not-sent`, `replace-drops-owner`, `node-timer-overflow`, `underscore-host`, `first-address-only`, `expired-certificate-unsaid`, `start-cache-machine-code`, `proxy-holds-events`, `proxy-breaks-names` | [`EndpointTest.java`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`TextFileTest.java`](../../network/schema/src/test/java/tollgate/schema/TextFileTest.java), [`AddressComplaintsTest.java`](../../network/node/src/test/java/tollgate/node/config/AddressComplaintsTest.java), [`ApiExceptionTest.java`](../../clients/java/src/test/java/tollgate/client/ApiExceptionTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A stranger's loop with its own row in hand kept another's deadline open](other-row-holds-deadline.md) | `break-machine4/other-row-holds-deadline` | [`PassedCallsTest.norIfItHasAnotherRowOfThatNameInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
+| [The followers of devnet and host were strangers to their own validators](own-followers-are-strangers.md) | none | [`FollowCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [A stranger passes `caller() == deployer()` through a send on the program's own name](own-name-speaks-for-deployer.md) | `programs/own-published-name-speaks-for-deployer` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anUpgradeDoesNotCallItsOwnProgramAsTheDeployerForAStranger`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A change that was proposed from a file with its own routes halted every validator](own-route-halts-all.md) | `ops4/own-route-halts-all`, `ops4/recover-says-propose-again` | [`RunbooksTest.aChangeIsNotProposedWithTheProposersOwnRouteToAValidator`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A look-up leaves out follow-ups in silence, or calls a part of a run whole](partial-look-ups.md) | `storage/filling-hides-follow-ups`, `clients/verify-part-of-run` (the API) | [`WholeHistoryTest.aLookUpSaysWhenFollowUpsMayBeMissing`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`HeavyRequestsTest.aRunThatGoesOnIsNotShownAsWhole`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
@@ -273,6 +279,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Past column 4,095, a direct debit takes from another party's purse](positions-as-identities.md) | `programs/long-line-draws-wrong-purse` | [`MeaningTest.aSourceOnOneLongLineIsTheSameProgram`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The commands did not show the code of an upgrade until it was too late](posted-code-unreadable.md) | none | [`TermsTest.postedCodeCanBeReadByItsSignersAndDuringItsNotice`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [A payment ran after its client had said that it would not](pruned-by-wrong-clock.md) | `users/pruned-by-wrong-clock` | [`SubmitTest.norThatItWillNotRunNow`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
+| [A power cut after two quick changes of committee stopped the network for good](quick-changes-lose-the-state.md) | none | [`QuickChangesTest.aPowerCutEverywhereAsTheSecondChangeIsCertifiedLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/QuickChangesTest.java) |
 | [A client's read that throws, or that meets a damaged page, ends the validator](read-ends-process.md) | A | [`FailingReadsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [Asking where a purse's tokens are brought a shelved run back, and made the validator drift](read-unshelves-run.md) | none | [`HoldingsTest`](../../calculus/machine/src/test/java/tollgate/machine/HoldingsTest.java) |
 | [A caller who only reads is left holding the deposit for another's state](reader-pays-for-state.md) | `ledger/reader-pays-for-state` | [`DepositTest.aReaderWhoseRunSpansCutsLeavesTheStateItsDepositors`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
@@ -301,6 +308,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The runbook called an archive's backup useless, and left out the certificate of an https address](runbook-omits-steps.md) | `ops4/archive-backup-is-of-use`, `ops4/https-card-serves-plain` | none: the faults were in the text. The tester's controls are the steps that it now gives |
 | [A running total that gained a time or a pot's count on each call overflowed, and locked the pot](running-total-overflows.md) | `break-prover3/sums-of-products` | [`TotalsTest.noTotalLocksItsPot`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java), [`LocksTest.aRunningTotalAddsOnlyWhatIsNewOrIsTested`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A scenario passed lines that did not hold](scenario-passes-wrongly.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
+| [One bad file stopped all scenarios, and some results could not be written](scenario-stops-at-one-file.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [A sealed auction that closed before its reveal took a tenth of every bid](sealed-no-reveal-window.md) | `inputs/sealed-no-reveal-window` | [`SealedAuctionTest.anAuctionWithNoTimeToOpenABidTakesNone`](../../tools/load/src/test/java/tollgate/load/examples/SealedAuctionTest.java) |
 | [After a restore, sealing one history file replaces another](sealing-overwrites-a-volume.md) | `ops6/sealing-overwrites-a-volume` | [`ShelfTest.theFilesOfTwoRunsThatAreLaidTogetherLoseNoHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
@@ -356,6 +364,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [TLS buffers lie outside the API's limits, and use up direct memory](tls-buffers.md) | `guards/tls-slow-readers-exhaust-direct-memory`, N48 | [`ReservationTest.halfSentTlsRecordsCountAndADroppedConnectionClosesAtOnce`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
 | [A deployment was sent although its tolls could not be tried](tolls-untried-in-silence.md) | none | [`SignedAsShownTest.aDeploymentWhoseTollsCannotBeTriedIsNotSent`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [A program that a later checker accepts would split a network that still runs rules 4](too-new-program-splits-rules-4.md) | C | [`OtherRulesTest.soItIsUnderLaterRulesThatKnowOnlyTheOlderVersion`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
+| [The training failed on a busy machine, and a whole run of the tests with it](training-gave-up-on-a-busy-machine.md) | none | none |
 | [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark`, `break-prover5/try-skips-retire-or-credit` | [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`MarksTest.norDoesWhatItTellsAnotherProgram`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) |
 | [A TypeScript backend that follows thousands of idle purses stops paying](ts-followers-starve-backend.md) | `break-clients/ts-followers-starve-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "idle followers make few requests" and the two after it; [`HistoryTest.followersShareWhatAValidatorSaysOfItself`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`FloodTest.aCrowdThatAsksForTheStatusHoldsUpNoProbe`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [For a purse `#P`, TypeScript spends the caller's main purse](ts-spends-main-purse.md) | `clients6/ts-spends-main-purse` | [`network.test.ts`](../../clients/typescript/test/network.test.ts), "a program's own purse is the payer's that is bound to it, as for the command" |
@@ -394,6 +403,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index`, `break-prover7/negative-index-from-a-map` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A wiped folder that restarts before its first vote can be taken for a copy](wiped-folder-seems-copied.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
+| [The witness crashed at a balance of over 64 bits](witness-overflows-on-a-balance.md) | none | [`test_formats`](../../tools/witness/tests/test_formats.py) |
 | [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A worker that only the owner may start takes every stranger for the owner](worker-trusts-all.md) | `break-programs/owner-started-worker-trusts-all` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [With one validator dead, one wrong clock made a handover take 10 s](wrong-clock-stalls-handover.md) | `core/wrong-clock-stalls-handover` | [`SlowClockTest.aWrongClockWhoseVoteIsNeededStopsNoHandoverForLong`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |

@@ -156,7 +156,10 @@ class PlantedBugsTest {
 
   @Test
   void anEndThatPaysThePublisherInPlaceOfTheHeir() throws Exception {
-    plant(SERVICES + "Turn.java", "charter.heir()", "charter.bindings().signer()");
+    plant(
+        SERVICES + "Turn.java",
+        "TOKEN, charter.address(), charter.heir()",
+        "TOKEN, charter.address(), charter.bindings().signer()");
     assertThat(hunt(Traffic.CLUB, Fault.KILL, "owes .HEIR")).isPresent();
   }
 
