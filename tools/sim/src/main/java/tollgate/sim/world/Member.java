@@ -232,7 +232,7 @@ public final class Member implements Machine {
       @Override
       public void send(int peer, byte[] frame) {
         if (liar == null) {
-          cluster.referee().onSent(Member.this, frame);
+          cluster.referee().onSent(index, isTampered(), frame);
           wire.send(peer, frame);
         } else {
           liar.say(peer, frame).forEach(said -> wire.send(peer, said));

@@ -18,7 +18,7 @@ import tollgate.protocol.Checkpoint;
  * Watches all that honest validators say, and ends the run at the first contradiction. A double
  * vote is caught as it leaves, long before enough of them could make a fork.
  */
-final class Referee {
+public final class Referee {
   /** Honest clocks are up to 3 s fast, and a cut may be a little ahead of them. */
   private static final long AHEAD_MS_MAX = 4_000;
 
@@ -36,7 +36,7 @@ final class Referee {
   private byte[] lastFrame = {};
   private boolean isForkExpected;
 
-  Referee(int size) {
+  public Referee(int size) {
     for (int member = 0; member < size; member++) {
       voters.add(new Voter());
     }
@@ -68,14 +68,14 @@ final class Referee {
     return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
-  void onWiped(int member) {
+  public void onWiped(int member) {
     Voter voter = voters.get(member);
     voter.highestForgottenView = voter.highestView;
     voter.lastVote = null;
   }
 
   /** A disk that is silently old may vote twice while the network is stalled: a stated limit. */
-  void forgetVotesOf(int member) {
+  public void forgetVotesOf(int member) {
     voters.set(member, new Voter());
   }
 
@@ -95,26 +95,27 @@ final class Referee {
   }
 
   @SuppressWarnings("ReferenceEquality") // A broadcast hands every peer the same array.
-  void onSent(Member sender, byte[] frame) {
+  public void onSent(int sender, boolean isTampered, byte[] frame) {
     if (frame == lastFrame || frame[0] >= Message.TAG_END) {
       return;
     }
     lastFrame = frame;
     switch (Message.fromFrame(frame)) {
-      case Message.Vote vote -> onVotes(sender, vote.votes());
-      case Message.Appeal appeal -> appeal.votes().forEach(votes -> onVotes(sender, votes));
+      case Message.Vote vote -> onVotes(sender, isTampered, vote.votes());
+      case Message.Appeal appeal ->
+          appeal.votes().forEach(votes -> onVotes(sender, isTampered, votes));
       default -> {}
     }
   }
 
-  private void onVotes(Member sender, Votes votes) {
-    if (votes.count() != 1 || !votes.voters().get(sender.index())) {
+  private void onVotes(int sender, boolean isTampered, Votes votes) {
+    if (votes.count() != 1 || !votes.voters().get(sender)) {
       return;
     }
     if (votes.ballot().kind() != Ballot.Kind.CHECKPOINT) {
-      onVote(sender.index(), votes.ballot());
-    } else if (!sender.isTampered()) {
-      onResult(sender.index(), votes.ballot());
+      onVote(sender, votes.ballot());
+    } else if (!isTampered) {
+      onResult(sender, votes.ballot());
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +46,7 @@ import tollgate.sim.faults.Liar;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Cluster;
 import tollgate.sim.world.LinkConditions;
+import tollgate.sim.world.Referee;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
 import tollgate.validator.Post;
@@ -57,7 +59,7 @@ import tollgate.validator.peers.Guest;
 /**
  * A network whose committee changes, with users who pay all the time, half of whom take short
  * receipts. Machine {@code i} has key {@code i}, and moves between epochs as a node does. One
- * height with two results fails the test.
+ * height with two results fails the test, and so does a double vote.
  */
 final class EpochRig {
   static final long SECOND = Cluster.SECOND;
@@ -90,6 +92,10 @@ final class EpochRig {
   private final FakeLinks links;
   private final Deployments deployments = new Deployments();
   private final Map<Long, Checkpoint> certified = new HashMap<>();
+
+  /** One for each epoch, and another for its recovery, in which forgotten votes do not count. */
+  private final Map<Byte, Referee> refereesByTag = new HashMap<>();
+
   private long savedMicros;
   private int sent;
   private boolean isPaying = true;
@@ -351,6 +357,7 @@ final class EpochRig {
       MemoryDisk copy = disk.copy();
       int epochThen = recordedEpoch;
       return () -> {
+        tellReferees(Referee::forgetVotesOf);
         disk = copy;
         recordedEpoch = epochThen;
         start();
@@ -360,9 +367,19 @@ final class EpochRig {
     /** With an empty disk and the network file of an epoch, it stays down. */
     void wipe(int fileEpoch) {
       loop.kill();
+      tellReferees(Referee::onWiped);
       disk = new MemoryDisk();
       epoch = fileEpoch;
       recordedEpoch = fileEpoch;
+    }
+
+    private void tellReferees(ObjIntConsumer<Referee> news) {
+      refereesByTag.forEach(
+          (tag, referee) ->
+              committees
+                  .get(tag / 2)
+                  .indexOf(identity(key))
+                  .ifPresent(it -> news.accept(referee, it)));
     }
 
     void setClockSkewMicros(long micros) {
@@ -479,11 +496,15 @@ final class EpochRig {
     private Network networkOf(Committee ours) {
       Network wire = links.networkOf(key);
       byte tag = linkTag();
+      Referee referee = refereesByTag.computeIfAbsent(tag, _ -> new Referee(ours.size()));
+      int self = ours.indexOf(identity(key)).orElseThrow();
       int[] keys = IntStream.range(0, ours.size()).map(seat -> keyOf(ours, seat)).toArray();
       return new Network() {
         @Override
         public void send(int peer, byte[] frame) {
-          if (lie != null && liar == null) {
+          if (lie == null) {
+            referee.onSent(self, /* isTampered= */ false, frame);
+          } else if (liar == null) {
             var signer = FakeSignatures.signer(key);
             liar =
                 new Liar(
