@@ -9,10 +9,14 @@ import signal
 import socket
 import subprocess
 from collections.abc import Iterable
+from itertools import count
 from pathlib import Path
+from typing import Any
 
 ROOT = Path(__file__).resolve().parents[3]
 _STATE_BYTES_A_FLIP = 64 << 10
+_CHANGE_S_MAX = 150
+_MARKS = "validator.key.voted*"
 
 
 def tollgate(*arguments: object, release: Path = ROOT) -> None:
@@ -34,6 +38,7 @@ class Devnet:
         """What each validator is next started from."""
         self.may_lie = False
         """Whether those that start from now on obey `lie`."""
+        self._moves = count()
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
         try:
             shape = "--validators", validators, "--purses", purses, "--regions", "four"
@@ -92,17 +97,12 @@ class Devnet:
 
     def propose_move(self, members: list[int]) -> None:
         """A change of committee that keeps every seat, but moves the first to another region."""
-        network = json.loads((self.folder / "network.json").read_bytes())
-        epoch = len(network.get("handovers", []))
-        own_card = self._own(members[0]) / "card.json"
-        card = {"format": "tollgate-validator-card", "version": 1}
-        if own_card.exists():
-            card = json.loads(own_card.read_bytes())
-        else:
-            card |= network["validators"][members[0]]
+        card = self._card(members[0])
         regions = [each for each in ("us-east", "us-west", "europe") if each != card["region"]]
-        (self.folder / "card.json").write_text(json.dumps(card | {"region": regions[epoch % 2]}))
-        self._propose(members, "--add", self.folder / "card.json")
+        self._propose_card(members, card | {"region": regions[next(self._moves) % 2]})
+
+    def propose_return(self, members: list[int], leaver: int) -> None:
+        self._propose_card(members, self._card(leaver))
 
     def propose_joiner(self, members: list[int]) -> int:
         """Makes a new validator's folder, and returns its number."""
@@ -131,10 +131,24 @@ class Devnet:
         self._propose(members, "--remove", members.index(leaver))
 
     def submit_change(self) -> None:
-        self._committee("submit")
+        self._committee("submit", "--timeout", _CHANGE_S_MAX)
 
     def format(self, validator: int) -> None:
         tollgate("format", "--config", self._own(validator) / "config.json")
+
+    def _network(self) -> Any:
+        return json.loads((self.folder / "network.json").read_bytes())
+
+    def _card(self, validator: int) -> Any:
+        own = self._own(validator) / "card.json"
+        if own.exists():
+            return json.loads(own.read_bytes())
+        header = {"format": "tollgate-validator-card", "version": 1}
+        return header | self._network()["validators"][validator]
+
+    def _propose_card(self, members: list[int], card: object) -> None:
+        (self.folder / "card.json").write_text(json.dumps(card))
+        self._propose(members, "--add", self.folder / "card.json")
 
     def _propose(self, members: list[int], *change: object) -> None:
         (self.folder / "change.json").unlink(missing_ok=True)
@@ -158,14 +172,16 @@ class Devnet:
         shutil.rmtree(saved, ignore_errors=True)
         # A rename or deletion that was under way may still land, so a file can vanish.
         shutil.copytree(self._own(validator) / "data", saved, copy_function=_copy_if_there)
-        _copy_if_there(self._mark(validator), saved / "mark")
+        for mark in self._own(validator).glob(_MARKS):
+            _copy_if_there(mark, saved)
 
     def roll_back(self, validator: int, keeps_mark: bool) -> None:
         """Without the mark beside its key, only peers can show that the disk is old."""
         saved = self._own(validator) / "saved-data"
-        if (saved / "mark").exists() and not keeps_mark:
-            (saved / "mark").rename(self._mark(validator))
-        (saved / "mark").unlink(missing_ok=True)
+        for mark in list((saved if keeps_mark else self._own(validator)).glob(_MARKS)):
+            mark.unlink()
+        for mark in list(saved.glob(_MARKS)):
+            mark.rename(self._own(validator) / mark.name)
         self.wipe(validator)
         saved.rename(self._own(validator) / "data")
 
@@ -191,9 +207,6 @@ class Devnet:
     def _files(self, validator: int) -> list[Path]:
         store = self._own(validator) / "data" / "store"
         return sorted(file for file in store.iterdir() if _size_if_there(file))
-
-    def _mark(self, validator: int) -> Path:
-        return self._own(validator) / "validator.key.voted"
 
     def _own(self, validator: int) -> Path:
         return self.folder / f"validator-{validator}"

@@ -25,6 +25,7 @@ _DOWN_S = 3
 _CALM_S = 3
 _SNAPSHOT_BEGUN_S = 0.3
 _LEADERS = 3
+_CHANGES_SLEPT = 3
 # A term that has this many views left outlasts the time that a fault takes to begin.
 _VIEWS_LEFT_MIN = 100
 
@@ -54,7 +55,12 @@ ROUNDS = [
     # Last, since the order of leaders is not followed past a handover.
     "handover",
     "handover-missed",
+    "handovers-slept",
+    "handover-cut-off",
+    "handover-rollback",
+    "handover-blackout",
     "join",
+    "rejoin",
     "leave",
 ]
 NAMED_ROUNDS = ["upgrade", "switch"]
@@ -135,7 +141,12 @@ class Nemesis:
             "blackout-late": self._black_out_late,
             "handover": partial(self._hand_over, []),
             "handover-missed": partial(self._hand_over, few),
+            "handovers-slept": partial(self._pause, few, meanwhile=self._change_often),
+            "handover-cut-off": partial(self._partition, few, meanwhile=self._change),
+            "handover-rollback": partial(self._roll_back, few, meanwhile=self._change),
+            "handover-blackout": self._black_out_at_handover,
             "join": self._join,
+            "rejoin": self._rejoin,
             "leave": self._leave,
             "lie": self._lie,
             "upgrade": self._upgrade,
@@ -183,12 +194,17 @@ class Nemesis:
         return fault
 
     def _roll_back(
-        self, victims: list[int], name: str, down_s: int = _DOWN_S, keeps_mark: bool = False
+        self,
+        victims: list[int],
+        name: str,
+        down_s: int = _DOWN_S,
+        keeps_mark: bool = False,
+        meanwhile: Callable[[], None] = _wait,
     ) -> Fault:
         for victim in victims:
             copy = partial(self._devnet.save_disk, victim)
             self._api.recorder.write(self._pause([victim], "pause-to-copy", copy))
-        time.sleep(_HOLD_S)
+        meanwhile()
         harm = partial(self._devnet.roll_back, keeps_mark=keeps_mark)
         return self._crash(victims, name, harm, down_s)
 
@@ -245,6 +261,37 @@ class Nemesis:
         fault = Fault(name, from_ms, now_ms(), victims, victims)
         self._devnet.start(victims)
         return fault
+
+    def _change(self) -> None:
+        self._devnet.propose_move(self._everyone)
+        self._devnet.submit_change()
+
+    def _change_often(self) -> None:
+        for _ in range(_CHANGES_SLEPT):
+            self._change()
+
+    def _black_out_at_handover(self, name: str) -> Fault:
+        """As soon as one has moved on, when few have saved the state that they moved on with."""
+        self._devnet.propose_move(self._everyone)
+        (watched,) = self._some(1)
+        known = self._api.handovers(watched).body
+        with ThreadPoolExecutor() as operator:
+            submitted = operator.submit(self._devnet.submit_change)
+            while not submitted.done() and self._api.handovers(watched).body == known:
+                time.sleep(0.005)
+            fault = self._crash(self._everyone, name)
+        submitted.result()
+        return fault
+
+    def _rejoin(self, name: str) -> Fault:
+        """One leaves, follows, and is added again, all in one process."""
+        leaver = self._random.choice(self._everyone[1:-1])
+        from_ms = now_ms()
+        for propose in (self._devnet.propose_leaver, self._devnet.propose_return):
+            propose(self._everyone, leaver)
+            self._devnet.submit_change()
+            follow(self._api)
+        return Fault(name, from_ms, now_ms())
 
     def _join(self, name: str) -> Fault:
         """The joiner is out from the handover until it serves."""
@@ -307,9 +354,11 @@ class Nemesis:
         self._devnet.signal(victims, signal.SIGCONT)
         return fault
 
-    def _partition(self, side: list[int], name: str) -> Fault:
-        self._devnet.partition(side)
-        fault = self._hold(name, side, _wait)
+    def _partition(
+        self, side: list[int], name: str, meanwhile: Callable[[], None] = _wait
+    ) -> Fault:
+        self._devnet.partition([self._everyone.index(each) for each in side])
+        fault = self._hold(name, side, meanwhile)
         self._devnet.heal()
         return fault
 
