@@ -5,6 +5,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -127,6 +130,22 @@ final class Archive {
           in.version(BLOCKS, "an archived block list");
           return in.list(Cut.BLOCKS_MAX, Block::decode);
         });
+  }
+
+  /** See {@link Ordering#readCuts}. */
+  Supplier<List<byte[]>> readWhole(long fromHeight, long toHeight) {
+    List<Optional<Place>> places =
+        LongStream.rangeClosed(fromHeight, toHeight).mapToObj(this::atHeight).toList();
+    Function<Place, byte[]> read =
+        place -> new WholeCut(readCut(place), readBlocks(place)).toBytes();
+    return () -> {
+      try {
+        return WholeCut.batch(
+            fromHeight, toHeight, height -> places.get((int) (height - fromHeight)).map(read));
+      } catch (MalformedException prunedMeanwhile) {
+        return List.of();
+      }
+    };
   }
 
   /** A jump to a snapshot breaks the run, and what came before is then of no use. */

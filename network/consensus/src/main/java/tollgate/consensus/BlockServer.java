@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import tollgate.codec.MalformedException;
 import tollgate.consensus.Message.Blocks;
 import tollgate.consensus.Message.Cuts;
@@ -102,22 +100,6 @@ final class BlockServer {
     if (!shelved.isEmpty()) {
       readFor(peer, () -> read(shelved));
     }
-  }
-
-  /** See {@link Ordering#readCuts}. */
-  Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
-    List<Optional<Archive.Place>> places =
-        LongStream.rangeClosed(fromHeight, toHeight).mapToObj(archive::atHeight).toList();
-    Function<Archive.Place, byte[]> read =
-        place -> new WholeCut(archive.readCut(place), archive.readBlocks(place)).toBytes();
-    return () -> {
-      try {
-        return WholeCut.batch(
-            fromHeight, toHeight, height -> places.get((int) (height - fromHeight)).map(read));
-      } catch (MalformedException prunedMeanwhile) {
-        return List.of();
-      }
-    };
   }
 
   private void reply(int peer, Message message) {

@@ -8,7 +8,7 @@ import tollgate.host.Disk;
 
 /** Consensus starts afresh in each epoch, so each after the first has its files under a prefix. */
 public final class EpochDisk implements Disk {
-  private static final Pattern ANY_EPOCHS = Pattern.compile("(?:epoch([0-9]+)-)?(?:votes|cuts).*");
+  private static final Pattern ANY_EPOCHS = Pattern.compile("(?:epoch([0-9]+)-)?(votes|cuts).*");
 
   private final Disk disk;
   private final String prefix;
@@ -28,11 +28,16 @@ public final class EpochDisk implements Disk {
     return new EpochDisk(disk, committee.domain().epoch() + 1);
   }
 
-  /** Deletes the votes and cuts of earlier epochs. This one's state must be durable here. */
-  public static void clearBefore(Disk disk, Committee committee) {
+  /** Deletes the votes of earlier epochs. This one's state must be durable here. */
+  public static void clearVotesBefore(Disk disk, Committee committee) {
+    clearBefore(disk, committee, "votes");
+  }
+
+  static void clearBefore(Disk disk, Committee committee, String kind) {
     for (String name : committee.isFounding() ? List.<String>of() : disk.names()) {
       Matcher file = ANY_EPOCHS.matcher(name);
       if (file.matches()
+          && kind.equals(file.group(2))
           && (file.group(1) == null
               || Long.parseLong(file.group(1)) < committee.domain().epoch())) {
         disk.delete(name);

@@ -212,7 +212,7 @@ final class Run implements Recovery.Progress {
   }
 
   Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
-    return blockServer.readCuts(fromHeight, toHeight);
+    return archive.readWhole(fromHeight, toHeight);
   }
 
   boolean mayVote() {

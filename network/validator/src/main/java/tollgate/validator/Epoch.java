@@ -13,6 +13,7 @@ import tollgate.consensus.Application;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
 import tollgate.consensus.Ordering;
+import tollgate.consensus.PastCuts;
 import tollgate.consensus.Tuning;
 import tollgate.consensus.VoteMemory;
 import tollgate.crypto.Certificate;
@@ -49,6 +50,7 @@ final class Epoch implements Feeder.Origin {
       Certifier certifier,
       Keeper keeper,
       KeptCuts cuts,
+      PastCuts pastCuts,
       Lane lane,
       Freshness freshness,
       ServedCertificates served,
@@ -73,6 +75,9 @@ final class Epoch implements Feeder.Origin {
   private boolean isEarlierOpen;
   private boolean hasClearedEarlier;
   private long prunedHeight;
+
+  /** Where the first epoch starts whose cuts are kept. */
+  private long firstKeptHeight;
 
   Epoch(Host host, Post post, Peers peers, Lasting lasting) {
     this.host = host;
@@ -159,7 +164,10 @@ final class Epoch implements Feeder.Origin {
 
   @Override
   public Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
-    Supplier<List<byte[]>> recent = ordering().readCuts(fromHeight, toHeight);
+    Supplier<List<byte[]>> recent =
+        fromHeight > committee.start().height() || committee.isFounding() || isEarlierOpen
+            ? ordering().readCuts(fromHeight, toHeight)
+            : () -> lasting.pastCuts().read(committee.at(fromHeight), fromHeight, toHeight);
     Supplier<List<byte[]>> old = lasting.cuts().read(fromHeight, toHeight);
     return () -> Optional.of(recent.get()).filter(it -> !it.isEmpty()).orElseGet(old);
   }
@@ -207,11 +215,27 @@ final class Epoch implements Feeder.Origin {
 
   void tick() {
     settleIfSaved();
+    prunePastCuts();
     lasting.cuts().tick();
     long prunable = lasting.keeper().snapshots.prunableHeight();
     if (ordering().isStarted() && prunable > prunedHeight) {
       prunedHeight = prunable;
       ordering().pruneBelow(prunedHeight);
+    }
+  }
+
+  /** They stay as long as any cuts do, since an archive that was away can get them nowhere else. */
+  private void prunePastCuts() {
+    long keptFromMs =
+        lasting.executor().executedTimeMs() - 2 * lasting.settings().snapshotIntervalMs();
+    Committee first = committee;
+    while (!first.isFounding() && first.start().timeMs() > keptFromMs) {
+      first = first.at(first.start().height());
+    }
+    if (hasClearedEarlier && first.start().height() > firstKeptHeight) {
+      firstKeptHeight = first.start().height();
+      Committee kept = first;
+      host.loop().work(Loop.Worker.BULK, () -> lasting.pastCuts().deleteBefore(kept), () -> {});
     }
   }
 
@@ -261,7 +285,8 @@ final class Epoch implements Feeder.Origin {
     if (!isEarlierOpen && !hasClearedEarlier) {
       hasClearedEarlier = true;
       host.loop()
-          .work(Loop.Worker.BULK, () -> EpochDisk.clearBefore(host.disk(), committee), () -> {});
+          .work(
+              Loop.Worker.BULK, () -> EpochDisk.clearVotesBefore(host.disk(), committee), () -> {});
     }
   }
 

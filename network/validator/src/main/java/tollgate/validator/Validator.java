@@ -18,6 +18,7 @@ import tollgate.consensus.Consensus;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.Fork;
 import tollgate.consensus.Ordering;
+import tollgate.consensus.PastCuts;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signer;
@@ -166,6 +167,7 @@ public final class Validator implements Network.Receiver {
             certifier,
             keeper,
             new KeptCuts(host, settings.retention().isArchive(), executor::executedHeight),
+            new PastCuts(host.disk()),
             lane,
             freshness,
             served,

@@ -10,9 +10,9 @@
  *       validator at once starts the next committee's consensus from that checkpoint, with an empty
  *       vote log. Its ledger, history, links, clients and pending deployments stay.
  *   <li>It saves the last state behind the new cuts. Only then does it <i>settle</i>: it records
- *       the new epoch for its next start, and deletes the old one's votes and cuts. It moves no
- *       further, and names no later snapshot, until it has. One that lacks the last state settles
- *       first, and then fetches it.
+ *       the new epoch for its next start, and deletes the old one's votes, and in time its cuts. It
+ *       moves no further, and names no later snapshot, until it has. One that lacks the last state
+ *       settles first, and then fetches it.
  * </ol>
  *
  * <h2>Why it is safe</h2>

@@ -20,6 +20,7 @@ import tollgate.crypto.Votes;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.protocol.CertifiedCheckpoint;
+import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.history.History;
@@ -234,8 +235,18 @@ public final class Feeder {
             reply.accept(
                 answer instanceof Answer.Given<Optional<CertifiedCheckpoint>>(var found)
                         && found.isPresent()
+                        && !lacksHandover(request, cuts.getLast(), found.get().checkpoint())
                     ? frameOf(request, cuts, found.get())
                     : FeedPage.empty(from).toFrame()));
+  }
+
+  /**
+   * After a restart, history may end with an epoch's last checkpoint before a replay gets there.
+   */
+  private boolean lacksHandover(FeedRequest request, byte[] cut, Checkpoint its) {
+    return handoverOf(request).isEmpty()
+        && its.height() > (proofs.isEmpty() ? 0 : proofs.lastKey())
+        && !WholeCut.fromBytes(cut).cut().hash().equals(its.cutHash());
   }
 
   private byte[] frameOf(FeedRequest request, List<byte[]> cuts, CertifiedCheckpoint found) {

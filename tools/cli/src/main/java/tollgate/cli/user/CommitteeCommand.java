@@ -202,7 +202,11 @@ final class CommitteeCommand {
               "unknown", "no handover yet. It may still come, and it is safe to submit again");
         }
         Thread.sleep(POLL_MS);
-        network = follow();
+        try {
+          network = follow();
+        } catch (Failure _) {
+          // The change may be final, and show once the validators are back.
+        }
       }
       if (network.handovers().stream().noneMatch(handover -> handover.next().equals(next))) {
         throw Failure.of("superseded", "another change began epoch " + next.epoch());
