@@ -11,7 +11,6 @@ import subprocess
 from collections.abc import Iterable
 from itertools import count
 from pathlib import Path
-from typing import Any
 
 ROOT = Path(__file__).resolve().parents[3]
 _STATE_BYTES_A_FLIP = 64 << 10
@@ -136,15 +135,14 @@ class Devnet:
     def format(self, validator: int) -> None:
         tollgate("format", "--config", self._own(validator) / "config.json")
 
-    def _network(self) -> Any:
-        return json.loads((self.folder / "network.json").read_bytes())
-
-    def _card(self, validator: int) -> Any:
+    def _card(self, validator: int) -> dict[str, object]:
+        card: dict[str, object] = {"format": "tollgate-validator-card", "version": 1}
         own = self._own(validator) / "card.json"
         if own.exists():
-            return json.loads(own.read_bytes())
-        header = {"format": "tollgate-validator-card", "version": 1}
-        return header | self._network()["validators"][validator]
+            card |= json.loads(own.read_bytes())
+        else:
+            card |= json.loads((self.folder / "network.json").read_bytes())["validators"][validator]
+        return card
 
     def _propose_card(self, members: list[int], card: object) -> None:
         (self.folder / "card.json").write_text(json.dumps(card))
