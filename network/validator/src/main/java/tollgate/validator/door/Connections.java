@@ -128,7 +128,7 @@ final class Connections {
     }
   }
 
-  private boolean isFlooded() {
+  boolean isFlooded() {
     return loop.nowMicros() < floodedUntilMicros;
   }
 

@@ -120,7 +120,7 @@ final class Gate {
       }
       return Optional.of(Denial.BACKLOG);
     }
-    return !isRetry(claim.id()) || backlog.hasRoomForRetries(isChecked ? 0 : checkingRetries)
+    return !isRetry(claim.id()) || hasRoomForRetries(isChecked ? 0 : checkingRetries)
         ? Optional.empty()
         : Optional.of(Denial.RETRY);
   }
@@ -140,7 +140,12 @@ final class Gate {
   }
 
   boolean hasRoomForRetries() {
-    return backlog.hasRoomForRetries(checkingRetries);
+    return hasRoomForRetries(checkingRetries);
+  }
+
+  /** A flood never retries, so whoever it had once shut out would stand behind it to its end. */
+  private boolean hasRoomForRetries(long ahead) {
+    return connections.isFlooded() || backlog.hasRoomForRetries(ahead);
   }
 
   private boolean isRetry(Hash id) {

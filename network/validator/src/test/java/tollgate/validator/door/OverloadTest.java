@@ -64,15 +64,25 @@ class OverloadTest {
   }
 
   @Test
-  void aCrowdIsNotCheckedForTheRoomOfAFew() {
+  void retriesDoNotStandBehindAFlood() {
+    Gate gate = loneGate();
+    gate.backlog.add(0, Backlog.COST_MIN / 2, true);
+    gate.backlog.onRetry(Backlog.COST_MIN);
+    assertThat(gate.hasRoomForRetries()).isFalse();
+    LongStream.range(0, 200).forEach(gate.connections::onFailed);
+
+    assertThat(gate.hasRoomForRetries()).isTrue();
+  }
+
+  private static Gate loneGate() {
     World world = new World(1);
-    Gate gate =
-        new Gate(
-            new Host(new FakeLoop(world), null, null, world.random()),
-            0,
-            1,
-            () -> 0,
-            new Metrics());
+    Host host = new Host(new FakeLoop(world), null, null, world.random());
+    return new Gate(host, 0, 1, () -> 0, new Metrics());
+  }
+
+  @Test
+  void aCrowdIsNotCheckedForTheRoomOfAFew() {
+    Gate gate = loneGate();
     Iterator<Claim> claims =
         LongStream.iterate(0, i -> i + 1)
             .mapToObj(i -> new Hash(i, 0, 0, 0))
