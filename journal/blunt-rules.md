@@ -59,4 +59,7 @@ Only `deploy` checked arguments and pins. A Java draft now calls the same code, 
 Of 398 sources with parameters, 322 need no condition, 59 get ranges, 2 need an argument, and 15 fail with small ones. The slowest search took 129 ms.
 In those and 276 generated programs, none of 15,404 random calls within the ranges is refused by the checks. A first version missed `now() * (a - b)`, since the checks take an author's word that such a difference is not negative.
 
+**The Java draft now uses those ranges too,** from a program's 16th call, and checks in full only what lies outside them. On a busy host a program written for 0.5.0 had fallen from 1,700 deployments a second to 270, and we first blamed the door, which had refused nothing.
+Each build ran the checks, on a new thread. Over 20,000 builds from cold, on a busy machine, one took 110 and 74 µs in 0.5.0, 1,111 and over 1,200 with the checks, and 77 and 110 now.
+
 The libraries do not make `deploy`'s dry run for tolls that no type shows, which needs a network. They have `dryRun`.

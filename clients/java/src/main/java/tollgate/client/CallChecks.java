@@ -7,21 +7,42 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.WeakHashMap;
 import tollgate.codec.MalformedException;
+import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.prover.Inspection;
 import tollgate.prover.Unproved;
 import tollgate.prover.check.Checks;
+import tollgate.prover.check.Conditions;
+import tollgate.prover.check.TimeArguments;
 
 /** Applies the checks on plain contracts to a call that is about to be signed. */
 final class CallChecks {
-  /** What holds for all calls. One activation with no time, such as a payment, needs no more. */
-  private record Code(Optional<Unproved> objection, boolean takesAnyArguments) {
-    static Code of(VerifiedProgram program) {
-      return new Code(
-          Inspection.objectionToBuilt(program, List.of()),
-          program.sites().size() <= 1 && Inspection.times(program).isEmpty());
+  /** Finding a program's ranges costs about as much as checking so many of its calls. */
+  private static final int CALLS_BEFORE_RANGES = 16;
+
+  /** What holds for all of a program's calls. */
+  private static final class Code {
+    final Optional<Unproved> objection;
+    private final List<TimeArguments.Use> times;
+    private Optional<Conditions> ranges = Optional.empty();
+    private long calls;
+
+    Code(VerifiedProgram program) {
+      objection = Inspection.objectionToBuilt(program, List.of());
+      times = Inspection.times(program);
+    }
+
+    /** Whether its arguments are known to pass, as {@code build} would ship them. */
+    synchronized boolean clears(Instance call, long nowMs) {
+      if (++calls == CALLS_BEFORE_RANGES) {
+        var found = Inspection.clearance(call.program(), Map.of(), Checks.SUPPLY_MAX, nowMs);
+        ranges = Optional.of(found.conditions()).filter(_ -> found.objection().isEmpty());
+      }
+      // One activation, such as a payment, takes any.
+      return (call.program().sites().size() <= 1 || ranges.filter(it -> it.cover(call)).isPresent())
+          && TimeArguments.suit(times, call, nowMs);
     }
   }
 
@@ -33,13 +54,13 @@ final class CallChecks {
 
   static void require(Call call, OptionalLong supply) {
     var pins = call.intent().imports().stream().map(Import::pin).toList();
-    Code code = OF_CODE.computeIfAbsent(call.program(), Code::of);
+    Code code = OF_CODE.computeIfAbsent(call.program(), Code::new);
     Unproved why =
-        code.objection()
+        code.objection
             .or(() -> Inspection.objectionToPins(call.program(), pins))
             .or(
                 () ->
-                    code.takesAnyArguments()
+                    code.clears(call.instance(), call.intent().window().fromMs())
                         ? Optional.empty()
                         : ofArguments(call, supply.orElse(Checks.SUPPLY_MAX)))
             .orElse(null);

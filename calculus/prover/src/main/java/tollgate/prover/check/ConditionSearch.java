@@ -201,7 +201,7 @@ public final class ConditionSearch {
     return pairs;
   }
 
-  private static boolean passes(Runnable check) {
+  static boolean passes(Runnable check) {
     try {
       check.run();
       return true;

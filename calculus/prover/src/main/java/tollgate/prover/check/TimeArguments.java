@@ -68,8 +68,17 @@ public final class TimeArguments {
   }
 
   static void check(Flow flow, Routes routes, Instance deployment, long nowMs) {
+    check(usesIn(deployment.program(), flow, routes), deployment, nowMs);
+  }
+
+  /** Whether its arguments suit its program's uses of them, which were found before. */
+  public static boolean suit(List<Use> uses, Instance deployment, long nowMs) {
+    return ConditionSearch.passes(() -> check(uses, deployment, nowMs));
+  }
+
+  private static void check(List<Use> uses, Instance deployment, long nowMs) {
     List<Data> arguments = deployment.arguments();
-    for (Use use : usesIn(deployment.program(), flow, routes)) {
+    for (Use use : uses) {
       int latest =
           Collections.max(use.parameters(), Comparator.comparingLong(i -> msOf(arguments.get(i))));
       long timeMs = msOf(arguments.get(latest));

@@ -46,18 +46,7 @@ class DraftTest {
 
   @Test
   void whatDeployWouldRefuseIsNotSigned() {
-    String source =
-        """
-        param rate: Nat, parts: Nat, due: Int
-        new pay, ring, state in { publish pay | state!(()) | ring!() at due |
-          contract pay(@m: Stack) = { for (@pot <- state) { state!(join(pot, m)) } } |
-          for (<- ring & @pot <- state) { emit(count(pot) * rate / parts) | deposit(pot, payer) } }""";
-    Draft draft =
-        new Draft(new Domain(Hash.ZERO, 0), Prover.prove(source).orThrow().program())
-            .signedBy(DevelopmentPurses.key(0))
-            .argument("due", System.currentTimeMillis() + 3_600_000)
-            .argument("rate", 3)
-            .argument("parts", 100);
+    Draft draft = pot().argument("rate", 3).argument("parts", 100);
     assertThatThrownBy(draft::build).hasMessageContaining("supply()");
     assertThat(draft.supply(1_000_000_000_000_000L).build().intent().signers()).hasSize(1);
     assertThatThrownBy(draft.argument("rate", 10_000)::build).hasMessageContaining("overflow");
@@ -65,6 +54,32 @@ class DraftTest {
     assertThatThrownBy(draft.argument("due", 1_900_000_000)::build)
         .hasMessageContaining("bad-time");
     assertThat(draft.allowingFaults().build().intent().signers()).hasSize(1);
+  }
+
+  /** By then most calls are only compared with the program's ranges. */
+  @Test
+  void norIsItAfterManyThatPassed() {
+    Draft draft = pot().argument("rate", 1);
+    for (int parts = 1; parts <= 40; parts++) {
+      draft.argument("parts", parts).build();
+    }
+    assertThatThrownBy(draft.argument("rate", 10_000)::build).hasMessageContaining("overflow");
+    assertThatThrownBy(draft.argument("rate", 1).argument("parts", 0)::build)
+        .hasMessageContaining("divides by 0");
+    assertThatThrownBy(draft.argument("parts", 1).argument("due", 1_900_000_000)::build)
+        .hasMessageContaining("bad-time");
+  }
+
+  private static Draft pot() {
+    String source =
+        """
+        param rate: Nat, parts: Nat, due: Int
+        new pay, ring, state in { publish pay | state!(()) | ring!() at due |
+          contract pay(@m: Stack) = { for (@pot <- state) { state!(join(pot, m)) } } |
+          for (<- ring & @pot <- state) { emit(count(pot) * rate / parts) | deposit(pot, payer) } }""";
+    return new Draft(new Domain(Hash.ZERO, 0), Prover.prove(source).orThrow().program())
+        .signedBy(DevelopmentPurses.key(0))
+        .argument("due", System.currentTimeMillis() + 3_600_000);
   }
 
   static Draft payment() {
