@@ -53,6 +53,9 @@ That misses the aim of twice. The difference is the store's read and write of on
 Of a bid's time, the evaluator with its reads is 10%, and the whole transaction 24%. Storing services' records is 21%, balances 13%, intake 10% and the merge 7%.
 Two of a bid's three records are the index of what is held for each purse. So the aim of 5 µs a call needs a flat store, that index written once a cut, and reads fetched together. It does not need a faster evaluator.
 
+That is the ledger alone. **For a whole validator it is 0.95 to 1.31 times.** One real validator on one core (`0823f72a`, 20,000 purses) took 8,000 calls a second, each of which read and wrote a random row, for 10 s to each table in turn.
+All were executed. Its CPU for a call was 110, 88, 88, 75, 80 and 70 µs with ten rows, and 104, 97, 97, 99, 84 and 82 with a million. The first pair includes warming up.
+
 A million rows of 500 bytes ran in a heap of 192 MiB, over a file in the page cache: 74 µs a call, against 101 over 2,000 tables of ten and 21 on one. A cold disk is unmeasured.
 
 The 13 service specimens of `tollgate bench dearest`, each cut at the best of three runs, with no mutants:
