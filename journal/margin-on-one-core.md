@@ -41,6 +41,19 @@ Options were compared on the four validators of one network, each with its own, 
 
 We guessed that the vectors' warm-up came late and caused the bad seconds. It comes early.
 
+## The rates
+
+Four networks at once on a rented machine without AVX-512, so that every hyperthread was busy. Each ran for 90 s, not audited. The second of each pair had `InlineSmallCode=500`, which showed no steady gain and is not kept.
+
+| p99, and µs | Before | After |
+|---|---|---|
+| Services, 8,000 a second | 7,701 and 1,451; 109 | **1,106** and 878; 107 |
+| Plain, 5,500 a second | 26,705 and 9,112; 160 | **1,354** and **7,563**; 158 |
+
+So the first minute is much calmer, but a deployment costs nearly the same, now with assets and itemised receipts. **There is still no margin.** Most of the slowest users' extra wait was at the door.
+
+At 7,200 a second, which is 0.9 of the aim for services, the p99 was 548 ms with half on ten purses, and 574 with half on one service. Those ran for 50 s.
+
 ## Full size
 
 One validator of one core, with no regions' delays, restarted with its files dropped from the page cache. That cache was not limited, even for 1 GiB.

@@ -54,6 +54,29 @@ At 24,000, the worst seconds all came in the first 25 of the measured time, for 
 **Full inlining on four cores or more** is kept, with a third compiler thread. It took a tenth off `execute` in the one pair where both builds kept up. Two and three cores were not measured, and keep the limits.
 
 **A pace that knows of cores** (the commit "Stretch cuts on several cores too") is taken out again. Cuts never slow on six cores: the pace takes one core's full cut as the largest, and a leader sees strain only as late timers.
-With both mended, cuts fell from 19.5 a second to 11.5, and the run did not collapse. But its rival lost 26 s to the host, and its own waits missed the aim. It is the first thing to try again.
+With both mended, cuts fell from 19.5 a second to 11.5, and the run did not collapse. But its rival lost 26 s to the host, and its own waits missed the aim. It was tried again, below.
 
 **Not built:** hashing beside the next cut, which could take about a fifth off the thread; reading services' records on all threads, 3%; and more API threads, which would gain nothing yet.
+
+## The second attempt
+
+**Both suspects were guilty.** On an overloaded lone validator, the delayed queue took a fifth of `execute`, and the door's questions 15%. From rules 6 a cut looks up the imports of only 128 deployments that have waited for over 16 cuts.
+In a later overload the ration and the queue's candidates took 4%, and the merge's look at imports 5%. History's look-ups took 7% of the process, half of it to decode and hash whole cuts. That validator still carried only 19,244 of 30,000, against 14,852 before, with a generator that was late.
+
+**Work moved off the thread:** the keys of imports, the inputs of calls, the reading of services' records and the notes for the store's journal now run on all threads. Holds and records are in flat tables.
+A ledger alone on four shared cores went from 23.8 µs on its main thread to 21.4, with the same hashes. Itemised receipts, which came at the same time, add about 3%.
+
+Rented machines again, with under 3 s stolen, and not audited:
+
+| Build | Offered; seconds | Carried | p50, p99 | Cuts a second | `execute` | µs |
+|---|---|---|---|---|---|---|
+| Before | 30,000; 45 | 29,998 | 476, 717 | 19.5 | 0.73 | 93 |
+| After, with the pace that knows of cores | 30,000; 120 | 30,005 | 675, **1,798** | 11.8 | 0.74 | 97 |
+| The same, half on ten purses | 30,000; 30 | 30,016 | 455, 772 | 17.2 | 0.50 | 76 |
+| The same, half on one service | 30,000; 30 | 30,721 | 678, **2,682** | 12.5 | 0.69 | 89 |
+
+So two minutes no longer collapsed, but the thread was no less busy than before.
+**The pace is out for the second time.** Slower cuts saved the thread nothing, and the door waits for it between cuts: its usual wait rose from 48 ms to 120, and a tenth of the clients asked a second validator.
+We had put it in on a pair of runs on an overloaded host, where it carried 26,048 against 19,285. That was a mistake, since its rival had twice as much time stolen.
+
+**Judged not worth it:** hashing beside the next cut, which needs an overlay on every read, and running calls speculatively in parallel.
