@@ -105,6 +105,7 @@ export class Program {
     const caller = publicKeyOf(call.signers[0]);
     const given = declared("purse", this.purses, call.purses);
     const purses = this.purses.map((name) => this.#purse(name, given, caller));
+    if (this.bytes[0] === SERVICE_VERSION) requireMeant(this.purses, purses, given);
     const owners = purses.flatMap(({ keys, threshold }) => (threshold === keys.length ? keys : []));
     const imports = declared("import", this.imports, call.imports);
     const values = this.#arguments(call);
@@ -158,6 +159,22 @@ export class Program {
     );
     const program = owners.length < parts.length ? this.hash : undefined;
     return new Purse(keys.size, ownersWith([...keys]), "", program);
+  }
+}
+
+/** A party that was forgotten would make the caller pay, or be paid, in its place. */
+function requireMeant(names: readonly string[], purses: Purse[], given: Map<string, Purse>): void {
+  const parties = new Map<Hash | undefined, string>();
+  for (const [i, name] of names.entries()) {
+    if (name === PAYER) continue;
+    const other = parties.get(purses[i]?.address);
+    if (other !== undefined) {
+      demand(
+        given.has(other) && given.has(name),
+        `${other} and ${name} would be one purse, since one that is left out is the caller's. Say whose each is`,
+      );
+    }
+    parties.set(purses[i]?.address, name);
   }
 }
 

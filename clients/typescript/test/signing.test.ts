@@ -51,6 +51,18 @@ test("an atomic block does not speak for its sponsor", async () => {
   assert.deepEqual(block.call(net.network, { signers, purses: { payer } }).awaitedSigners, []);
 });
 
+test("a service's purse that is left out is not also another", async () => {
+  const source = 'purse carrier, bank\nservice "hedge" ends never { cell n: Nat }';
+  const hedge = await net.build("hedge", net.write("hedge.rho", source));
+  const given = (purses: Record<string, Purse>) => () =>
+    hedge.call(net.network, { signers: [user], purses });
+  const own = Purse.of(user);
+  assert.throws(given({}), /carrier and bank would be one purse/);
+  assert.throws(given({ bank: own }), /one purse/);
+  assert.doesNotThrow(given({ bank: payer }));
+  assert.doesNotThrow(given({ carrier: own, bank: own }));
+});
+
 test("a header's draws are found behind every kind of entry", async () => {
   const source = `param a: Nat, b: Nat, rows: List
     purse one, two, three

@@ -194,6 +194,7 @@ public final class Draft {
     }
     given("import", importNames(), imports).forEach(builder::importing);
     Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
+    PurseNames.requireMeant(program.program(), intent.purses(), purses.keySet());
     Call call = Call.of(intent, program).orThrow();
     if (!allowsFaults) {
       CallChecks.require(call, supply);

@@ -1,10 +1,15 @@
 package tollgate.client;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
+import tollgate.kernel.Program;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
 
@@ -35,5 +40,27 @@ public final class PurseNames {
                 .toList();
     Policy policy = Policy.of(keys.size(), keys);
     return new Purse(owners.size() < parts.size() ? policy.onlyFor(program) : policy, "");
+  }
+
+  /**
+   * A service's or a block's purses are its parties, and one that is left out is the caller's. So a
+   * party that was forgotten would make the caller pay, or be paid, in its place.
+   *
+   * @param purses in the order of the program's header
+   */
+  public static void requireMeant(Program program, List<Purse> purses, Set<String> given) {
+    if (program.direct() == null) {
+      return;
+    }
+    Map<Purse, String> parties = new HashMap<>();
+    for (int i = 0; i < purses.size(); i++) {
+      String name = program.header().purses().get(i);
+      String other = name.equals(Draft.PAYER) ? null : parties.put(purses.get(i), name);
+      if (other != null && !given.containsAll(List.of(other, name))) {
+        throw new MalformedException(
+            "%s and %s would be one purse, since one that is left out is the caller's. Say whose each is"
+                .formatted(other, name));
+      }
+    }
   }
 }

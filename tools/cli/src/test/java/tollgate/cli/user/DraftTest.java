@@ -70,6 +70,21 @@ class DraftTest {
         .hasMessageContaining("bad-time");
   }
 
+  @Test
+  void aServicesPurseThatIsLeftOutIsNotAlsoAnother() {
+    String source = "purse carrier, bank\nservice \"hedge\" ends never { cell n: Nat }";
+    Draft draft =
+        new Draft(new Domain(Hash.ZERO, 0), Prover.prove(source).orThrow().program())
+            .signedBy(DevelopmentPurses.key(0));
+    Purse own = DevelopmentPurses.purse(0, 0);
+    assertThatThrownBy(draft::build).hasMessageContaining("carrier and bank would be one purse");
+    assertThatThrownBy(draft.purse("bank", own)::build).hasMessageContaining("one purse");
+    assertThat(draft.purse("bank", PAYEE).build().intent().purses())
+        .containsExactly(own, own, PAYEE);
+    assertThat(draft.purse("bank", own).purse("carrier", own).build().intent().purses())
+        .containsOnly(own);
+  }
+
   private static Draft pot() {
     String source =
         """
