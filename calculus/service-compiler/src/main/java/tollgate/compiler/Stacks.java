@@ -147,7 +147,13 @@ final class Stacks {
     }
     moves.restore(before);
     String what = "`" + call.name() + "` of an asset with no `else`";
-    Value value = fallback.optional(call, what, result, apply(op, operands));
+    if (!fallback.isPresent()) {
+      body.effects.mayAbort(
+          call,
+          what,
+          "A party may be frozen. In an `else` you still have the stack: keep it in a row to be claimed later, or `refund` it. A `return` there would skip the payments that follow.");
+    }
+    Value value = fallback.complete(result, apply(op, operands));
     for (int i = 0; i < stacks.size(); i++) {
       if (!stacks.get(i).name().isEmpty()) {
         moves.spend(stacks.get(i), arguments.get(i).at());

@@ -66,7 +66,7 @@ final class WayOut {
                 each.at(),
                 "no public method leads to a `%s`, so later payments to this service would be locked"
                     .formatted(collecting(each.stack())),
-                "Add one, such as `%s`.".formatted(sweep(each.stack()))));
+                "Add one, such as %s.".formatted(sweep(each.stack()))));
       }
     }
     globals.methods.supply(
@@ -85,7 +85,7 @@ final class WayOut {
                         "%s may come to `self()` from here, and only its publisher could take them, since this service neither ends nor collects them"
                             .formatted(
                                 isTokens(stack) ? "tokens" : "stacks of `" + nameOf(stack) + "`"),
-                        "Name a person as their home, or add `%s`.".formatted(sweep(stack)))));
+                        "Name a person as their home, or add %s.".formatted(sweep(stack)))));
   }
 
   /** Another service's stack may turn out to be of any asset that this one can name. */
@@ -126,7 +126,8 @@ final class WayOut {
   }
 
   private static String sweep(SourceType stack) {
-    return "method sweep() { deposit(" + collecting(stack) + ", owner) }";
+    return "`method sweep() { deposit(%s, owner) }`. If the money is a pool's, sweep it there: `pool = join(pool, %<s, self())`"
+        .formatted(collecting(stack));
   }
 
   private static String collecting(SourceType stack) {
