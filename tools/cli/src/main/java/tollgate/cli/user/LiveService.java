@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import tollgate.cli.Failure;
 import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Published;
-import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Program;
 import tollgate.kernel.service.Field;
@@ -26,12 +25,12 @@ import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 
 /** A service on a network, with the declarations by which its values are read and shown. */
-record LiveService(Name name, Hash id, Service declared, long minHeight, Session session) {
+record LiveService(Name name, Published found, Service declared, long minHeight, Session session) {
   static LiveService find(Name name, long minHeight, Session session) {
     Published found =
         Session.await(
             session.client().borneOut(it -> it.published(name, minHeight), Function.identity()));
-    return new LiveService(name, found.deployment(), declaredBy(found), minHeight, session);
+    return new LiveService(name, found, declaredBy(found), minHeight, session);
   }
 
   static Service declaredBy(Published found) {
@@ -47,7 +46,7 @@ record LiveService(Name name, Hash id, Service declared, long minHeight, Session
 
   ServiceAnswer ask(ServiceQuery query) {
     ServiceAnswer answer = Session.await(session.client().query(name, query, minHeight));
-    if (!answer.deployment().equals(id)) {
+    if (!answer.deployment().equals(found.deployment())) {
       throw Failure.of("replaced", "another service has just taken that name. Ask again");
     }
     return answer;

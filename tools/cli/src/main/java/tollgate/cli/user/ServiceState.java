@@ -4,12 +4,14 @@ import static tollgate.cli.ReceiptText.row;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tollgate.cli.Console;
@@ -18,6 +20,7 @@ import tollgate.cli.language.TypedArguments;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
@@ -26,6 +29,7 @@ import tollgate.schema.DataJson;
 import tollgate.schema.Json;
 import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
+import tollgate.schema.Terms;
 
 /** What {@code state} shows of a service: all its cells, or a page of one table. */
 record ServiceState(LiveService service, Console console, AssetNames names) {
@@ -36,10 +40,11 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
         ((Data.MapOf) answer.value())
             .entries().stream().collect(Collectors.toMap(Data.Entry::key, Data.Entry::value));
     Map<String, @Nullable Object> cells = Json.object();
+    Function<Type, String> assetOf = assetNames();
     for (Field cell : service.declared().cells()) {
       Data value = Objects.requireNonNull(values.get(new Data.Text(cell.name())));
       cells.put(cell.name(), DataJson.of(value));
-      lines.add(row(Shown.name(cell.name()), Shown.of(value, cell.type())));
+      lines.add(row(Shown.name(cell.name()), Shown.of(value, cell.type(), assetOf)));
     }
     List<String> tables = service.declared().tables().stream().map(Service.Table::name).toList();
     tables.forEach(table -> lines.add("For a table's rows, add: --table " + Shown.name(table)));
@@ -66,12 +71,13 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
         service.ask(new ServiceQuery.Rows(name, fieldsOf(key, table.key()), after, limit));
     StringJoiner lines = StateCommand.heading(answer.deployment(), answer.height());
     List<List<Data>> rows = answer.value().children().stream().map(Data::children).toList();
+    Function<Type, String> assetOf = assetNames();
     for (List<Data> row : rows) {
       lines.add(
           "  "
               + Shown.of(row.getFirst(), table.key())
               + " -> "
-              + Shown.of(row.getLast(), table.value()));
+              + Shown.of(row.getLast(), table.value(), assetOf));
     }
     Optional<String> next =
         answer.more() ? Optional.of(cursorAt(rows.getLast().getFirst())) : Optional.empty();
@@ -83,6 +89,20 @@ record ServiceState(LiveService service, Console console, AssetNames names) {
             "rows", Json.each(rows, row -> Json.each(row, DataJson::of)),
             "cursor", next),
         lines.toString());
+  }
+
+  /** Each is looked up once. */
+  private Function<Type, String> assetNames() {
+    Map<Hash, String> known = new HashMap<>();
+    Optional<Terms> terms = service.found().terms();
+    return stack ->
+        terms
+            .map(it -> it.assetOf(stack))
+            .map(
+                id ->
+                    known.computeIfAbsent(
+                        id, _ -> "asset " + AssetNames.shown(id, service.session())))
+            .orElse("its asset");
   }
 
   private List<Data> fieldsOf(List<String> texts, Type key) throws IOException {

@@ -32,9 +32,14 @@ public final class Shown {
    * A service's value, whose type tells an address from a long number, and a stack from a count.
    */
   public static String of(Data data, Type type) {
+    return of(data, type, _ -> "its asset");
+  }
+
+  static String of(Data data, Type type, Function<Type, String> assetOf) {
     List<Data> items = data.children();
     return switch (type.kind()) {
-      case STACK -> of(data) + (type.equals(Type.TOKENS) ? " tokens" : " of its asset");
+      case STACK ->
+          of(data) + (type.equals(Type.TOKENS) ? " tokens" : " of " + assetOf.apply(type));
       case WIDE ->
           data instanceof Data.Blob(Bytes bytes)
               ? new BigInteger(bytes.array()).toString()
@@ -44,10 +49,10 @@ public final class Shown {
         yield id.equals(Movements.TOKEN) ? "token" : "asset " + id;
       }
       case BYTES -> inJson(data);
-      case LIST -> joined("[", items, item -> of(item, type.item()), "]");
+      case LIST -> joined("[", items, item -> of(item, type.item(), assetOf), "]");
       case TUPLE ->
           IntStream.range(0, items.size())
-              .mapToObj(i -> of(items.get(i), type.parts().get(i)))
+              .mapToObj(i -> of(items.get(i), type.parts().get(i), assetOf))
               .collect(Collectors.joining(", ", "(", ")"));
       case INT, NAT, BOOL, ADDRESS, TEXT -> of(data);
     };
