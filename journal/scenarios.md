@@ -30,5 +30,4 @@ On a shared machine with a load average of 10, one run each: `load-board.scenari
 
 ## What is weak
 
-Columns' names are not in a program's types, so a kept value or a table has numbers for them.
 Shrinking stops at a local minimum: it does not change two steps' parties together.

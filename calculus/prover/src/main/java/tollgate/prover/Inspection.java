@@ -5,14 +5,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tollgate.codec.Hash;
 import tollgate.compiler.Outline;
+import tollgate.compiler.ServiceImport;
+import tollgate.compiler.ServiceInterface;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.Program;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Type;
 import tollgate.prover.check.Checks;
 import tollgate.prover.check.ConditionSearch;
 import tollgate.prover.check.Conditions;
@@ -31,6 +38,26 @@ public final class Inspection {
   public static Optional<Outline> outline(VerifiedProgram program) {
     return Optional.ofNullable(program.program().service())
         .map(service -> DeepStack.call(() -> Outline.of(service, program.program().source())));
+  }
+
+  /** What a program returns, with the names that its source and its imports give to columns. */
+  public static Outline.Named result(
+      Program program, String source, Function<String, Program> imported) {
+    Direct direct = program.direct();
+    Type type = direct == null ? Type.UNIT : direct.entry().signature().result();
+    if (type.parts().isEmpty()) {
+      return Outline.Named.of(type);
+    }
+    ServiceImport.Resolver resolver =
+        wanted -> {
+          Program found = imported.apply(wanted.name());
+          Service service = found.service();
+          if (service == null) {
+            throw new ServiceImport.NotFoundException("it is no service", "");
+          }
+          return ServiceInterface.of(service, found.source());
+        };
+    return DeepStack.call(() -> Outline.resultOf(type, source, resolver));
   }
 
   /** The tokens that a deployment can hold with no deadline. */

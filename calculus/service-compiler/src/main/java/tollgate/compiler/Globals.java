@@ -35,6 +35,9 @@ final class Globals {
   boolean isService;
   boolean hasEnd;
 
+  /** What its block returns. */
+  SourceType output = SourceType.UNIT;
+
   /** The first place that keeps a number which is no tally: see {@link Range}. */
   @Nullable Position keepsAnyWideAt;
 

@@ -72,8 +72,8 @@ final class Lifecycle {
       body.mayDraw = true;
       term = code.apply(body);
     } while (draws < globals.draws.all.size());
-    SourceType output = body.returned.stream().reduce(SourceType::union).orElse(SourceType.UNIT);
-    return new Routine(Terms.at(at), Signature.unnamed(output.erased()), 0, term);
+    globals.output = body.returned.stream().reduce(SourceType::union).orElse(SourceType.UNIT);
+    return new Routine(Terms.at(at), Signature.unnamed(globals.output.erased()), 0, term);
   }
 
   /** What an upgrade runs in place of the start: the first values of the cells that it adds. */

@@ -1,6 +1,7 @@
 package tollgate.compiler;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Field;
@@ -15,11 +16,45 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
    * @param name empty if it has none
    * @param parts a tuple's columns, or a list's item
    */
-  public record Named(String name, Type type, List<Named> parts) {}
+  public record Named(String name, Type type, List<Named> parts) {
+    public static Named of(Type type) {
+      return named("", SourceType.of(type));
+    }
+
+    /** With each stack's count in its place. */
+    public Named counted() {
+      return named(name, inSource().counted());
+    }
+
+    /** Its type, as a source would write it. */
+    public String spelling() {
+      return switch (type.kind()) {
+        case LIST -> "List<" + parts.getFirst().spelling() + ", " + type.bound() + ">";
+        case TUPLE ->
+            parts.stream()
+                .map(it -> (it.name.isEmpty() ? "" : it.name + ": ") + it.spelling())
+                .collect(Collectors.joining(", ", "(", ")"));
+        default -> type.toString();
+      };
+    }
+
+    private SourceType inSource() {
+      return new SourceType(
+          type,
+          type.kind() == Type.Kind.TUPLE ? parts.stream().map(Named::name).toList() : List.of(),
+          parts.stream().map(Named::inSource).toList());
+    }
+  }
 
   public record Method(String name, boolean isView, List<Named> parameters, Named result) {}
 
-  public record Table(String name, Named key, Named row) {}
+  public record Table(String name, Named key, Named row) {
+    /** What {@code rows(countMax)} gives. */
+    public Named rows(int countMax) {
+      SourceType item = SourceType.tuple(List.of("", ""), List.of(key.inSource(), row.inSource()));
+      return named(name, SourceType.list(item.counted(), countMax));
+    }
+  }
 
   /** The types are the program's. The source gives names only where it has the same types. */
   public static Outline of(Service service, String source) {
@@ -30,6 +65,11 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
             .toList(),
         service.cells().stream().map(it -> cell(it, written.cells.get(it.name()))).toList(),
         service.tables().stream().map(it -> table(it, written.tables.get(it.name()))).toList());
+  }
+
+  /** The same for what a block returns. */
+  public static Named resultOf(Type type, String source, ServiceImport.Resolver resolver) {
+    return namedLike("", type, ServiceCompiler.globalsIn(source, resolver).output);
   }
 
   private static Method method(MethodType method) {

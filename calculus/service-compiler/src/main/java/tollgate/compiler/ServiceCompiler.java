@@ -66,9 +66,16 @@ public final class ServiceCompiler {
     return withoutImports(text).globals;
   }
 
+  static Globals globalsIn(String text, ServiceImport.Resolver resolver) {
+    return typed(text, resolver).globals;
+  }
+
   private static ServiceCompiler withoutImports(String text) {
-    ServiceCompiler compiler =
-        new ServiceCompiler(ServiceParser.parse(text), _ -> new ServiceInterface(List.of()), null);
+    return typed(text, _ -> new ServiceInterface(List.of()));
+  }
+
+  private static ServiceCompiler typed(String text, ServiceImport.Resolver resolver) {
+    ServiceCompiler compiler = new ServiceCompiler(ServiceParser.parse(text), resolver, null);
     compiler.errors.passes(compiler::code);
     return compiler;
   }

@@ -52,7 +52,8 @@ public final class Sandbox {
   private static final Domain DOMAIN = new Domain(Hash.ZERO, 0);
 
   /** A name that a deployment here has published, with its type and its program. */
-  public record Published(Import pinned, ChannelType type, VerifiedProgram program) {
+  public record Published(
+      Import pinned, ChannelType type, VerifiedProgram program, Optional<Hash> address) {
     /** The ids of the assets that it issues, by name. */
     public Map<String, Hash> assets() {
       Map<String, Hash> ids = new LinkedHashMap<>();
@@ -117,7 +118,11 @@ public final class Sandbox {
           .ifPresent(
               it ->
                   published.add(
-                      new Published(new Import(name, it.deployment()), it.type(), it.program())));
+                      new Published(
+                          new Import(name, it.deployment()),
+                          it.type(),
+                          it.program(),
+                          it.service().map(PublishedName.Standing::address))));
     }
     return new WholeRun(run);
   }
@@ -197,7 +202,7 @@ public final class Sandbox {
         .published(name.pinned().name())
         .filter(it -> it.deployment().equals(name.pinned().pin()))
         .flatMap(PublishedName::service)
-        .map(it -> new Published(name.pinned(), name.type(), it.running()))
+        .map(it -> new Published(name.pinned(), name.type(), it.running(), name.address()))
         .orElse(name);
   }
 

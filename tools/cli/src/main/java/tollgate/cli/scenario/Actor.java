@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import tollgate.client.PurseNames;
 import tollgate.client.ServiceMethod;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.compiler.Outline;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -36,6 +38,7 @@ import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
+import tollgate.prover.Inspection;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
 import tollgate.schema.Terms;
@@ -46,7 +49,7 @@ final class Actor {
   private final Sandbox sandbox;
   private final Path scenario;
   private final List<Receipt> receipts = new ArrayList<>();
-  private Type result = Type.UNIT;
+  private Outline.Named result = Outline.Named.of(Type.UNIT);
 
   Actor(Stage stage, Path scenario) {
     this.stage = stage;
@@ -71,7 +74,7 @@ final class Actor {
   }
 
   /** The type of what the action returned, if its program says. */
-  Type result() {
+  Outline.Named result() {
     return result;
   }
 
@@ -97,6 +100,13 @@ final class Actor {
       Type type = method.parameters().get(arguments.size()).type().counted();
       arguments.add(Expression.valueOf(stage, argument, type).data());
     }
+    result =
+        stage.outline(call.service()).methods().stream()
+            .filter(it -> it.name().equals(method.name()))
+            .findFirst()
+            .orElseThrow()
+            .result()
+            .counted();
     invoke(call.party(), call.service(), method, arguments);
   }
 
@@ -168,16 +178,22 @@ final class Actor {
           given == null ? LedgerParameter.LEFT_OUT : Expression.valueOf(stage, given, type).data());
     }
     List<Import> imports = new ArrayList<>();
+    Map<String, Program> imported = new LinkedHashMap<>();
     for (ImportSpec spec : proof.imports()) {
       unused.remove(spec.name());
       String label = spec.label(arguments);
-      imports.add(
+      Sandbox.Published found =
           named
               .apply(spec)
               .or(() -> sandbox.find(label::equals))
-              .orElseThrow(() -> new Unmet("nothing has published \"" + label + "\" yet"))
-              .pinned());
+              .orElseThrow(() -> new Unmet("nothing has published \"" + label + "\" yet"));
+      imports.add(found.pinned());
+      imported.put(spec.name(), found.program().program());
     }
+    Program program = proof.program().program();
+    result =
+        Inspection.result(
+            program, program.source(), it -> Objects.requireNonNull(imported.get(it)));
     send(deploy.party(), proof.program(), arguments, imports, unused);
   }
 
@@ -224,8 +240,8 @@ final class Actor {
       throw new Unmet("the program has no parameter, purse or import " + String.join(", ", unused));
     }
     signers.forEach(key -> intent.signer(key.publicKey()));
-    receipts.addAll(sandbox.deploy(intent.build(), List.copyOf(signers), program).parts());
-    Direct direct = program.program().direct();
-    result = direct == null ? Type.UNIT : direct.entry().signature().result();
+    Intent built = intent.build();
+    PurseNames.requireMeant(program.program(), built.purses(), owners.keySet());
+    receipts.addAll(sandbox.deploy(built, List.copyOf(signers), program).parts());
   }
 }

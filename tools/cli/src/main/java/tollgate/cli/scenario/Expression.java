@@ -5,22 +5,24 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Type;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
+import tollgate.prover.Inspection;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
 import tollgate.prover.Prover;
 import tollgate.prover.Unproved;
+import tollgate.state.PublishedName;
 
 /** An expression as an {@code atomic} block, whose parameters are the names and readings in it. */
 final class Expression {
@@ -36,6 +38,8 @@ final class Expression {
       super(service + " has ended", null, false, false);
     }
   }
+
+  private record Block(Proof proof, Outline.Named result) {}
 
   private final Stage stage;
   private final Map<String, Value> parameters = new LinkedHashMap<>();
@@ -75,7 +79,9 @@ final class Expression {
           parameter += "_";
         }
         parameters.put(parameter, reading);
-        asWritten.put(text.substring(word.start(), end), reading);
+        if (!name.equals(Readings.ADDRESS)) {
+          asWritten.put(text.substring(word.start(), end), reading);
+        }
         code.append(text, copied, word.start()).append(parameter);
         copied = end;
       }
@@ -89,9 +95,10 @@ final class Expression {
         SMALL_NUMBER.matcher(phrase.text()).matches()
             ? Value.of(Long.parseLong(phrase.text()))
             : stage.values.get(phrase.text());
-    return known != null && (type == null || known.fits(type))
-        ? new Value(known.data(), type == null ? known.type() : type)
-        : new Expression(stage, phrase).evaluate(type);
+    if (known == null || (type != null && !known.fits(type))) {
+      return new Expression(stage, phrase).evaluate(type);
+    }
+    return type == null ? known : new Value(known.data(), type);
   }
 
   /** The balances, cells and tables that it has read, a line each. */
@@ -103,14 +110,16 @@ final class Expression {
 
   Value evaluate(@Nullable Type type) {
     StringBuilder source = new StringBuilder();
-    parameters.forEach((name, it) -> source.append("param %s: %s\n".formatted(name, it.type())));
+    parameters.forEach(
+        (name, it) -> source.append("param %s: %s\n".formatted(name, it.named().spelling())));
     imports.forEach(name -> source.append("import service %s\n".formatted(name)));
     source.append(
         "atomic {\nlet value_0%s = %s\nreturn value_0\n}"
             .formatted(type == null ? "" : ": " + type, code));
     List<Object> key = new ArrayList<>(List.of(source.toString()));
     imports.forEach(name -> key.add(stage.service(name).program().hash()));
-    Proof proof = stage.once(key, Proof.class, () -> prove(source.toString()));
+    Block block = stage.once(key, Block.class, () -> prove(source.toString()));
+    Proof proof = block.proof();
 
     List<Data> arguments = parameters.values().stream().map(Value::data).toList();
     Intent.Builder intent = stage.sandbox.intent(proof.program()).arguments(arguments);
@@ -121,18 +130,20 @@ final class Expression {
     if (outcome.ending() != Step.Ending.RETURNS) {
       throw Unmet.of("a value", outcome.describe(stage, Type.UNIT));
     }
-    Type result =
-        Objects.requireNonNull(proof.program().program().direct()).entry().signature().result();
-    return new Value(outcome.result(), result);
+    return new Value(outcome.result(), block.result());
   }
 
-  private Proof prove(String source) {
+  private Block prove(String source) {
     Options options =
         Options.DEFAULT
             .withoutSource()
             .withImports(stage.sandbox.imports(it -> Optional.of(stage.service(it.name()))));
     return switch (Prover.prove(source, options)) {
-      case Proof proof -> proof;
+      case Proof proof ->
+          new Block(
+              proof,
+              Inspection.result(
+                  proof.program().program(), source, it -> stage.service(it).program().program()));
       case Unproved why ->
           throw new Unmet(why.message() + (why.advice().isEmpty() ? "" : ". " + why.advice()));
     };
@@ -145,6 +156,10 @@ final class Expression {
             .ledger()
             .published(stage.service(service).pinned().name())
             .filter(it -> it.deployment().equals(stage.service(service).pinned().pin()))
+            .filter(
+                it ->
+                    it.service().flatMap(PublishedName.Standing::endsAtMs).orElse(Long.MAX_VALUE)
+                        > stage.sandbox.timeMs())
             .isPresent();
     if (!isThere) {
       throw new Ended(service);

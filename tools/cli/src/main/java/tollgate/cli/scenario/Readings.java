@@ -3,9 +3,9 @@ package tollgate.cli.scenario;
 import java.util.List;
 import java.util.Optional;
 import tollgate.codec.Hash;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.AssetAccount;
-import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Type;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Supply;
@@ -16,17 +16,25 @@ import tollgate.state.Ledger;
 
 /** What a test can see and a contract cannot: balances, and other services' members. */
 final class Readings {
+  static final String ADDRESS = "address";
   private static final String SUPPLY = "supply";
 
   private Readings() {}
 
   static boolean isFunction(String name) {
-    return List.of("balance", "gain", "held", "frozen", SUPPLY).contains(name);
+    return List.of("balance", "gain", "held", "frozen", SUPPLY, ADDRESS).contains(name);
   }
 
-  /** All but {@code supply} take a party, and then an asset unless the token is meant. */
+  /**
+   * All but {@code supply} and {@code address} take a party, and then an asset unless the token is
+   * meant.
+   */
   static Value of(Stage stage, String function, List<Phrase> arguments) {
-    if (function.equals(SUPPLY) && arguments.size() == 1) {
+    if (function.equals(ADDRESS) && arguments.size() == 1) {
+      return Value.of(stage.address(arguments.getFirst().text()));
+    } else if (function.equals(ADDRESS)) {
+      throw new Unmet("write address(service)");
+    } else if (function.equals(SUPPLY) && arguments.size() == 1) {
       return Value.of(
           supply(stage.sandbox.ledger(), hash(stage, arguments.getFirst(), Type.ASSET)));
     } else if (function.equals(SUPPLY)) {
@@ -61,13 +69,12 @@ final class Readings {
 
   /** A table is a list of its keys and rows. */
   static Value ofService(Stage stage, String service, String member) {
-    Service declared = stage.declared(service);
+    Outline declared = stage.outline(service);
     Optional<Value> cell =
         declared.cells().stream()
             .filter(it -> it.name().equals(member))
             .findFirst()
-            .map(
-                it -> new Value(read(stage, service, new Query.Cell(member)), it.type().counted()));
+            .map(it -> new Value(read(stage, service, new Query.Cell(member)), it.counted()));
     return cell.or(
             () ->
                 declared.tables().stream()
@@ -81,12 +88,12 @@ final class Readings {
         .orElseThrow(() -> new Unmet(service + " has no cell, table or asset " + member));
   }
 
-  private static Value rows(Stage stage, String service, Service.Table table) {
+  private static Value rows(Stage stage, String service, Outline.Table table) {
     Data rows =
         read(stage, service, new Query.Rows(table.name(), List.of(), null, Query.Rows.ROWS_MAX));
     // Few sizes, so that few blocks are compiled.
     int bound = 2 * Integer.highestOneBit(Math.max(8, rows.children().size()));
-    return new Value(rows, Type.list(Type.tuple(table.key(), table.value().counted()), bound));
+    return new Value(rows, table.rows(bound));
   }
 
   private static Data read(Stage stage, String service, Query query) {

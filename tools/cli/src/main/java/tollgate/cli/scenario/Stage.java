@@ -10,13 +10,16 @@ import tollgate.cli.language.Sandbox;
 import tollgate.cli.user.Shown;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.compiler.Outline;
 import tollgate.crypto.SigningKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Service;
 import tollgate.protocol.Amount;
 import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Purse;
+import tollgate.prover.Inspection;
 
 /** The ledger of one run, and what its names stand for. Its clock moves only when it is told to. */
 final class Stage {
@@ -68,9 +71,26 @@ final class Stage {
   Service declared(String name) {
     Service declared = service(name).program().program().service();
     if (declared == null) {
-      throw new Unmet(name + " is a plain contract. Deploy a program that sends to it");
+      throw plain(name);
     }
     return declared;
+  }
+
+  Outline outline(String name) {
+    VerifiedProgram program = service(name).program();
+    return once(
+        List.of(program.hash()),
+        Outline.class,
+        () -> Inspection.outline(program).orElseThrow(() -> plain(name)));
+  }
+
+  /** It may still be paid once the service has ended. */
+  Hash address(String name) {
+    return service(name).address().orElseThrow(() -> plain(name));
+  }
+
+  private static Unmet plain(String name) {
+    return new Unmet(name + " is a plain contract. Deploy a program that sends to it");
   }
 
   void bind(String name, Value value) {
@@ -101,6 +121,13 @@ final class Stage {
     String named = text;
     for (Map.Entry<String, SigningKey> party : keys.entrySet()) {
       named = named.replace(TextForm.ADDRESS.format(addressOf(party.getValue())), party.getKey());
+    }
+    for (Map.Entry<String, Sandbox.Published> service : services.entrySet()) {
+      Hash address = service.getValue().address().orElse(null);
+      if (address != null) {
+        named =
+            named.replace(TextForm.ADDRESS.format(address), "address(" + service.getKey() + ")");
+      }
     }
     return named;
   }

@@ -78,17 +78,18 @@ final class Trial {
     int published = stage.sandbox.published().size();
     Actor actor = new Actor(stage, scenario);
     last = actor.perform(act.action());
+    Type result = actor.result().type();
     Phrase detail = act.detail();
     boolean isMet =
         last.ending() == act.ending()
             && (detail.isEmpty()
                 || switch (act.ending()) {
-                  case RETURNS -> resultIn(detail, actor.result()).data().equals(last.result());
+                  case RETURNS -> resultIn(detail, result).data().equals(last.result());
                   case ABORTS, FAULTS -> dataOf(detail).equals(new Data.Text(last.reason()));
                   case REFUSED -> detail.text().equals(last.reason());
                 });
     if (!isMet) {
-      throw Unmet.of(expected(act, actor.result()), last.describe(stage, actor.result()));
+      throw Unmet.of(expected(act, result), last.describe(stage, result));
     }
     if (act.name().isEmpty()) {
       return;
@@ -96,7 +97,7 @@ final class Trial {
     List<Sandbox.Published> all = stage.sandbox.published();
     if (all.size() > published) {
       stage.bind(act.name(), all.get(all.size() - published - 1));
-    } else if (actor.result().admits(last.result())) {
+    } else if (result.admits(last.result())) {
       stage.bind(act.name(), new Value(last.result(), actor.result()));
     } else {
       throw new Unmet("there is no typed result to keep as " + act.name());

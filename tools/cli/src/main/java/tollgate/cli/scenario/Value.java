@@ -2,11 +2,20 @@ package tollgate.cli.scenario;
 
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Type;
 
 /** What an expression gives. Its type has no stack. */
-record Value(Data data, Type type) {
+record Value(Data data, Outline.Named named) {
+  Value(Data data, Type type) {
+    this(data, Outline.Named.of(type));
+  }
+
+  Type type() {
+    return named.type();
+  }
+
   static Value of(long number) {
     return new Value(new Data.Int(number), Type.INT);
   }
@@ -17,7 +26,7 @@ record Value(Data data, Type type) {
 
   /** An asset has the bytes of an address, but neither stands for the other. */
   boolean fits(Type wanted) {
-    return wanted.admits(data) && wanted.equals(Type.ASSET) == type.equals(Type.ASSET);
+    return wanted.admits(data) && wanted.equals(Type.ASSET) == type().equals(Type.ASSET);
   }
 
   Hash address() {

@@ -261,6 +261,101 @@ class ScenarioTest {
         .endsWith("got returns 18446744073709551617");
   }
 
+  @Test
+  void tenContractsThatWereWrittenFromTheManualKeepWorking() throws IOException {
+    try (Stream<Path> all = Files.list(ROOT.resolve("tools/cli/src/test/resources/ten"))) {
+      assertThat(all.filter(it -> it.toString().endsWith(".scenario")))
+          .map(it -> Call.of("scenario", it))
+          .hasSizeGreaterThanOrEqualTo(10)
+          .allSatisfy(it -> assertThat(it.exitCode()).as(it.out() + it.err()).isZero());
+    }
+  }
+
+  @Test
+  void aPartyPlaysTwoPursesOnlyIfItIsNamedForBoth() throws IOException {
+    Files.writeString(
+        folder.resolve("pay.rho"),
+        "purse buyer, seller\natomic { deposit(draw(buyer, 5), seller) }");
+    String opening = "party ann, bob\nann: deploy \"pay.rho\"";
+
+    for (String slip : List.of("", " with buyer = ann")) {
+      assertThat(run(opening + slip).out()).contains("buyer and seller would be one purse");
+    }
+    assertThat(run(opening + " with seller = bob").exitCode()).isZero();
+    assertThat(run(opening + " with buyer = ann, seller = ann").exitCode()).isZero();
+  }
+
+  @Test
+  void aServicesAddressOutlivesItAndIsShownByName() throws IOException {
+    Call call =
+        run(
+            OPENING
+                + """
+                wait until 9000
+                expect balance(address(auction)) == 0
+                expect address( auction ) == ann
+                """);
+    assertThat(failureOf(call).get("line").nat()).isEqualTo(6);
+    assertThat(failureOf(call).get("message").text()).endsWith("got address(auction)");
+  }
+
+  /** One that is paid in its last cut stays in the ledger until the next. */
+  @Test
+  void anInvariantIsOverWhileItsServiceWindsUp() throws IOException {
+    Files.writeString(
+        folder.resolve("jar.rho"),
+        """
+        purse owner
+        service "jar" ends by 9000 to owner {
+          cell coins: Stack = rehome(draw(owner, 5), self())
+          view worth(): Nat { return count(coins) }
+        }
+        """);
+    Call call =
+        run(
+            """
+            party ann
+            let jar = ann: deploy "jar.rho"
+            invariant jar.worth() == 5
+            invariant jar.coins == 5
+            wait until 9000
+            """);
+    assertThat(call.exitCode()).as(call.out()).isZero();
+  }
+
+  @Test
+  void columnsKeepTheirNames() throws IOException {
+    Files.writeString(
+        folder.resolve("book.rho"),
+        """
+        service "book" ends never {
+          cell span: (low: Nat, high: Nat) = (1, 2)
+          table deals: (day: Nat, n: Nat) -> (buyer: Address, pay: Stack)
+          method add(pay: Stack): (id: Nat, change: Stack) {
+            deals.put((3, 4), (caller(), pay.split(5) else ()))
+            return (4, pay)
+          }
+        }
+        """);
+    Files.writeString(
+        folder.resolve("look.rho"),
+        "import service auction = \"lot/7\"\natomic { return auction.leading() }");
+    Call call =
+        run(
+            OPENING
+                + """
+                let book = ann: deploy "book.rho"
+                let added = ann: book.add(7)
+                let top = auction.leading()
+                let same = top
+                let seen = bob: deploy "look.rho"
+                let rows = book.deals
+                expect (added.change, same.bidder, seen.amount, book.span.high) == (2, ann, 50, 2)
+                expect sum(each (key, row) in rows { key.day * row.pay }) == 15
+                """);
+    assertThat(call.exitCode()).as(call.out()).isZero();
+  }
+
   private static JsonValue failureOf(Call call) {
     return call.json().get("failures").list(it -> it).getFirst();
   }
