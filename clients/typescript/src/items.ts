@@ -86,7 +86,9 @@ export function itemsOf(receipt: Receipt): Item[] {
   const flows = [{ asset: TOKEN, debits: receipt.debits, credits: receipt.credits }];
   return [...flows, ...receipt.assets].flatMap(({ asset, ...sums }) => {
     const pages = new Map<Hash | undefined, Page>();
-    for (const [purse, change] of changesIn(sums)) pages.set(purse, new Page(purse, asset, change));
+    const debited = new Set(sums.debits.map(({ purse }) => purse));
+    for (const [purse, change] of changesIn(sums))
+      pages.set(purse, new Page(purse, asset, change, debited.has(purse)));
     const paying = asset === TOKEN ? pages.get(payer) : undefined;
     if (legs === undefined) paying?.add("fuel", -receipt.charge.spent);
     else if (paying) paying.deposit = -receipt.surcharge.deposit;
@@ -139,20 +141,46 @@ class Page {
   constructor(
     private readonly purse: Hash,
     private readonly asset: Hash,
-    private unexplained: bigint,
+    private readonly change: bigint,
+    private readonly isDebited: boolean,
   ) {}
 
   add(kind: Item["kind"], amount: bigint, counterparty?: Hash): void {
     if (amount === 0n) return;
     const item = { purse: this.purse, asset: this.asset, kind, amount };
     this.#items.push(counterparty === undefined ? item : { ...item, counterparty });
-    this.unexplained -= amount;
   }
 
   close(hasLegs: boolean): Item[] {
+    if (!this.isDebited) this.#dropWhatNeverArrived();
     this.add("deposit", this.deposit);
-    const rest = this.unexplained < 0n ? "hold" : "release";
-    this.add(hasLegs ? rest : "unitemised", this.unexplained);
+    const unexplained = this.change - sumOf(this.#items);
+    const rest = unexplained < 0n ? "hold" : "release";
+    this.add(hasLegs ? rest : "unitemised", unexplained);
     return this.#items;
   }
+
+  #dropWhatNeverArrived(): void {
+    let room = this.change;
+    let passed = sumOf(this.#items.filter(isIncome)) - this.change;
+    for (const item of this.#items.splice(0)) {
+      let { amount } = item;
+      if (isIncome(item)) {
+        amount = amount < room ? amount : room;
+        room -= amount;
+      } else if (amount < 0n && passed > 0n && item.kind !== "fuel") {
+        passed += amount;
+        amount = passed < 0n ? passed : 0n;
+      }
+      this.add(item.kind, amount, item.counterparty);
+    }
+  }
+}
+
+function isIncome({ kind, amount }: Item): boolean {
+  return kind === "payment" && amount > 0n;
+}
+
+function sumOf(items: readonly Item[]): bigint {
+  return items.reduce((sum, { amount }) => sum + amount, 0n);
 }

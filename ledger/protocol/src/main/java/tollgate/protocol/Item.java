@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
@@ -11,6 +12,9 @@ import tollgate.kernel.Leg;
 /**
  * One line of a purse's books. A receipt's items for a purse and an asset add up to exactly the
  * change in that balance. They are net: fuel and deposit that came back unused are in none.
+ *
+ * <p>Anyone can make a purse the home of a stack, and take the stack away again. So a purse that
+ * the receipt does not debit is shown no more payments to it than its balance has gained.
  *
  * @param asset {@link Movements#TOKEN}, or an asset's id
  * @param amount what it adds to the balance, or takes if it is negative. Never 0
@@ -47,6 +51,7 @@ public record Item(Hash purse, Hash asset, Kind kind, long amount, @Nullable Has
     for (AssetFlow flow : receipt.movements().flows()) {
       Map<Hash, Page> pages = new LinkedHashMap<>();
       flow.changes().forEach((purse, sum) -> pages.put(purse, new Page(purse, flow.asset(), sum)));
+      flow.debits().forEach(it -> Objects.requireNonNull(pages.get(it.purse())).isDebited = true);
       Page paying = payer != null && flow.asset().equals(Movements.TOKEN) ? pages.get(payer) : null;
       if (paying != null && legs == null) {
         paying.add(Kind.FUEL, -receipt.charge().spent(), null);
@@ -80,33 +85,60 @@ public record Item(Hash purse, Hash asset, Kind kind, long amount, @Nullable Has
     }
   }
 
+  private boolean isIncome() {
+    return kind == Kind.PAYMENT && amount > 0;
+  }
+
   /** The items of one balance. */
   private static final class Page {
     private final Hash purse;
     private final Hash asset;
     private final List<Item> items = new ArrayList<>(4);
-    private long unexplained;
+    private final long change;
+    private boolean isDebited;
     private long deposit;
 
     Page(Hash purse, Hash asset, long change) {
       this.purse = purse;
       this.asset = asset;
-      this.unexplained = change;
+      this.change = change;
     }
 
     void add(Kind kind, long amount, @Nullable Hash counterparty) {
       if (amount != 0) {
         items.add(new Item(purse, asset, kind, amount, counterparty));
-        unexplained -= amount;
       }
     }
 
     /** What no leg explains is still the purse's own, so it has entered or left a contract. */
     List<Item> close(boolean hasLegs) {
+      if (!isDebited) {
+        dropWhatNeverArrived();
+      }
       add(Kind.DEPOSIT, deposit, null);
+      long unexplained = change - items.stream().mapToLong(Item::amount).sum();
       Kind rest = unexplained < 0 ? Kind.HOLD : Kind.RELEASE;
       add(hasLegs ? rest : Kind.UNITEMISED, unexplained, null);
       return items;
+    }
+
+    /** Takes it off the payments that came, and then off those that passed it on. */
+    private void dropWhatNeverArrived() {
+      List<Item> all = List.copyOf(items);
+      long room = change;
+      long passed = all.stream().filter(Item::isIncome).mapToLong(Item::amount).sum() - change;
+      items.clear();
+      for (Item item : all) {
+        long amount = item.amount;
+        if (item.isIncome()) {
+          amount = Math.min(amount, room);
+          room -= amount;
+        } else if (amount < 0 && passed > 0 && item.kind != Kind.FUEL) {
+          amount = Math.min(0, amount + passed);
+          passed += item.amount;
+        }
+        add(item.kind, amount, item.counterparty);
+      }
     }
   }
 }

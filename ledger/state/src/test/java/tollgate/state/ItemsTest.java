@@ -101,6 +101,16 @@ class ItemsTest {
   }
 
   @Test
+  void aStrangerCannotShowAPaymentThatNeverReachedTheBalance() {
+    banking();
+    int before = exchange.receipts.size();
+    feints();
+    assertThat(exchange.receipts.stream().skip(before).flatMap(it -> lines(it).stream()))
+        .filteredOn(it -> it.startsWith("w2"))
+        .containsExactly("w2 payment 1 w1", "w2 payment 1 w1", "w2 payment $1 w1");
+  }
+
+  @Test
   void anAccountIsProvedAsItIsAndNoOtherWay() {
     Hash dollar = banking();
     Hash root = exchange.ledger.checkpoint().stateRoot();
@@ -127,6 +137,7 @@ class ItemsTest {
     Path vectors = Path.of(System.getProperty("tollgate.root"), "vectors/items.txt");
     if (System.getProperty("tollgate.update") != null) {
       forgery();
+      feints();
       auction(exchange).cut(exchange.transfer(1, 2, 30));
       Stream<Receipt> all =
           Stream.concat(exchange.receipts.stream(), auction(older()).receipts.stream());
@@ -176,6 +187,18 @@ class ItemsTest {
     story.call(1, "deposit(draw<usd>(wallet, 9), %s); require now() < 0".formatted(to(3)));
     story.call(1, "bank.keep(draw<usd>(wallet, 7)); bank.give(%s)".formatted(to(3)), bank);
     return dollar;
+  }
+
+  /** Each pays user 2 one unit, and makes it the home of more that it never gets. */
+  private void feints() {
+    ServiceStory story = new ServiceStory(exchange);
+    story.name("usd", exchange.receipts.get(1).movements().assets().getFirst().asset());
+    ServiceStory.Published own =
+        story.deploy("own", "ends never { cell pot: Stack; method keep(s: Stack) { pot = s } }");
+    String start = "let s = rehome(draw<%s>(wallet, 40), %s); refund(s.split(1) else ()); ";
+    story.call(1, start.formatted("token", to(2)) + "deposit(s, wallet)");
+    story.call(1, start.formatted("token", to(2)) + "own.keep(s)", own);
+    story.call(1, start.formatted("usd", to(2)) + "deposit(s, %s)".formatted(to(3)));
   }
 
   /** It imports the notes of a receipt that paid dollars. */
