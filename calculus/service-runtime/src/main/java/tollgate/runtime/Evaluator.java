@@ -304,6 +304,8 @@ final class Evaluator {
     }
     Signature assumed = scope.direct.imports().get(term.service()).get(term.method());
     Scope callee = transaction.reach(scope.bindings.imports().get(term.service()));
+    transaction.cut.requireBefore(callee.state().endMs());
+    primitives.requireUnfrozen(arguments);
     Routine method = callee.service().methods().get(callee.service().indexOf(assumed.name()));
     Hash caller = scope.speaker(term.purse());
     Value result =

@@ -32,8 +32,7 @@ record Issuer(Transaction transaction, Scope scope) {
   }
 
   @Nullable Value burn(Stack stack) {
-    if (!scope.issued().contains(stack.asset())
-        || (stack.count() > 0 && transaction.cut.assets.isFrozen(stack.asset(), stack.home()))) {
+    if (!scope.issued().contains(stack.asset()) || transaction.isFrozen(stack)) {
       return null;
     }
     transaction.accounts.note(

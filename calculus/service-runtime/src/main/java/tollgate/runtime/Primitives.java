@@ -108,6 +108,15 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     return stackAt(home, stack.asset(), giveTo(home, stack));
   }
 
+  /** No service is given a frozen stack, which it would take for money that it can pay out. */
+  void requireUnfrozen(Value[] arguments) {
+    for (Value argument : arguments) {
+      if (argument instanceof Stack stack && transaction.isFrozen(stack)) {
+        throw frozen(stack.home());
+      }
+    }
+  }
+
   private @Nullable Hash frozenOnWay(Primitive op, Value[] x, Hash to) {
     Hash frozen = null;
     for (int i = 0; frozen == null && i < op.places(); i++) {

@@ -189,10 +189,15 @@ public final class ServiceCut {
   /** It aborts the call if the service has ended. */
   Deployed living(Hash id) {
     Deployed service = services.catalog.find(id);
-    if (service == null || timeMs >= service.endMs()) {
+    requireBefore(service == null ? 0 : service.endMs());
+    return Objects.requireNonNull(service);
+  }
+
+  /** It aborts the call if a service's end has come. */
+  void requireBefore(long endMs) {
+    if (timeMs >= endMs) {
       throw new Fault(Fault.Reason.NO_CONTRACT, "the service has ended");
     }
-    return service;
   }
 
   /** What calls may still add before the ledger is at its capacity. */

@@ -110,12 +110,18 @@ final class Transaction {
     }
   }
 
+  boolean isFrozen(Stack stack) {
+    return !stack.isTokens()
+        && stack.count() > 0
+        && cut.assets.isFrozen(stack.asset(), stack.home());
+  }
+
   /** The frozen address that keeps a stack from going to another, if there is one. */
   @Nullable Hash frozenOnWay(Stack stack, Hash to) {
     if (stack.isTokens() || stack.count() == 0 || stack.home().equals(to)) {
       return null;
     }
-    if (cut.assets.isFrozen(stack.asset(), stack.home())) {
+    if (isFrozen(stack)) {
       return stack.home();
     }
     return cut.assets.isFrozen(stack.asset(), to) ? to : null;

@@ -203,6 +203,20 @@ class AssetsTest {
   }
 
   @Test
+  void aStackWithAFrozenHomeIsPledgedToNoOtherService() {
+    Published vault = story.deploy("vault", VAULT);
+    Published lender = story.deploy("lender", VAULT);
+    issue(1, 100);
+    story.call(1, "vault.keep(draw<usd>(wallet, 100))", vault);
+    story.run(block(1, true));
+
+    assertThat(Exchange.faults(story.call(1, "lender.keep(vault.fetch(wallet))", vault, lender)))
+        .containsExactly("frozen");
+    story.call(1, "refund(vault.fetch(wallet))", vault);
+    assertThat(dollars(1)).containsExactly(100L);
+  }
+
+  @Test
   void aTimerPaysOrFallsBackAndTheEndSendsAllHomeOrToTheHeir() {
     Published vault = story.deploy("vault", VAULT);
     issue(1, 100);

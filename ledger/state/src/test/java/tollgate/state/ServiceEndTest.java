@@ -60,6 +60,27 @@ class ServiceEndTest {
   private final long keptAtFirst = exchange.ledger.keptBytes();
 
   @Test
+  void aServiceThatEndsItselfTakesNoSecondCallFromTheSameBlock() {
+    Published prize =
+        story.deploy(
+            "prize",
+            ENDS
+                + """
+                {
+                  cell pot: Stack = draw(owner, 100)
+                  method win() { deposit(pot.split(10) else (), caller()); endAt(now()) }
+                }""");
+    Published agent = story.deploy("agent", ENDS + "{ method go() { prize.win() } }", prize);
+
+    for (String twice : List.of("prize.win(); prize.win()", "prize.win(); agent.go()")) {
+      assertThat(Exchange.faults(story.call(1, twice, prize, agent)))
+          .containsExactly("no-contract");
+    }
+    story.call(1, "prize.win()", prize);
+    assertThat(exchange.money(1)).isEqualTo(Exchange.MONEY + 10);
+  }
+
+  @Test
   void timersDueByTheEndFireInOrderHoweverLateAndLaterOnesGoHome() {
     Published clock = story.deploy("clock", ENDS + CLOCK);
     story.call(

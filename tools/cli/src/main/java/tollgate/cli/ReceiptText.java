@@ -1,8 +1,10 @@
 package tollgate.cli;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -131,24 +133,44 @@ public final class ReceiptText {
         count(charge.paid()) + " paid to others");
   }
 
-  /** A payment has one row, though it has an item for each of its sides. */
+  /** A payment's row is its payee's item, since a payer can name a payee who gets nothing. */
   private static List<String> rows(List<Item> items, Function<Hash, String> assetName) {
-    return items.stream()
-        .map(it -> row(Json.word(it.kind()), describe(it, assetName)))
-        .distinct()
-        .toList();
+    Map<List<Hash>, Long> arrived = new HashMap<>();
+    for (Item item : items) {
+      if (item.counterparty() instanceof Hash payer && item.amount() > 0) {
+        arrived.put(List.of(item.asset(), payer, item.purse()), item.amount());
+      }
+    }
+    List<String> rows = new ArrayList<>();
+    for (Item item : items) {
+      // A stranger chose the asset's name, so nothing follows that.
+      String asset =
+          item.asset().equals(Movements.TOKEN) ? "" : ", of asset " + assetName.apply(item.asset());
+      if (item.counterparty() instanceof Hash payee && item.amount() < 0) {
+        long rest =
+            -item.amount() - arrived.getOrDefault(List.of(item.asset(), item.purse(), payee), 0L);
+        if (rest > 0) {
+          String text =
+              "%s from %s to the name, but not the balance, of %s"
+                  .formatted(
+                      count(rest),
+                      TextForm.ADDRESS.format(item.purse()),
+                      TextForm.ADDRESS.format(payee));
+          rows.add(row("rehomed", text + asset));
+        }
+      } else {
+        rows.add(row(Json.word(item.kind()), describe(item) + asset));
+      }
+    }
+    return rows;
   }
 
-  /** A stranger chose the asset's name, so nothing follows that. */
-  private static String describe(Item item, Function<Hash, String> assetName) {
+  private static String describe(Item item) {
     Hash from = item.amount() < 0 ? item.purse() : item.counterparty();
     Hash to = item.amount() < 0 ? item.counterparty() : item.purse();
     return count(Math.abs(item.amount()))
         + (from == null ? "" : " from " + TextForm.ADDRESS.format(from))
-        + (to == null ? "" : " to " + TextForm.ADDRESS.format(to))
-        + (item.asset().equals(Movements.TOKEN)
-            ? ""
-            : ", of asset " + assetName.apply(item.asset()));
+        + (to == null ? "" : " to " + TextForm.ADDRESS.format(to));
   }
 
   private static String describe(Effects.Fault fault) {

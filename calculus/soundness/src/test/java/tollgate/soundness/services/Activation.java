@@ -379,7 +379,11 @@ final class Activation {
     Hash estate = invoke.estate() == null ? null : hash(eval(invoke.estate()));
     Model.Party from = frame.party();
     Model.Party callee = model.services.get(from.call.imports().get(invoke.service()));
-    require(model.timeMs < callee.endMs);
+    require(model.timeMs < newEnds.getOrDefault(callee, callee.endMs));
+    for (Object argument : arguments) {
+      require(
+          !(argument instanceof Coins it && it.count() > 0 && model.frozen.contains(it.holder())));
+    }
     String name = from.code().imports().get(invoke.service()).get(invoke.method()).name();
     Routine method = callee.service.methods().get(callee.service.indexOf(name));
     Hash caller =
