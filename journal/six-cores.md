@@ -79,4 +79,9 @@ So two minutes no longer collapsed, but the thread was no less busy than before.
 **The pace is out for the second time.** Slower cuts saved the thread nothing, and the door waits for it between cuts: its usual wait rose from 48 ms to 120, and a tenth of the clients asked a second validator.
 We had put it in on a pair of runs on an overloaded host, where it carried 26,048 against 19,285. That was a mistake, since its rival had twice as much time stolen.
 
+**Without the pace, 30,000 is missed too.** One run of two minutes, with a clean audit and 56 s stolen, carried 30,176 a second at a p50 of 586 and a **p99 of 11,739**, and left 3,150 unserved. `execute` took 0.82 of a core.
+It fell behind while warming, and recovered by itself 40 s into the measured time. In the last 70 s no second's p99 reached 1.2 s. The hosts differed, and the run from before was short, so the case against the pace is not closed.
+
+**Our first ration was wrong.** It also passed over calls that waited for funds, which overfilled their queue and let free waiters stall a purse. A tester found it before any release.
+
 **Judged not worth it:** hashing beside the next cut, which needs an overlay on every read, and running calls speculatively in parallel.
