@@ -70,7 +70,7 @@ final class CutRun {
     books.judged().beginCut(cut.timeMs());
     books.machine().beginCut();
     if (books.has(RATIONS_DELAYED_IMPORTS)) {
-      books.delayed().rationImports(cut.height(), pricing.imports(), books.rules().edition());
+      books.delayed().rationImports(cut.height(), pricing.imports());
     }
     List<Candidate> delayed = books.delayed().candidatesAt(cut.height(), pricing);
     List<Candidate> fair =
@@ -185,7 +185,10 @@ final class CutRun {
       case ACCEPT -> accept(candidate);
       case DELAY -> {
         if (origin != null) {
-          books.delayed().add(candidate, cut.height(), position);
+          boolean isRationed =
+              books.has(ImportAllowance.RATIONS_LOOK_UPS)
+                  && pricing.imports().isMissingFor(candidate.id());
+          books.delayed().add(candidate, cut.height(), position, isRationed);
         }
       }
       case CROWDED_OUT -> {

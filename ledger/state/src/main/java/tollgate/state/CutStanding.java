@@ -119,6 +119,7 @@ final class CutStanding implements LedgerView<Candidate> {
     if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {
       return refuse(new Refusal.ImportRetired(importOf(importer, index)));
     }
+    pricing.imports().onMissingFor(importer.id());
     return timeMs - importer.sinceMs() < IMPORT_WAIT_MS_MAX
         ? DELAY
         : refuse(new Refusal.ImportMissing(importOf(importer, index)));

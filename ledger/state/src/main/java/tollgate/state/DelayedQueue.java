@@ -17,7 +17,6 @@ import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Machine;
 import tollgate.machine.Need;
-import tollgate.machine.edition.Edition;
 import tollgate.protocol.Call;
 import tollgate.protocol.Intent;
 import tollgate.state.store.RecordKind;
@@ -28,14 +27,21 @@ import tollgate.state.store.Store;
  * holds its program too: the table may not have it, or may drop it.
  */
 final class DelayedQueue {
-  /** The height and position in the merge order at which it was first delayed. */
+  /**
+   * The height and position in the merge order at which it was first delayed.
+   *
+   * @param isRationed whether that was for a missing import, under rules 6 or later. Only then does
+   *     the record have a byte for it. One that waits for funds must not be rationed: it would lose
+   *     its turn, and free its room for another
+   */
   private record Waiting(
       long height,
       int position,
       long sinceMs,
       Call call,
       @Nullable Need need,
-      List<Wanted> imports) {}
+      List<Wanted> imports,
+      boolean isRationed) {}
 
   private final Store store;
   private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
@@ -53,12 +59,13 @@ final class DelayedQueue {
   }
 
   /** Passes over those whose imports this cut has no time to load. */
-  void rationImports(long height, Imports imports, Edition edition) {
+  void rationImports(long height, Imports imports) {
     List<Waiting> order = new ArrayList<>(queue.values());
     Collections.rotate(order, -ImportAllowance.firstOf(order.size(), height));
-    ImportAllowance allowance = new ImportAllowance(imports, height, edition);
+    ImportAllowance allowance = new ImportAllowance(imports, height);
     for (Waiting waiting : order) {
-      if (!allowance.take(waiting.imports(), height - waiting.height())) {
+      boolean hasTurn = !waiting.isRationed() || allowance.takeLookUp(height - waiting.height());
+      if (!hasTurn || !allowance.take(waiting.imports())) {
         imports.passOver(waiting.call().id());
       }
     }
@@ -75,7 +82,7 @@ final class DelayedQueue {
     return candidates;
   }
 
-  void add(Candidate candidate, long height, int position) {
+  void add(Candidate candidate, long height, int position, boolean isRationed) {
     queue.put(
         candidate.id(),
         new Waiting(
@@ -84,10 +91,14 @@ final class DelayedQueue {
             candidate.sinceMs(),
             candidate.call(),
             candidate.need(),
-            candidate.imports()));
+            candidate.imports(),
+            isRationed));
     Encoder out = new Encoder(2048);
     out.nat(height).nat(position).nat(candidate.sinceMs());
     candidate.call().intent().encode(out).bytes(candidate.call().program().bytes());
+    if (isRationed) {
+      out.bool(true);
+    }
     store.put(RecordKind.DELAYED, candidate.id(), out.toArray());
   }
 
@@ -119,6 +130,7 @@ final class DelayedQueue {
         sinceMs,
         call,
         Candidate.needOf(call, machine),
-        Wanted.allOf(call.intent().imports()));
+        Wanted.allOf(call.intent().imports()),
+        in.remaining() > 0 && in.bool());
   }
 }

@@ -3,7 +3,6 @@ package tollgate.state;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Directory.ProgramSize;
 
@@ -18,10 +17,11 @@ final class ImportAllowance {
   private static final int CUTS_PER_EXCEPTION = 16;
 
   /** A crowd that waits for deployments which were shed took a fifth of every cut. */
-  private static final Gate RATIONS_LOOK_UPS = Gate.since(6);
+  static final Gate RATIONS_LOOK_UPS = Gate.since(6);
 
   /**
-   * Of those that have waited for more than so many cuts, a cut looks up the imports of so many.
+   * Of those that lacked an import more than so many cuts ago, a cut looks up the imports of so
+   * many.
    */
   private static final int PROMPT_CUTS = 16;
 
@@ -31,10 +31,9 @@ final class ImportAllowance {
   private final Set<ProgramSize> taken = new HashSet<>();
   private long bytesLeft = BYTES_MAX;
   private boolean hasException;
-  private int staleLeft;
+  private int staleLeft = STALE_MAX;
 
-  ImportAllowance(Imports imports, long height, Edition edition) {
-    this.staleLeft = edition.has(RATIONS_LOOK_UPS) ? STALE_MAX : Integer.MAX_VALUE;
+  ImportAllowance(Imports imports, long height) {
     this.imports = imports;
     this.hasException = height % CUTS_PER_EXCEPTION == 0;
   }
@@ -44,10 +43,12 @@ final class ImportAllowance {
     return count == 0 ? 0 : (int) (((height * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) % count);
   }
 
-  boolean take(List<Wanted> all, long cutsWaited) {
-    if (!all.isEmpty() && cutsWaited > PROMPT_CUTS && staleLeft-- <= 0) {
-      return false;
-    }
+  /** For one that lacked an import when it came. */
+  boolean takeLookUp(long cutsWaited) {
+    return cutsWaited <= PROMPT_CUTS || staleLeft-- > 0;
+  }
+
+  boolean take(List<Wanted> all) {
     Set<ProgramSize> more = new HashSet<>();
     for (Wanted wanted : all) {
       imports.programBehind(wanted.key()).filter(it -> !taken.contains(it)).ifPresent(more::add);

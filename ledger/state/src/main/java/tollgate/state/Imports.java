@@ -42,6 +42,7 @@ final class Imports {
   private final HashIndex keys;
   private final List<Label> labels = new ArrayList<>();
   private final Set<Hash> passedOver = new HashSet<>();
+  private final Set<Hash> lacking = new HashSet<>();
 
   Imports(Machine machine, Services services, int expected) {
     this.keys = new HashIndex(expected);
@@ -61,6 +62,15 @@ final class Imports {
 
   boolean mayLoadFor(Hash deployment) {
     return passedOver.isEmpty() || !passedOver.contains(deployment);
+  }
+
+  /** Notes that the merge did not find one of a deployment's imports. */
+  void onMissingFor(Hash deployment) {
+    lacking.add(deployment);
+  }
+
+  boolean isMissingFor(Hash deployment) {
+    return lacking.contains(deployment);
   }
 
   /** Overlaps the reads that some names will need. */
