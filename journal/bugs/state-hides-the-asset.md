@@ -3,7 +3,7 @@
 - Ids: none
 - Status: fixed
 - Found by: a model tester, in [ten contracts](../ten-contracts.md)
-- Test: [`ManualTest`](../../tools/cli/src/test/java/tollgate/cli/user/ManualTest.java), which runs [the example](../../docs/cli.md#assets)
+- Test: [`ManualTest`](../../tools/cli/src/test/java/tollgate/cli/user/ManualTest.java)
 
 **Seen.** A letter of credit's cover was shown as `6000 of its asset`. Anyone can issue an asset, and a service may hold several, so that told an exporter nothing.
 

@@ -55,6 +55,7 @@ class ManualTest {
       desk.saveListings("clients.md");
       desk.type("tollgate deploy shop.rho --key dev:0 --arg price=30", false);
       desk.follow("cli.md");
+      assertThat(desk.run("state alice.key lot/8").out()).containsPattern("100 of asset .*/dollar");
       assertThat(runJava("Buy.java").lines()).contains("EXECUTED [1]");
     }
   }
