@@ -281,6 +281,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The commands did not show the code of an upgrade until it was too late](posted-code-unreadable.md) | none | [`TermsTest.postedCodeCanBeReadByItsSignersAndDuringItsNotice`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [A payment ran after its client had said that it would not](pruned-by-wrong-clock.md) | `users/pruned-by-wrong-clock` | [`SubmitTest.norThatItWillNotRunNow`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
 | [A power cut after two quick changes of committee stopped the network for good](quick-changes-lose-the-state.md) | none | [`QuickChangesTest.aPowerCutEverywhereAsTheSecondChangeIsCertifiedLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/QuickChangesTest.java) |
+| [Calls that waited for funds were rationed as if they lacked an import](rationed-waiters-for-funds.md) | `rationed-waiters-for-funds` | [`LongWaitsTest.java`](../../ledger/state/src/test/java/tollgate/state/LongWaitsTest.java) |
 | [A client's read that throws, or that meets a damaged page, ends the validator](read-ends-process.md) | A | [`FailingReadsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
 | [Asking where a purse's tokens are brought a shelved run back, and made the validator drift](read-unshelves-run.md) | none | [`HoldingsTest`](../../calculus/machine/src/test/java/tollgate/machine/HoldingsTest.java) |
 | [A caller who only reads is left holding the deposit for another's state](reader-pays-for-state.md) | `ledger/reader-pays-for-state` | [`DepositTest.aReaderWhoseRunSpansCutsLeavesTheStateItsDepositors`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
