@@ -54,7 +54,16 @@ The changes of a trial's own earlier cuts are still replayed. These are the 67 k
 | Any other service | 41 and 55 |
 | One call that opens 512 accounts | 25 |
 
-A call is never sliced, and its declared work does not know its assets. So bytes that no compiler wrote could open about 2,200 accounts in one call. By the last row that could pass 100 ms. It was not run.
+A call is never sliced, and its declared work does not know its assets. So bytes that no compiler wrote could open about 2,200 accounts in one call. A second tester made such calls with a patched compiler, and ran them cold in turn on cores of their own, on a busy host. These are nine cuts each, after a first round in which the worst of these calls took 136 ms:
+
+| One call | ms |
+|---|---|
+| Pays 1,856 new accounts | 46 to 93 |
+| Freezes 1,736 | 37 to 61 |
+| Pays tokens to 2,048 new purses | 50 to 110 |
+| For comparison, the cut of plain programs with 999 payments | 115 to 220 |
+
+Assets are not the dearest of these, so they got no cap of their own. The meter counts 16 million ticks for the first row, so it ends its cut.
 
 **A million rows against ten** is still missed: 2.1 to 2.5 times in four runs, or 17 to 21 µs against 7 to 10. A fifth of the large table's time is reading its nodes, a fifth writing the leaf, about an eighth hashing the tree, and 8% searching nodes.
 Only the last could be saved above the store, and that was not tried.
@@ -66,3 +75,4 @@ Only the last could be saved above the store, and that was not tried.
 - The model does not say who pays an account's deposit, since that depends on the order of two services' timers. It checks only that none is lost.
 - The simulator's club has a coin. It catches a merge that lets a frozen purse draw, a freeze that holds in its own cut, and a burn that leaves the supply.
 - The witness deals in the same coin. With four validators, one killed and one paused, `assets-move-rightly` made 1,738 checks and found nothing. Its planted bugs are in recorded receipts, and not in a running validator.
+- By hand on a devnet, a wiped validator, a wiped follower and a validator that returned by a snapshot after 1,500 cuts gave the same state hash and the same accounts, frozen and held ones too. No test repeats that.

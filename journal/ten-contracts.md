@@ -21,7 +21,7 @@ It then tested a few more cases of those intents, and ran four on a devnet: the 
 | `demurrage`: daily charges | A timer that sets itself | Yes | Yes |
 | `netting`: a clearing house | Loops in `on end` | Yes | Yes |
 
-So 8 of 10 worked as first written, apart from the one error that the compiler named. Two could pay the wrong party, and none was seen to lock money. The first scenarios caught only the late debtor.
+So, before [the robbery](#the-robbery), 8 of 10 worked as first written, apart from the one error that the compiler named. Two could pay the wrong party, and none was seen to lock money. The first scenarios caught only the late debtor.
 
 | Wrong payment | Whose fault |
 |---|---|
@@ -45,4 +45,13 @@ One model chose and wrote all ten, and judged them itself, so this says little o
 
 ## The robbery
 
-Not yet recorded.
+The second tester had read the runtime too. It read all ten, and ran the four attacks that looked promising as scenarios. All four worked.
+
+| Contract | Attack | Taken | Whose fault |
+|---|---|---|---|
+| `hedge` | One block settles five times, though the first call ends the service | 5,000 for 1,000 | **The language's.** [Fixed](bugs/ended-service-called-again.md) |
+| `repo` | A frozen holder pledges its coins through a service of its own, and the lender cannot foreclose | 1,000 | **The language's.** [Fixed](bugs/frozen-stack-pledged.md) |
+| `invoices` | Just before a sale, the seller pays itself all but 1 of the debt and offers it again | 950 for a debt of 1 | The author's: `buy` does not say what debt it expects |
+| `mutual` | The only underwriter gives the pool 10,000, so the next one's 9,000 buy no share | 9,000 | The author's: `underwrite` takes no least number of shares |
+
+So 4 of the 10 first drafts stood up to both testers, and 6 do with today's language. The two slips are still in those contracts. After the fixes both attacks on the language abort, but no fresh tester has tried again.
