@@ -62,6 +62,36 @@ class UserCommandsTest {
   }
 
   @Test
+  @Timeout(1200)
+  void aPlainAuctionIsNamedBidOnClosedAndFollowed() throws IOException {
+    String lines =
+        """
+        key new vendor.key
+        key new winner.key
+        transfer 100000 --from dev:0 --to vendor.key
+        transfer 20000 --from dev:0 --to winner.key
+        balance winner.key
+        deploy examples/auction.rho --key vendor.key --arg lot=7 --arg proceeds=vendor.key --arg reserve=100 --arg closeAt=4000000000000
+        balance vendor.key
+        name vendor.key bid/7
+        build examples/bid.rho --out offer.json
+        deploy offer.json --key winner.key --import bid=vendor.key --arg lot=7 --arg amount=300
+        balance winner.key
+        state vendor.key bid/7 --channel leading
+        deploy examples/close.rho --key vendor.key --arg lot=7
+        events winner.key --after 0 --count 3
+        history vendor.key --name bid/7
+        """;
+    StringBuilder said = new StringBuilder();
+    for (String line : lines.lines().toList()) {
+      said.append(desk.type("tollgate " + line, false));
+    }
+    assertThat(said)
+        .containsSubsequence(
+            "(Stack) for a toll", "300 more", "(\"sold\", \"7\", 300)", "(\"won\", \"7\", 300)");
+  }
+
+  @Test
   void aDryRunShowsALateFaultOrSaysThatItCannotTell() throws IOException {
     Path file = folder.resolve("late");
     Files.writeString(
