@@ -137,7 +137,8 @@ public final class ReceiptText {
   private static List<String> rows(List<Item> items, Function<Hash, String> assetName) {
     Map<List<Hash>, Long> arrived = new HashMap<>();
     for (Item item : items) {
-      if (item.counterparty() instanceof Hash payer && item.amount() > 0) {
+      Hash payer = item.counterparty();
+      if (payer != null && item.amount() > 0) {
         arrived.put(List.of(item.asset(), payer, item.purse()), item.amount());
       }
     }
@@ -146,7 +147,8 @@ public final class ReceiptText {
       // A stranger chose the asset's name, so nothing follows that.
       String asset =
           item.asset().equals(Movements.TOKEN) ? "" : ", of asset " + assetName.apply(item.asset());
-      if (item.counterparty() instanceof Hash payee && item.amount() < 0) {
+      Hash payee = item.counterparty();
+      if (payee != null && item.amount() < 0) {
         long rest =
             -item.amount() - arrived.getOrDefault(List.of(item.asset(), item.purse(), payee), 0L);
         if (rest > 0) {
