@@ -18,5 +18,5 @@ So the size alone is not the cause. The runs that showed it had hundreds of vali
 Filling at 1,800 a second left none unserved (N39), though some waited 17 s in one spell when the machine was overloaded.
 
 **N38** is mended in the model of the doors, whose clients now mark their retries: 5 s after a burst of twice the capacity the p99 is 0.5 s, where it was 8.3, and the test passes.
-On four real validators, 2 s after a minute of 40,000 a second, waits are 510 to 680 ms at the median and 710 to 1,130 at the p99, against a usual 400 and 500. They stay there while retries fill the network.
-A sender that marks no retries keeps waits far higher, which [`OverloadTest`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) shows as an expected failure. See [overload and callers](../overload-and-callers.md).
+A door also remembers what it has shed, so [`OverloadTest`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) passes for a sender that marks none. On a large committee such a sender still finds new doors.
+On four real validators, 3 s after 40 s of 40,000 a second, waits were 386 ms at the median and 501 at the p99, against a usual 363 and 456. That is one run. See [surges](../surges.md).
