@@ -22,6 +22,15 @@ Runs are single, with new seeds, and unaudited unless a row says so. Waits are p
 
 The host moved the carried rate more than the changes did. With plain contracts the fourth row carried 3,600 of 27,500.
 
+On a quiet machine, with 60 s of overload, by `tools/surge`. Two networks ran at a time:
+
+| | Carried | Each second afterwards | Audit |
+|---|---|---|---|
+| Services, before | 6,280 | 1,209 / 29,657; 631 / 28,553; 552 / 744; 529 / 724; later up to 656 / 974 | Clean |
+| **Services, after** | **7,412** | 737 / for ever; 483 / 693; 412 / 561; 391 / 536; 380 / 480 | Clean |
+| The same, on a busy host | 5,534 | 1,057 / for ever; 587 / 952; 413 / 540; 389 / 490 | Clean |
+| Plain, 27,500 a second, on a busy host | 3,491 | 2,050 / for ever; 762 / 28,933; 577 / 2,214; 447 / 626; 405 / 503; later up to 554 / 702 | [Failed](bugs/audit-doubts-late-closes.md) |
+
 **Why it carries less than the limit.** The mix changes. Openings are never shed, so they were three in ten of what got in, and each brings state, a timer and later its removal. The tree, contracts and the collector took 300 ms a second for 5,000 deployments, against 180 for 6,800 once the burst was over.
 Turning away 11,000 a second at each door takes another 85 ms. Shedding openings too would raise the count, and leave their bids unserved for 20 s.
 
@@ -44,9 +53,15 @@ So a door tells a burst from an overload by how long it has been shedding. **The
 The API withholds its answers from wasteful connections, and the generator waited for them. What finds no free connection now goes on a new one, which hangs up after 0.1 s. That is 185 MB a second, and a far harder flood: each of four doors takes 2,500 connections a second, at 60 to 100 µs each.
 Among 300 it would be 33. On loopback the sender pays for much of the kernel's work.
 
-| The worst second's p99 | Before | With the changes below |
-|---|---|---|
-FLOODROWS
+| The worst second's p99, by flood | Sent | Quiet machine: before | After, but for the rule on retries | The same, on a busy host | Busy machine, all changes |
+|---|---|---|---|---|---|
+| The default mix, a network's first flood | 99 to 100% | 3,689 | 1,814 | 2,112 | 1,991 |
+| From one key | 100% | 819 | 1,014 | 1,433 | 928 |
+| At one validator, which accepts no more | 50 to 69% | 545 | 554 | 633 | 669 |
+| Valid payments | 100% | 884 | 1,044 | 1,391 | 1,394 |
+| Valid large programs and long runs | 100% | 9,363 | 10,862 | 17,741 | 11,380 |
+
+**So 800 ms is missed,** and on real validators the changes below show a gain only for the first flood. Other first floods on the busy machine gave 799, 907, 1,046 and 11,574. None of the four networks [audited cleanly](bugs/audit-doubts-late-closes.md).
 
 **A flood never retries.** Its first second made cuts over a second late, honest deployments were shed, and as retries they then stood behind it until it ended. So a flooded door takes retries as new, and gives connections with no good record half the room.
 Being throttled now counts a little towards being flooded, since a valid flood fails no check. In the model, connected payers' p99 went from 4.4 s to under 1.
@@ -54,6 +69,7 @@ Being throttled now counts a little towards being flooded, since a valid flood f
 | Not kept | Result |
 |---|---|
 | The API's and the door's threads at nice 4, with lower compilers and a larger heap | 890 against 11,574 ms in the run before it, both on a very slow host, and no gain for the valid flood. But new connections, and so `/metrics`, waited for seconds. The three were not timed apart |
+| Only the API at nice 3 | 2,960 for a first flood, on a busy host |
 | Accepting fewer connections | [It locks newcomers out](api-under-flood.md) |
 
 ## A second reading
@@ -64,7 +80,7 @@ Being throttled now counts a little towards being flooded, since a valid flood f
 
 ## The CPU at the peak
 
-It is 0.30 to 0.40 of a core in a warm validator's calm seconds, against a target of 0.28, and the compilers add 0.07 in its first minutes. A profile on a slow host, of 590 ms a second:
+It is 0.30 to 0.40 of a core in a warm validator's calm seconds, against a target of 0.28, and 0.36 to 0.43 in the second minute of the quiet machine's runs. A profile on a slow host, of 590 ms a second:
 
 | Stage | ms a second |
 |---|---|
