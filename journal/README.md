@@ -124,6 +124,7 @@
 - [Typed calls, and the TypeScript client in a browser](typed-calls-and-browsers.md)
 - [Wakes and compilers on one core](wakes-and-compilers.md)
 - [An overload sheds last what others will call](overload-and-callers.md)
+- [Overloads and whole floods, on real validators](surges.md)
 - [What the rebuilt path gained together](second-steps-of-the-rate.md)
 - [The first second after a third fails](after-a-skip.md)
 - [Assets](assets.md)

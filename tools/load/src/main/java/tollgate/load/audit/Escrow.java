@@ -23,25 +23,38 @@ final class Escrow {
   private static final long OPEN = Long.MAX_VALUE;
 
   private final Contracts contracts;
+  private final long dueMs;
   private final Net money = new Net();
   private final List<Offer> offers = new ArrayList<>();
   private long closedAtHeight = OPEN;
+
+  /** The first cut that was due or asked to close it. Where cuts are full, the close runs later. */
+  private long endedAtHeight = OPEN;
+
   private long closedAtMs;
   private long held;
   private boolean wasAskedToClose;
 
   private record Offer(Amount amount, long height) {}
 
-  Escrow(Contracts contracts) {
+  /** {@code dueMs} is the time of its timer, or the largest if that is not known. */
+  Escrow(Contracts contracts, long dueMs) {
+    this.dueMs = dueMs;
     this.contracts = contracts;
   }
 
-  void add(Receipt receipt, List<Amount> moneyDebits, List<Amount> moneyCredits) {
+  void add(
+      Receipt receipt,
+      boolean isSellersClose,
+      List<Amount> moneyDebits,
+      List<Amount> moneyCredits) {
     Movements all = receipt.movements();
     held -= new Net().move(all.debits(), all.credits()).total() + all.burnt();
     money.move(moneyDebits, moneyCredits);
     if (!isEnding()) {
-      if (!isClosed() && !offers.isEmpty() && offers.getLast().height() < receipt.height()) {
+      if (endedAtHeight == OPEN
+          && !offers.isEmpty()
+          && offers.getLast().height() < receipt.height()) {
         // All of these came in time, so only the highest can still win.
         long best = highestOffer();
         offers.removeIf(offer -> offer.amount().tokens() < best);
@@ -58,6 +71,9 @@ final class Escrow {
     if (said.anyMatch(line -> LAST_WORD.matcher(line).lookingAt())) {
       closedAtHeight = receipt.height();
       closedAtMs = receipt.timeMs();
+    }
+    if (isClosed() || receipt.timeMs() >= dueMs || isSellersClose) {
+      endedAtHeight = Math.min(endedAtHeight, receipt.height());
     }
   }
 
@@ -130,12 +146,12 @@ final class Escrow {
             .thenComparingLong(offer -> -offer.height());
     List<Offer> valid = offers.stream().filter(it -> it.amount().tokens() >= reserve).toList();
     Optional<Offer> bestInTime =
-        valid.stream().filter(offer -> offer.height() < closedAtHeight).max(better);
+        valid.stream().filter(offer -> offer.height() < endedAtHeight).max(better);
     if (bestInTime.isEmpty() && money.changes().isEmpty()) {
       return true;
     }
     return valid.stream()
-        .filter(offer -> offer.height() <= closedAtHeight)
+        .filter(offer -> offer.height() <= endedAtHeight)
         .filter(offer -> bestInTime.stream().allMatch(best -> better.compare(offer, best) >= 0))
         .map(Offer::amount)
         .map(bid -> new Net().move(List.of(bid), credits.apply(bid)))

@@ -65,6 +65,7 @@ final class EscrowCheck implements Check {
         boolean isFollowUp = receipt.status() == Receipt.Status.FOLLOW_UP;
         escrow.add(
             receipt,
+            actionOf(receipt.id()) instanceof Action.Close,
             isFollowUp ? List.of() : subject.money(receipt.movements().debits()),
             subject.money(receipt.movements().credits()));
       }
@@ -135,12 +136,25 @@ final class EscrowCheck implements Check {
     escrow =
         byName.computeIfAbsent(
             receipt.effects().names().getFirst(),
-            _ -> new Escrow(subject.run().header().plan().contractsOrPlain()));
+            _ ->
+                new Escrow(
+                    subject.run().header().plan().contractsOrPlain(), dueMsOf(receipt.id())));
     for (Name name : receipt.effects().names()) {
       byName.put(name, escrow);
     }
     byDeployment.put(receipt.id(), escrow);
     return escrow;
+  }
+
+  private long dueMsOf(Hash opening) {
+    return actionOf(opening) instanceof Action.Opening it
+        ? subject.run().header().startMs() + it.closesAtMs()
+        : Long.MAX_VALUE;
+  }
+
+  private @Nullable Action actionOf(Hash id) {
+    Line.Sent sent = subject.sent(id);
+    return sent == null ? null : sent.planned().action();
   }
 
   private void judge(String name, Action.Opening opening, Escrow escrow) {
