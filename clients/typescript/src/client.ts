@@ -161,24 +161,24 @@ export class Client {
     const send = async (peer: Peer, kind: Kind, signal: AbortSignal, onAdmitted?: () => void) => {
       const parcel = kind === "watch" ? new Encoder().hash(deployment.id).toBytes() : bytes;
       const proof = await this.#batcherOf(peer, kind).submit(parcel, signal, onAdmitted);
-      // A second proof in one turn could cost a pairing of its own.
-      if (fate !== undefined) return fate;
-      const receipt = this.#receiptOf(deployment.id, proof(), window);
-      demand(isFinal(receipt), "the receipt is not the final one");
-      return (fate = { kind: "final", receipt });
+      return this.#roster.following(peer, signal, (): Fate => {
+        // A second proof in one turn could cost a pairing of its own.
+        if (fate !== undefined) return fate;
+        const receipt = this.#receiptOf(deployment.id, proof(), window);
+        demand(isFinal(receipt), "the receipt is not the final one");
+        return (fate = { kind: "final", receipt });
+      });
     };
     const job: Job<Fate> = {
       waits: this.#waits,
       ask: (peer, signal, onAdmitted) =>
-        this.#roster
-          .following(peer, signal, () =>
-            send(peer, isRetry ? "retry" : "submission", signal, onAdmitted),
-          )
-          .catch(async (thrown: unknown) => {
+        send(peer, isRetry ? "retry" : "submission", signal, onAdmitted).catch(
+          async (thrown: unknown) => {
             const denial = thrown instanceof ApiError && (await testimony.weigh(thrown, peer));
             if (!denial) throw thrown;
             return denial;
-          }),
+          },
+        ),
       watch: async (peer, signal) => {
         demand(performance.now() >= peer.watchFromMs, "its last watch failed");
         return send(peer, "watch", signal).catch((thrown: unknown) => {

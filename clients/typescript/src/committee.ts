@@ -11,10 +11,13 @@ const VOTER_BYTES_MAX = 512;
 const FINALIZE_BALLOT = 1;
 const CHECKPOINT_BALLOT = 3;
 const REMEMBERED_MAX = 1024;
+const UNSIGNED = "the committee did not sign the checkpoint";
 /** From rules 4 on, a checkpoint's pairing hash begins with this. */
 const RULES_MARK = toHex(new TextEncoder().encode("tollgate rules"));
 
 const { G1, G2, shortSignatures } = bls12_381;
+
+type VoteKey = InstanceType<typeof G2.Point>;
 
 /** The result of all cuts up to a height. Validators sign its hash. */
 export interface Checkpoint {
@@ -104,10 +107,14 @@ function demandOfVotes(holds: boolean, rule: string): asserts holds {
 /** Checks each certificate against the committee of its height, and follows the handovers. */
 export class Committee {
   readonly #earlier: Epoch[] = [];
+  /** Those who stay keep their decompressed keys from epoch to epoch. */
+  readonly #voteKeys = new Map<string, VoteKey>();
+  /** The validators that are being asked to explain their votes. None of these rejects. */
+  readonly #questions = new Map<Peer, Promise<unknown>>();
   #latest: Epoch;
 
   constructor(network: Network) {
-    this.#latest = new Epoch(network, 0);
+    this.#latest = new Epoch(network, 0, this.#voteKeys);
     for (const proof of network.handovers ?? []) {
       Decoder.whole(proof, (from) => this.#readHandover(from));
     }
@@ -117,7 +124,7 @@ export class Committee {
         ...it,
         api: network.apis?.[i] ?? it.api,
       }));
-      this.#latest = new Epoch({ ...last, validators }, afterHeight);
+      this.#latest = new Epoch({ ...last, validators }, afterHeight, this.#voteKeys);
     }
   }
 
@@ -134,25 +141,40 @@ export class Committee {
         return await check();
       } catch (thrown) {
         if (!(thrown instanceof UncertifiedError)) throw thrown;
-        if (this.#latest === known) await this.catchUp(peer, signal);
+        const earlier = this.#questions.get(peer);
+        if (this.#latest === known && earlier !== undefined) await earlier;
+        // That one may have been answered before these votes were cast.
+        if (this.#latest === known) await this.#question(peer, signal);
         if (this.#latest === known) throw thrown;
       }
     }
+  }
+
+  #question(peer: Peer, signal: AbortSignal): Promise<void> {
+    const question = this.#takePage(peer, signal);
+    const close = () => this.#questions.delete(peer);
+    this.#questions.set(peer, question.then(close, close));
+    return question;
   }
 
   /** Takes all the handovers that a validator shows. Throws if it cannot be asked, or lies. */
   async catchUp(peer: Peer, signal: AbortSignal): Promise<void> {
     for (let known; known !== this.#latest;) {
       known = this.#latest;
-      const path = `/v1/handovers?afterEpoch=${known.network.epoch}`;
-      const page = await peer.fetch({ path }, signal).catch((thrown: unknown) => {
-        // A validator of an older release has no such route, and its votes are simply false.
-        if (thrown instanceof ApiError && !thrown.isValidatorsFault) return Uint8Array.of(0);
-        throw thrown;
-      });
-      if (this.#latest === known) {
-        Decoder.whole(page, (from) => from.list(() => this.#readHandover(from)));
-      }
+      await this.#takePage(peer, signal);
+    }
+  }
+
+  async #takePage(peer: Peer, signal: AbortSignal): Promise<void> {
+    const known = this.#latest;
+    const path = `/v1/handovers?afterEpoch=${known.network.epoch}`;
+    const page = await peer.fetch({ path }, signal).catch((thrown: unknown) => {
+      // A validator of an older release has no such route, and its votes are simply false.
+      if (thrown instanceof ApiError && !thrown.isValidatorsFault) return Uint8Array.of(0);
+      throw thrown;
+    });
+    if (this.#latest === known) {
+      Decoder.whole(page, (from) => from.list(() => this.#readHandover(from)));
     }
   }
 
@@ -227,6 +249,7 @@ export class Committee {
     this.#latest = new Epoch(
       { networkId: outgoing.network.networkId, epoch, validators },
       last.height,
+      this.#voteKeys,
     );
     return last;
   }
@@ -234,13 +257,15 @@ export class Committee {
 
 /** The validators who certify the heights above one. Each certificate is checked only once. */
 class Epoch {
-  readonly #voteKeys: InstanceType<typeof G2.Point>[] = [];
+  /** Votes that have failed. Until a handover is known, every answer brings some. */
+  readonly #refuted = new Set<string>();
   /** The votes last verified for each ballot. */
   readonly #verified = new Map<string, { bytes: Uint8Array; count: number }>();
 
   constructor(
     readonly network: Network,
     readonly afterHeight: number,
+    private readonly voteKeys: Map<string, VoteKey>,
   ) {}
 
   get quorum(): number {
@@ -270,9 +295,13 @@ class Epoch {
     demandOfVotes(voterBits.length <= Math.ceil(size / 8), "a voter is not in the committee");
     const voters = votersIn(voterBits);
     demandOfVotes(voters.length >= votersMin, "the voters are not a quorum");
+    demandOfVotes(!this.#refuted.has(hashOf(bytes)), UNSIGNED);
     const key = voters.reduce((sum, voter) => sum.add(this.#voteKey(voter)), G2.Point.ZERO);
-    const message = statement(this.network, "vote", hashOf(ballot));
-    demandOfVotes(isSignedBy(key, message, signature), "the committee did not sign the checkpoint");
+    if (!isSignedBy(key, statement(this.network, "vote", hashOf(ballot)), signature)) {
+      if (this.#refuted.size === REMEMBERED_MAX) this.#refuted.clear();
+      this.#refuted.add(hashOf(bytes));
+      throw new UncertifiedError(UNSIGNED);
+    }
     if (this.#verified.size === REMEMBERED_MAX) this.#verified.clear();
     this.#verified.set(toHex(ballot), { bytes: Uint8Array.from(bytes), count: voters.length });
   }
@@ -281,7 +310,10 @@ class Epoch {
   #voteKey(voter: number) {
     const validator = this.network.validators[voter];
     demandOfVotes(validator !== undefined, "a voter is not in the committee");
-    return (this.#voteKeys[voter] ??= G2.Point.fromBytes(validator.voteKey));
+    const name = toHex(validator.voteKey);
+    const key = this.voteKeys.get(name) ?? G2.Point.fromBytes(validator.voteKey);
+    this.voteKeys.set(name, key);
+    return key;
   }
 }
 

@@ -45,9 +45,14 @@ function receiptOf(lines: number, height = 1): Uint8Array {
     .toBytes();
 }
 
-function votesFor(height: number, checkpoint: Uint8Array, voters: readonly number[]): Uint8Array {
+function votesFor(
+  height: number,
+  checkpoint: Uint8Array,
+  voters: readonly number[],
+  epoch = network.epoch,
+): Uint8Array {
   const ballot = new Encoder().u8(3).nat(height).hash(hashOfCheckpoint(checkpoint)).toBytes();
-  const message = statement(network, "vote", hashOf(ballot));
+  const message = statement({ ...network, epoch }, "vote", hashOf(ballot));
   const secret = voters.reduce((sum, voter) => sum + voter + 1, 0);
   const signature = shortSignatures
     .hash(message, "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
@@ -128,6 +133,36 @@ function checkpointAt(height: number): Uint8Array {
     .raw(new Uint8Array(4))
     .toBytes();
 }
+
+/** From the first committee to the same four, at height 1. */
+function handoverPage(): Uint8Array {
+  const lineup = new Encoder().nat(network.epoch + 1);
+  lineup.list(network.validators, ({ voteKey }) =>
+    lineup.hash(ZERO).bytes(voteKey).raw(new Uint8Array(4)),
+  );
+  const seats = lineup.nat(0).toBytes();
+  const seal = Encoder.tagged("E").hash(ZERO).hash(hashOf(seats)).digest();
+  const head = new Encoder().u8(1).nat(1).hash(ZERO).hash(seal).nat(1).hash(ZERO);
+  const last = head.hash(ZERO).nat(0).hash(ZERO).raw(new Uint8Array(4)).toBytes();
+  const out = new Encoder().nat(1).u8(1).raw(seats).hash(ZERO).raw(last);
+  return out.raw(votesFor(1, last, [0, 1, 2])).toBytes();
+}
+
+test("many answers after a handover share one request", async (t) => {
+  const checkpoint = checkpointAt(2);
+  const votes = votesFor(2, checkpoint, [0, 1, 2], network.epoch + 1);
+  const proof = new Encoder().nat(1).raw(checkpoint).raw(votes).toBytes();
+  const committee = new Committee(network);
+  const peer = new Peer(at(network.validators, 0));
+  const requests = t.mock.method(peer, "fetch", ({ path }: { path: string }) =>
+    Promise.resolve(path.endsWith(`=${network.epoch}`) ? handoverPage() : Uint8Array.of(0)),
+  );
+  const { signal } = new AbortController();
+  const check = () => committee.readCertified(new Decoder(proof)).height;
+  const answers = Array.from({ length: 20 }, () => committee.following(peer, signal, check));
+  assert.deepEqual(new Set(await Promise.all(answers)), new Set([2]));
+  assert.equal(requests.mock.callCount(), 1);
+});
 
 test("a page whose cursors take long to check on a slow link is cut short, and not lost", async (t) => {
   const out = new Encoder().u8(1).nat(12);

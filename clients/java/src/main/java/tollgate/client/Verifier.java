@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.crypto.Committee;
@@ -15,9 +16,16 @@ import tollgate.protocol.Finality;
 /** Checks certificates against a committee, once for each ballot. Any thread may use it. */
 final class Verifier {
   private static final int REMEMBERED_MAX = 4096;
+  private static final int REFUTED_MAX = 256;
 
   private final Supplier<Committee> latest;
   private final Recent<Hash, Votes> verified = new Recent<>(REMEMBERED_MAX);
+
+  /**
+   * Votes that failed, each hashed with its epoch. Every answer brings some until a handover is
+   * known.
+   */
+  private final Recent<Hash, Boolean> refuted = new Recent<>(REFUTED_MAX);
 
   Verifier(Supplier<Committee> latest) {
     this.latest = latest;
@@ -80,7 +88,12 @@ final class Verifier {
     if (known != null && known.ballot().equals(claim.ballot()) && known.count() >= votersMin) {
       return Optional.of(known);
     }
-    if (claim.count() < votersMin || !voters.verifies(claim)) {
+    Hash trial = claim.encode(new Encoder().nat(voters.domain().epoch())).digest();
+    if (claim.count() < votersMin || refuted.get(trial) != null) {
+      return Optional.empty();
+    }
+    if (!voters.verifies(claim)) {
+      refuted.put(trial, true);
       return Optional.empty();
     }
     verified.put(claim.ballot().digest(), claim);

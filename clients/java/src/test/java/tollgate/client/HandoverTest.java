@@ -155,6 +155,35 @@ class HandoverTest {
     resumed.complete(Optional.empty());
   }
 
+  @Test
+  void manyAnswersWaitForOneRequestAndAnyValidatorsNewsEndsTheWait() {
+    network.handOverTo(0, 1, 2, 3, 4);
+    CompletableFuture<Optional<byte[]>> resumed = new CompletableFuture<>();
+    CompletableFuture<Boolean> isAsked = new CompletableFuture<>();
+    AtomicInteger asked = new AtomicInteger();
+    network.get(0).routes =
+        uri -> {
+          if (!"afterEpoch=0".equals(uri.getQuery())) {
+            return Optional.empty();
+          }
+          asked.incrementAndGet();
+          isAsked.complete(true);
+          return resumed.join();
+        };
+    var reads =
+        IntStream.range(0, 20)
+            .mapToObj(_ -> client.validator(0).checkpoint(MockNetwork.HEIGHT_AFTER_HANDOVER))
+            .toList();
+    try {
+      isAsked.join();
+      client.validator(1).checkpoint(MockNetwork.HEIGHT_AFTER_HANDOVER).join();
+      reads.forEach(CompletableFuture::join);
+      assertThat(asked).hasValue(1);
+    } finally {
+      resumed.complete(Optional.empty());
+    }
+  }
+
   private Deployment closed() {
     return network.deployment().window(new Window(0, 60_000)).build();
   }

@@ -14,6 +14,7 @@ import tollgate.host.ScopedLoop;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.protocol.Handover;
+import tollgate.schema.Lineage;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Validator;
 import tollgate.validator.epoch.Succession;

@@ -239,18 +239,9 @@ public record NetworkFile(
     return withHandovers(List.of());
   }
 
-  /**
-   * With those of the handovers that are news. Throws {@link MalformedException} at a false one.
-   */
+  /** As {@link Lineage#following}, but it verifies the earlier handovers too. */
   public NetworkFile following(List<Handover> claimed) {
-    List<Handover> news =
-        claimed.stream().filter(it -> it.next().epoch() > currentEpoch()).toList();
-    if (news.isEmpty()) {
-      return this;
-    }
-    NetworkFile later = withHandovers(Stream.concat(handovers.stream(), news.stream()).toList());
-    later.newCommittee();
-    return later;
+    return new Lineage(this, newCommittee()).following(claimed).network();
   }
 
   /** Throws {@link MalformedException} if the handover to a lineup would not fit in the files. */

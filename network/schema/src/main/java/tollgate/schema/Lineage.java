@@ -1,15 +1,17 @@
-package tollgate.node;
+package tollgate.schema;
 
 import java.util.ArrayList;
 import java.util.List;
 import tollgate.crypto.Committee;
 import tollgate.protocol.Handover;
-import tollgate.schema.NetworkFile;
 
 /** A network file with its last committee, so that a process verifies each handover only once. */
-record Lineage(NetworkFile network, Committee committee) {
-  /** As {@link NetworkFile#following}. */
-  Lineage following(List<Handover> claimed) {
+public record Lineage(NetworkFile network, Committee committee) {
+  /**
+   * With those of the handovers that are news. Throws {@link tollgate.codec.MalformedException} at
+   * a false one.
+   */
+  public Lineage following(List<Handover> claimed) {
     List<Handover> all = new ArrayList<>(network.handovers());
     Committee last = committee;
     for (Handover handover : claimed) {
@@ -18,10 +20,12 @@ record Lineage(NetworkFile network, Committee committee) {
         all.add(handover);
       }
     }
-    return new Lineage(network.withHandovers(all), last);
+    return all.size() == network.handovers().size()
+        ? this
+        : new Lineage(network.withHandovers(all), last);
   }
 
-  int epochsSince(NetworkFile earlier) {
+  public int epochsSince(NetworkFile earlier) {
     return network.handovers().size() - earlier.handovers().size();
   }
 }
