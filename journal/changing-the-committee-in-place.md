@@ -68,3 +68,12 @@ What grows with the committee was timed apart, in a cold JVM: keys, addresses, t
 An epoch's first leader comes from its largest region, however far that is, and knows no round trips yet. If it is down, its timeout adds to the pause. The move syncs about ten times on the loop, and formatting could be done during the last round of votes.
 
 With ten seeds, `RandomHandoversTest` stalls on 13 validators with seeds 3 and 4. In both, all honest validators had restarted in mid-epoch, under nine-tenths answered with whole disks, and they [waited for an operator](trusting-a-disk.md), whom that story lacks.
+
+## The clients' part
+
+The suspect was guilty. In a silence of 4,185 ms (13 validators, 300 a second, seed 3711), all had moved 330 ms after the first saw the end, and eight new heights were certified by 1.4 s.
+Each answer cost the Java client a failed pairing and a request, whose reply queued behind the other pairings. Now answers share one request to each validator, any news frees them all, and failed votes are remembered.
+The longest silence was then 1,056 ms on that seed, and 920 on seed 3712. Those runs had two changes each, in place of four. The three mends were not timed apart.
+
+For 300 seats, following a handover took the Java client 85 ms of CPU at first and 38 to 46 later. With the keys kept it takes 67, and 4 to 7. The TypeScript client got like mends, and no longer submits again. It was not timed.
+A real validator with 300 seats and no peer up moved in 191, 199 and 66 ms on one busy core. It now parses addresses less often, which was not timed. Its 299 hellos are still on the path.

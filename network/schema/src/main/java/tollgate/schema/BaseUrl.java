@@ -24,7 +24,8 @@ public final class BaseUrl {
   }
 
   static URI checked(URI api) {
-    if (api.getHost() == null || !api.toString().matches("https?://.*")) {
+    if (api.getHost() == null
+        || !("http".equals(api.getScheme()) || "https".equals(api.getScheme()))) {
       throw complaint(api.toString());
     }
     return api;

@@ -288,7 +288,9 @@ public record NetworkFile(
   }
 
   public List<Member> members() {
-    return validators().stream().map(Seat::member).toList();
+    return handovers.isEmpty()
+        ? founders.stream().map(Seat::member).toList()
+        : handovers.getLast().next().members();
   }
 
   /** A hash of all that validators must agree on to link. It leaves out addresses and handovers. */
