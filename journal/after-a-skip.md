@@ -58,3 +58,9 @@ Two tests failed once the timing had moved. More seeds showed the first of these
 **Not met.** A whole region that falls silent, where a kill would close its links, can still pass 1.4 s. And 1,446 leaves little margin. There the last cut was notarized after half had voted to skip it, and some waited 250 ms before they voted to skip the next. Repeating that vote at once was not tried.
 
 At 10,000 a second, silent leaders in a row leave a worst second of 1.8 to 2.1 s among 60 validators, where it was 2.3 to 3.3. The likely cause is that a lane with over 32 KiB waiting does not write to the successor.
+
+## The late vote to skip
+
+That vote was not held back: two ways of repeating it at once left the 1,446 ms as it was. A trace of one late voter showed that it had not heard of the notarization, and voted as soon as it did.
+Having aggregators answer such a vote with their certificates gave 1,319 ms, and a worst second of 1,499 in place of 1,605. Two runs with 60 silent leaders did not change. It is not merged, since the long simulations have not been run on it.
+The silent region's 1,426 has another cause, as all its votes were in one view.
