@@ -135,6 +135,7 @@
 - [A second proposer in the far region](second-proposer.md)
 - [Statements and the feed](statements-and-the-feed.md)
 - [A short manual](the-manual.md)
+- [Ten contracts from the manual](ten-contracts.md)
 
 ## Designs that have been replaced
 
