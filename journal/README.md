@@ -136,6 +136,7 @@
 - [Statements and the feed](statements-and-the-feed.md)
 - [A short manual](the-manual.md)
 - [Ten contracts from the manual](ten-contracts.md)
+- [An exchange from the manual](an-exchange-from-the-manual.md)
 
 ## Designs that have been replaced
 
