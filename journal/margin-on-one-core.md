@@ -75,3 +75,14 @@ One validator of one core, with no regions' delays, restarted with its files dro
 In the first plain run of 8 GiB the check of the state ran throughout. In the second it had ended, and the waits began as a profiler was attached.
 The third was simply too much. A lone validator does four times the door's work of one in four, so **0.8 of the rate is not shown**, nor ruled out.
 In 1 GiB [the replay at a start can nearly fill the heap](bugs/replay-fills-a-small-heap.md).
+
+## Audited, on a quiet machine
+
+One run each, for 120 s, with three networks of four one-core validators side by side on 32 cores. The build had this entry's changes, and not the door's last ones. The audits were clean.
+
+| Load | p50, p99 | µs | While warming up |
+|---|---|---|---|
+| Services, 8,000 | 494, 740 | 104 | Waits of 8 s, for about 10 s |
+| Plain, 5,500 | 558, **1,144** | 151 | Waits of 10 s or more, for about 35 s |
+| Services at full size in 8 GiB, 6,400 | 464, 810 | 124 | Up to 2 s |
+| Plain at full size in 8 GiB, 4,400 | No result: two of the fill went unserved | | |

@@ -24,6 +24,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [A small disk fills at a high rate before history is rationed](small-disk-fills-at-a-high-rate.md) | none | none |
+| [A statement does not name the contract behind a later refund](statement-omits-the-contract.md) | none | none |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
