@@ -61,6 +61,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Arguments make a body fault on every call, and tokens stay locked or go to the wrong party](arguments-always-fault.md) | `programs/known-N6-piece-goes-home`, `programs/known-N8-faulting-body-keeps-tokens`, `programs/known-N55-loop-faults-past-equality`, N6, N8, N55 | [`MeaningTest.argumentsThatMakeCodeAlwaysFaultAreRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The command signed other arguments than were typed](arguments-not-as-typed.md) | `commands/date-as-subtraction`, `commands/commas-split-amounts`, `commands/repeats-dropped`, `commands/java-surrogate`, `clients/arguments-rewritten` | [`LiteralsTest`](../../calculus/prover/src/test/java/tollgate/prover/LiteralsTest.java), [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`OneValidatorsWordTest.halfASurrogatePairIsNotSigned`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [A nearly full ledger refuses payments by `atomic` blocks](atomic-payments-need-room.md) | none | [`ServiceCallsTest.aBlockThatOnlyPaysMayUseTheRoomThatIsKeptForCalls`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
+| [While cuts were full, the audit doubted the winners and refusals of plain auctions](audit-doubts-late-closes.md) | none | [`LateClosesTest`](../../tools/load/src/test/java/tollgate/load/audit/LateClosesTest.java) |
 | [The audit called no run with other shapes clean](audit-refuses-other-shapes.md) | none | [`ShapesTest`](../../tools/load/src/test/java/tollgate/load/audit/ShapesTest.java) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
 | [A pool's map passed for its books, whatever it held](books-that-are-no-balances.md) | `contracts/dated-balances-lose-principal`, `break-prover/kept-rest-refunds-wrong-party` | [`SaversTest`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |

@@ -1,17 +1,19 @@
-# While cuts are full, the audit doubts refusals of bids to plain auctions that are closing
+# While cuts were full, the audit doubted the winners and refusals of plain auctions
 
 - Ids: none
-- Status: open
+- Status: fixed
 - Found by: a model developer, on real validators
-- Test: none
-- Exposed: audits of plain contracts while cuts are full
-- Meanwhile: compare the refusal's height with that of the seller's close
+- Test: [`LateClosesTest`](../../tools/load/src/test/java/tollgate/load/audit/LateClosesTest.java)
 
 **How it shows.** Four networks with plain contracts broke `right-winner`: three after the floods of [`tools/surge`](../surges.md), and one after 27,500 a second with no flood. A fifth, without that entry's changes to the door, broke `refusal-justified`: a bid was refused as retired "without cause". Three overloads of services were clean.
+To see it: `load --rate 1500 --seconds 26 --hostile 4000 --hostile-kinds long-run` on four warm validators of one core, and then `audit`. That gave 11 such refusals. Cold validators with the regions' delays gave none.
 
-**Cause.** The audit took an auction for open until the receipt that says "sold", but where cuts are full a close runs later than it is due. So it wanted late bids to win.
+**Cause.** The audit took an auction for open until the receipt that prints "sold". But `retire()` withdraws the names at once, while the line beside it is a message, which waits for the run's next slice if this one is used up.
+Each of the 11 came after a `running` receipt of the seller's close, which had paid the seller and emitted "won". "Sold" followed 16 to 25 cuts later, or up to 5.1 s. So the validators were right.
 
-**What is fixed.** An auction now ends with the first cut that is due, or that has its seller's close, and no bid of a later cut may win. One record of 1,732 auctions beside 4,000 long runs a second had 129 findings before, and 6 after. No test shows this yet.
+**Late bids.** In those two runs 2,731 bids ran in a cut after their auction's time or its seller's close. None won, and the receipts return every one's amount.
 
-**What is left.** Those six are all `refusal-justified`. Probably the auction had retired, and the receipt of its close came later. That is not confirmed.
-To see it: `load --rate 1500 --seconds 26 --hostile 4000 --hostile-kinds long-run` on four validators of one core, and then `audit`.
+**Fix.** An auction ends with the first cut that is due, fires its timer, or accepts its seller's close. No bid of a later cut may win, and any may be refused.
+The timer and the close are read from receipts, so the audit of one process's share knows them too. The same record now has no finding.
+
+**Limit.** The audit still wants the last word within 5 s of the timer. The latest of those eight came 4.0 s after it, so a heavier flood may be reported as "has not closed".

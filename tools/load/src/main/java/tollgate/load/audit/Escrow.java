@@ -23,6 +23,8 @@ final class Escrow {
   private static final long OPEN = Long.MAX_VALUE;
 
   private final Contracts contracts;
+  private final Hash opening;
+  private final Optional<Hash> opener;
   private final long dueMs;
   private final Net money = new Net();
   private final List<Offer> offers = new ArrayList<>();
@@ -38,16 +40,14 @@ final class Escrow {
   private record Offer(Amount amount, long height) {}
 
   /** {@code dueMs} is the time of its timer, or the largest if that is not known. */
-  Escrow(Contracts contracts, long dueMs) {
+  Escrow(Contracts contracts, Receipt opening, long dueMs) {
+    this.opening = opening.id();
+    this.opener = payerOf(opening);
     this.dueMs = dueMs;
     this.contracts = contracts;
   }
 
-  void add(
-      Receipt receipt,
-      boolean isSellersClose,
-      List<Amount> moneyDebits,
-      List<Amount> moneyCredits) {
+  void add(Receipt receipt, List<Amount> moneyDebits, List<Amount> moneyCredits) {
     Movements all = receipt.movements();
     held -= new Net().move(all.debits(), all.credits()).total() + all.burnt();
     money.move(moneyDebits, moneyCredits);
@@ -61,9 +61,9 @@ final class Escrow {
       }
       moneyDebits.forEach(debit -> offers.add(new Offer(debit, receipt.height())));
     }
+    boolean isClose = receipt.program().equals(Example.CLOSE.program(contracts).hash());
     wasAskedToClose |=
-        receipt.program().equals(Example.CLOSE.program(contracts).hash())
-            && (contracts == Contracts.PLAIN || receipt.status() == Receipt.Status.EXECUTED);
+        isClose && (contracts == Contracts.PLAIN || receipt.status() == Receipt.Status.EXECUTED);
     Stream<String> said =
         contracts == Contracts.PLAIN
             ? receipt.effects().output().stream()
@@ -72,13 +72,32 @@ final class Escrow {
       closedAtHeight = receipt.height();
       closedAtMs = receipt.timeMs();
     }
-    if (isClosed() || receipt.timeMs() >= dueMs || isSellersClose) {
+    // Another process may have sent the opening or the close, so these two go by receipts alone.
+    boolean isSellersClose = isClose && payerOf(receipt).equals(opener);
+    if (isClosed() || receipt.timeMs() >= dueMs || isSellersClose || isOfPlainTimer(receipt)) {
       endedAtHeight = Math.min(endedAtHeight, receipt.height());
     }
   }
 
+  private boolean isOfPlainTimer(Receipt receipt) {
+    return contracts == Contracts.PLAIN
+        && receipt.id().equals(opening)
+        && receipt.status() == Receipt.Status.FOLLOW_UP
+        && receipt.reductions() > 0;
+  }
+
+  /** Only a run's first receipt shows it. */
+  private static Optional<Hash> payerOf(Receipt receipt) {
+    return receipt.movements().debits().stream().findFirst().map(Amount::purse);
+  }
+
+  /** {@code retire()} withdraws the names at once, but the line beside it may print cuts later. */
+  boolean mayHaveRetired() {
+    return contracts == Contracts.PLAIN ? endedAtHeight != OPEN : isClosed() || isEnding();
+  }
+
   /** A service takes no call once it is asked to close, though its last word comes later. */
-  boolean isEnding() {
+  private boolean isEnding() {
     return contracts == Contracts.SERVICES && wasAskedToClose;
   }
 

@@ -42,11 +42,11 @@ final class EscrowCheck implements Check {
     return escrow != null && !escrow.isClosed();
   }
 
-  /** Whether a program closed before a cut, or was refused by then. */
+  /** Whether a program ended before a cut, or was refused by then. */
   boolean isOver(Hash opening, Witness.Cut cut) {
     Escrow escrow = byDeployment.get(opening);
     return escrow != null
-        ? escrow.isClosed() || escrow.isEnding()
+        ? escrow.mayHaveRetired()
         : refused.has(opening)
             || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && r.refusal() != null);
   }
@@ -65,7 +65,6 @@ final class EscrowCheck implements Check {
         boolean isFollowUp = receipt.status() == Receipt.Status.FOLLOW_UP;
         escrow.add(
             receipt,
-            actionOf(receipt.id()) instanceof Action.Close,
             isFollowUp ? List.of() : subject.money(receipt.movements().debits()),
             subject.money(receipt.movements().credits()));
       }
@@ -138,7 +137,9 @@ final class EscrowCheck implements Check {
             receipt.effects().names().getFirst(),
             _ ->
                 new Escrow(
-                    subject.run().header().plan().contractsOrPlain(), dueMsOf(receipt.id())));
+                    subject.run().header().plan().contractsOrPlain(),
+                    receipt,
+                    dueMsOf(receipt.id())));
     for (Name name : receipt.effects().names()) {
       byName.put(name, escrow);
     }
@@ -147,14 +148,10 @@ final class EscrowCheck implements Check {
   }
 
   private long dueMsOf(Hash opening) {
-    return actionOf(opening) instanceof Action.Opening it
+    Line.Sent sent = subject.sent(opening);
+    return sent != null && sent.planned().action() instanceof Action.Opening it
         ? subject.run().header().startMs() + it.closesAtMs()
         : Long.MAX_VALUE;
-  }
-
-  private @Nullable Action actionOf(Hash id) {
-    Line.Sent sent = subject.sent(id);
-    return sent == null ? null : sent.planned().action();
   }
 
   private void judge(String name, Action.Opening opening, Escrow escrow) {

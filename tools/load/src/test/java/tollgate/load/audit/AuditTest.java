@@ -320,7 +320,7 @@ class AuditTest {
     return broken(network.record(Share.ALL), network);
   }
 
-  private static Stream<Promise> broken(Run run, Witness... witnesses) throws IOException {
+  static Stream<Promise> broken(Run run, Witness... witnesses) throws IOException {
     return audit(run, witnesses).violations().stream().map(AuditResult.Violation::promise);
   }
 
@@ -379,7 +379,7 @@ class AuditTest {
     return first(receipt -> receipt.effects().names().containsAll(call.effects().names()));
   }
 
-  private static Receipt executed(Class<? extends Action> kind) {
+  static Receipt executed(Class<? extends Action> kind) {
     return first(
         receipt ->
             receipt.status() == Receipt.Status.EXECUTED
