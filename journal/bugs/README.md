@@ -8,7 +8,6 @@ An open bug's test is expected to fail, and fails the build once it passes.
 
 | Bug | Ids | Test |
 |---|---|---|
-| [While cuts are full, the audit doubts refusals of bids to plain auctions that are closing](audit-doubts-late-closes.md) | none | none |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | none | none |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice` | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |

@@ -16,4 +16,5 @@ Each of the 11 came after a `running` receipt of the seller's close, which had p
 **Fix.** An auction ends with the first cut that is due, fires its timer, or accepts its seller's close. No bid of a later cut may win, and any may be refused.
 The timer and the close are read from receipts, so the audit of one process's share knows them too. The same record now has no finding.
 
-**Limit.** The audit still wants the last word within 5 s of the timer. The latest of those eight came 4.0 s after it, so a heavier flood may be reported as "has not closed".
+**A second reader found more.** An audit that began just after a stall or during a flood said "has not closed" of auctions whose timers were still queued, and "is open, and has moved" of those that had paid but not printed.
+It now reads on for them, 5 s at a time, until a whole 5 s closes none. Nothing promises how late a timer may be, so one that is alone and later than that is still reported.

@@ -177,12 +177,14 @@ public final class Audit {
       judgeAssets(assets, history, top, sources);
     }
     if (late.areAwaited()) {
-      progress.accept("waiting for the deposits of programs that have just ended");
-      long dueMs = top.timeMs() + EscrowCheck.OVERDUE_MS;
-      Checkpoint due = askInTurn(sources, at -> await(at, it -> it.timeMs() > dueMs));
-      if (due.height() > top.height()) {
-        history.replay(top, due, cut -> readUpTo(dueMs, cut, List.of(payments, escrows, services)));
-      }
+      progress.accept("waiting for the programs that are ending, and their deposits");
+      Checkpoint read = top;
+      long unclosed;
+      // A stall or a flood leaves a queue of timers, which is followed while it gets shorter.
+      do {
+        unclosed = escrows.countUnclosed();
+        read = readOn(history, read, sources, List.of(payments, escrows, services));
+      } while (escrows.countUnclosed() < unclosed && escrows.isAnyEnding());
       late.judgeTheRest();
     }
   }
@@ -219,10 +221,31 @@ public final class Audit {
     assets.judge();
   }
 
-  private static void readUpTo(long timeMs, Witness.Cut cut, List<Check> checks) {
-    if (cut.checkpoint().timeMs() <= timeMs) {
-      checks.forEach(check -> check.onCut(cut));
+  /**
+   * Returns the last cut read. The time allowed begins with the next, since a stall may be first.
+   */
+  private Checkpoint readOn(
+      History history, Checkpoint from, List<Integer> sources, List<Check> checks)
+      throws IOException {
+    if (askInTurn(sources, at -> await(at, it -> it.height() > from.height())).height()
+        <= from.height()) {
+      return from;
     }
+    long dueMs = checkpoint(sources, from.height() + 1).timeMs() + EscrowCheck.OVERDUE_MS;
+    Checkpoint due = askInTurn(sources, at -> await(at, it -> it.timeMs() > dueMs));
+    List<Checkpoint> read = new ArrayList<>(List.of(from));
+    if (due.height() > from.height()) {
+      history.replay(
+          from,
+          due,
+          cut -> {
+            if (cut.checkpoint().timeMs() <= dueMs) {
+              checks.forEach(check -> check.onCut(cut));
+              read.add(cut.checkpoint());
+            }
+          });
+    }
+    return read.getLast();
   }
 
   private Checkpoint checkpoint(List<Integer> sources, long height) throws IOException {

@@ -105,6 +105,10 @@ final class Escrow {
     return closedAtHeight != OPEN;
   }
 
+  boolean isLateAt(long timeMs) {
+    return !isClosed() && (timeMs >= dueMs || endedAtHeight != OPEN);
+  }
+
   boolean closedBefore(long timeMs) {
     return isClosed() && closedAtMs < timeMs;
   }

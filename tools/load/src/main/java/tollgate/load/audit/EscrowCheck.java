@@ -1,5 +1,6 @@
 package tollgate.load.audit;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,9 @@ final class EscrowCheck implements Check {
   private final ByDeployment<Escrow> byDeployment;
   private final ByDeployment<Boolean> refused;
 
+  /** Those that should have closed by the last cut of the audit proper, and had not. */
+  private final List<Escrow> ending = new ArrayList<>();
+
   private long timeMs;
 
   EscrowCheck(Subject subject, LateDeposits late, Findings findings) {
@@ -49,6 +53,14 @@ final class EscrowCheck implements Check {
         ? escrow.mayHaveRetired()
         : refused.has(opening)
             || cut.receipts().stream().anyMatch(r -> r.id().equals(opening) && r.refusal() != null);
+  }
+
+  long countUnclosed() {
+    return ending.stream().filter(it -> !it.isClosed()).count();
+  }
+
+  boolean isAnyEnding() {
+    return ending.stream().anyMatch(it -> !it.isClosed() || it.held() != 0);
   }
 
   @Override
@@ -79,7 +91,9 @@ final class EscrowCheck implements Check {
         judgeOld(sent, judgedOld);
       } else if (sent.planned().action() instanceof Action.Opening opening) {
         Escrow escrow = byDeployment.get(sent.id());
-        if (escrow != null) {
+        if (escrow != null && escrow.isLateAt(timeMs)) {
+          awaitEnd(subject.describe(sent.id()), opening, escrow);
+        } else if (escrow != null) {
           String name = subject.describe(sent.id());
           boolean isOverdue = escrow.closedBefore(timeMs - OVERDUE_MS);
           // A service sends its stacks home after its last word, with its deposits.
@@ -93,6 +107,17 @@ final class EscrowCheck implements Check {
         }
       }
     }
+  }
+
+  private void awaitEnd(String name, Action.Opening opening, Escrow escrow) {
+    ending.add(escrow);
+    late.await(
+        () -> {
+          judge(name, opening, escrow);
+          if (escrow.isClosed()) {
+            checkAllWentHome(name, escrow);
+          }
+        });
   }
 
   private boolean holdsWhatItShould(Action.Opening opening, Escrow escrow) {

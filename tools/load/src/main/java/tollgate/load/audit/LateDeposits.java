@@ -15,8 +15,12 @@ final class LateDeposits {
     if (isBack || isOverdue) {
       verdict.run();
     } else {
-      awaited.add(verdict);
+      await(verdict);
     }
+  }
+
+  void await(Runnable verdict) {
+    awaited.add(verdict);
   }
 
   boolean areAwaited() {

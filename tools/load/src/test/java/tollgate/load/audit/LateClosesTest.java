@@ -23,8 +23,7 @@ import tollgate.protocol.Receipt;
 
 /** Where cuts are full, a plain program may retire many cuts before it prints its last word. */
 class LateClosesTest {
-  private static final int CUTS_LATE = 25;
-  private static final Rehearsed LATE = withLateLastWords();
+  private static final Rehearsed LATE = withLastWordsLateBy(25);
   private static final Receipt OPENING = AuditTest.executed(Action.OpenAuction.class);
   private static final Hash SELLER = Hash.ofText("seller");
   private static final Hash STRANGER = Hash.ofText("stranger");
@@ -57,6 +56,13 @@ class LateClosesTest {
   }
 
   @Test
+  void anAuditThatBeginsBehindAQueueOfClosesWaitsForThem() throws IOException {
+    long lastAnswer =
+        TRUE.receipts().filter(it -> it.status().isFinal()).toList().getLast().height();
+    assertThat(LateDepositsTest.auditFrom(lastAnswer, withLastWordsLateBy(70))).isEmpty();
+  }
+
+  @Test
   void onlyTheSellersCloseExcusesARefusal() {
     Receipt close = with(AuditTest.executed(Action.Close.class), "effects", Effects.NONE);
     var byStranger = new Movements(List.of(new Amount(STRANGER, 1)), List.of(), 1);
@@ -70,13 +76,13 @@ class LateClosesTest {
     return AuditTest.broken(LATE.record(new Share(null, part, parts)), LATE);
   }
 
-  private static Rehearsed withLateLastWords() {
+  private static Rehearsed withLastWordsLateBy(int cutsLate) {
     List<Receipt> all = new ArrayList<>();
     for (Receipt receipt : TRUE.receipts().toList()) {
       Effects effects = receipt.effects();
       if (effects.output().stream().anyMatch(it -> it.matches("\\(\"(sold|unsold|closed)\".*"))) {
         all.add(with(receipt, "effects", with(effects, "stdout", List.of())));
-        all.add(printingLater(receipt));
+        all.add(printingLater(receipt, cutsLate));
       } else {
         all.add(receipt);
       }
@@ -90,8 +96,8 @@ class LateClosesTest {
     return with(TRUE, "cuts", cuts).changing(1, cut -> cut);
   }
 
-  private static Receipt printingLater(Receipt receipt) {
-    Witness.Cut later = TRUE.cuts().get((int) receipt.height() + CUTS_LATE);
+  private static Receipt printingLater(Receipt receipt, int cutsLate) {
+    Witness.Cut later = TRUE.cuts().get((int) receipt.height() + cutsLate);
     return new Receipt(
         receipt.id(),
         Receipt.Status.FOLLOW_UP,

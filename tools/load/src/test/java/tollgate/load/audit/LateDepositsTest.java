@@ -76,7 +76,11 @@ class LateDepositsTest {
             refund.height() + cutsLate,
             cut -> new Witness.Cut(cut.checkpoint(), join(cut.receipts(), List.of(refund))));
     assertThat(network.receipts()).contains(refund);
-    AtomicLong shown = new AtomicLong(refund.height());
+    return auditFrom(refund.height(), network);
+  }
+
+  static List<String> auditFrom(long height, Rehearsed network) throws IOException {
+    AtomicLong shown = new AtomicLong(height);
     Witness growing =
         (Witness)
             Proxy.newProxyInstance(
@@ -92,7 +96,7 @@ class LateDepositsTest {
                 });
     Run all = network.record(Share.ALL);
     List<Line.Sent> sent =
-        all.sent().stream().filter(it -> it.answer().height() <= refund.height()).toList();
+        all.sent().stream().filter(it -> it.answer().height() <= height).toList();
     AuditResult result = AuditTest.audit(new Run(all.header(), List.of(), sent), growing);
     assertThat(result.unchecked()).noneMatch(it -> it.contains("deposit"));
     return result.violations().stream().map(AuditResult.Violation::message).toList();
