@@ -137,6 +137,7 @@
 - [A short manual](the-manual.md)
 - [Ten contracts from the manual](ten-contracts.md)
 - [An exchange from the manual](an-exchange-from-the-manual.md)
+- [Release 0.6.0 on 300 real validators](300-validators.md)
 
 ## Designs that have been replaced
 
