@@ -13,4 +13,4 @@ A cut looked up the imports of only 128 deployments that had waited for over 16 
 **Fix.** Only one that was first delayed for a missing import is rationed. Its record says so, so a validator that restarts agrees.
 
 **What stays.** The older ration, of the bytes of imported programs, also passes over those that wait for funds, once the queue imports more than 384 KiB.
-And, by reading, one that first lacked an import and then waits for funds is still rationed, so both effects can reach it.
+They then miss turns, but [free no room](passed-over-waiters-free-their-room.md).

@@ -20,6 +20,11 @@ public interface LedgerView<C extends Claim> {
   /** What imports, types and the ledger's backlog say of a claim, whatever its funds. */
   Ruling examine(C claim);
 
+  /** Before rules 6 only each half of the queue had a limit, and the whole could outgrow both. */
+  default boolean boundsWholeQueue() {
+    return false;
+  }
+
   /** Called in merge order, since a claim's declared types bind those after it. */
   void onAccepted(C claim);
 }

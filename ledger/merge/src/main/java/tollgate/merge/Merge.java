@@ -40,12 +40,12 @@ public final class Merge<C extends Claim> {
   private final BitSet awaited = new BitSet();
   private final BitSet held = new BitSet();
   private final short[] delayedCounts;
-  private final Room waitingForFunds = new Room();
-  private final Room waitingForLedger = new Room();
+  private final Room room;
 
   private Merge(List<C> order, long timeMs, LedgerView<C> standing) {
     this.order = order;
     this.standing = standing;
+    this.room = new Room(standing.boundsWholeQueue());
     this.rulings = new Ruling[order.size()];
     this.tensor = new Tensor(order.size());
     this.lookahead = new Lookahead<>(order);
@@ -187,7 +187,7 @@ public final class Merge<C extends Claim> {
   }
 
   private Ruling waitForLedger(C claim, int payer) {
-    if (!waitingForLedger.takeFairly(claim, delayedCounts[payer])) {
+    if (!room.takeForLedger(claim, delayedCounts[payer])) {
       return Ruling.Plain.CROWDED_OUT;
     }
     delayedCounts[payer]++;
@@ -195,7 +195,7 @@ public final class Merge<C extends Claim> {
   }
 
   private Ruling waitForFunds(C claim, int purse) {
-    if (delayedCounts[purse] >= DELAYED_PER_PURSE_MAX || !waitingForFunds.take(claim)) {
+    if (delayedCounts[purse] >= DELAYED_PER_PURSE_MAX || !room.takeForFunds(claim)) {
       return new Ruling.Refuse(new Refusal.QueueFull(tensor.purses().get(purse)));
     }
     delayedCounts[purse]++;

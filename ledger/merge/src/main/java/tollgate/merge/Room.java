@@ -1,32 +1,57 @@
 package tollgate.merge;
 
-/** What is taken of one half of the queue of delayed claims. */
+/** What is taken of the queue of delayed claims. Those that wait already must ask first. */
 final class Room {
-  private int claims;
-  private int bytes;
+  private static final class Tally {
+    int claims;
+    long bytes;
 
-  /** Makes room for the claim, if there is any. */
-  boolean take(Claim claim) {
-    if (claims >= Merge.DELAYED_MAX || claim.sizeBytes() > Merge.DELAYED_BYTES_MAX - bytes) {
-      return false;
+    boolean fits(Claim claim, int halves) {
+      return claims < halves * Merge.DELAYED_MAX
+          && bytes + claim.sizeBytes() <= (long) halves * Merge.DELAYED_BYTES_MAX;
     }
-    claims++;
-    bytes += claim.sizeBytes();
-    return true;
+
+    void add(Claim claim) {
+      claims++;
+      bytes += claim.sizeBytes();
+    }
+  }
+
+  private final Tally forFunds = new Tally();
+  private final Tally forLedger = new Tally();
+  private final Tally whole = new Tally();
+  private final boolean boundsWhole;
+
+  Room(boolean boundsWhole) {
+    this.boundsWhole = boundsWhole;
   }
 
   /**
-   * For a claim that waits for the ledger, which anyone can make for nothing. The second half is
-   * for payers with nothing waiting. One that waits already stays, since no lane would bring it
-   * again.
+   * Those that waited for funds may wait for the ledger in a later cut, and overfill its half. That
+   * frees no room in this one.
    */
-  boolean takeFairly(Claim claim, int waitingOnPayer) {
-    if (claim.cutsWaited() > 0) {
-      claims++;
-      bytes += claim.sizeBytes();
-      return true;
+  boolean takeForFunds(Claim claim) {
+    return takeIf(
+        forFunds.fits(claim, 1) && (!boundsWhole || whole.fits(claim, 2)), forFunds, claim);
+  }
+
+  /**
+   * Anyone can make such a claim for nothing, so the second half of their room is for payers with
+   * nothing waiting. One that waits already stays, since no lane would bring it again.
+   */
+  boolean takeForLedger(Claim claim, int waitingOnPayer) {
+    boolean isHalfFull =
+        forLedger.claims >= Merge.DELAYED_MAX / 2 || forLedger.bytes >= Merge.DELAYED_BYTES_MAX / 2;
+    boolean hasRoom =
+        waitingOnPayer < (isHalfFull ? 1 : Merge.DELAYED_PER_PURSE_MAX) && forLedger.fits(claim, 1);
+    return takeIf(hasRoom || claim.cutsWaited() > 0, forLedger, claim);
+  }
+
+  private boolean takeIf(boolean hasRoom, Tally half, Claim claim) {
+    if (hasRoom) {
+      half.add(claim);
+      whole.add(claim);
     }
-    boolean isHalfFull = claims >= Merge.DELAYED_MAX / 2 || bytes >= Merge.DELAYED_BYTES_MAX / 2;
-    return waitingOnPayer < (isHalfFull ? 1 : Merge.DELAYED_PER_PURSE_MAX) && take(claim);
+    return hasRoom;
   }
 }

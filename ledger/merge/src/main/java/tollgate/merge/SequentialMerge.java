@@ -24,11 +24,11 @@ public final class SequentialMerge<C extends Claim> {
   private final Map<Hash, Long> reserved = new HashMap<>();
   private final Map<Hash, C> oldestShort = new HashMap<>();
   private final Map<Hash, Integer> delayedOn = new HashMap<>();
-  private final Room waitingForFunds = new Room();
-  private final Room waitingForLedger = new Room();
+  private final Room room;
 
   private SequentialMerge(LedgerView<C> standing) {
     this.standing = standing;
+    this.room = new Room(standing.boundsWholeQueue());
   }
 
   public static <C extends Claim> List<Ruling> judge(
@@ -96,7 +96,7 @@ public final class SequentialMerge<C extends Claim> {
   }
 
   private Ruling waitForLedger(C claim, Hash payer) {
-    if (!waitingForLedger.takeFairly(claim, delayedOn.getOrDefault(payer, 0))) {
+    if (!room.takeForLedger(claim, delayedOn.getOrDefault(payer, 0))) {
       return Ruling.Plain.CROWDED_OUT;
     }
     delayedOn.merge(payer, 1, Integer::sum);
@@ -105,7 +105,7 @@ public final class SequentialMerge<C extends Claim> {
 
   private Ruling waitForFunds(C claim, Hash purse) {
     if (delayedOn.getOrDefault(purse, 0) >= Merge.DELAYED_PER_PURSE_MAX
-        || !waitingForFunds.take(claim)) {
+        || !room.takeForFunds(claim)) {
       return new Ruling.Refuse(new Refusal.QueueFull(purse));
     }
     delayedOn.merge(purse, 1, Integer::sum);

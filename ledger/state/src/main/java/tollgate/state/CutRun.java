@@ -189,6 +189,9 @@ final class CutRun {
               books.has(ImportAllowance.RATIONS_LOOK_UPS)
                   && pricing.imports().isMissingFor(candidate.id());
           books.delayed().add(candidate, cut.height(), position, isRationed);
+        } else if (pricing.imports().mayLoadFor(candidate.id())
+            && !pricing.imports().isMissingFor(candidate.id())) {
+          books.delayed().onImportsFound(candidate.id());
         }
       }
       case CROWDED_OUT -> {

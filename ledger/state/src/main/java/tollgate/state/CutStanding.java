@@ -11,6 +11,7 @@ import tollgate.kernel.Header;
 import tollgate.kernel.Shape;
 import tollgate.kernel.service.Direct;
 import tollgate.machine.Publication;
+import tollgate.machine.edition.Gate;
 import tollgate.merge.LedgerView;
 import tollgate.merge.Ruling;
 import tollgate.protocol.Import;
@@ -21,6 +22,8 @@ import tollgate.runtime.Deployed;
 final class CutStanding implements LedgerView<Candidate> {
   /** How long a deployment waits for one that it pins. */
   static final long IMPORT_WAIT_MS_MAX = 30_000;
+
+  private static final Gate BOUNDS_WHOLE_QUEUE = Gate.since(6);
 
   private final Books books;
   private final Pricing pricing;
@@ -87,6 +90,11 @@ final class CutStanding implements LedgerView<Candidate> {
     }
     Hash payer = candidate.call().payer();
     return vacancies == 0 || books.machine().isBehind(payer) ? DELAY : ACCEPT;
+  }
+
+  @Override
+  public boolean boundsWholeQueue() {
+    return books.has(BOUNDS_WHOLE_QUEUE);
   }
 
   @Override

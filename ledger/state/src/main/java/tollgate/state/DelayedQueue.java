@@ -23,16 +23,16 @@ import tollgate.state.store.RecordKind;
 import tollgate.state.store.Store;
 
 /**
- * The deployments that wait for a later cut, oldest first. Each is one record, written once, which
- * holds its program too: the table may not have it, or may drop it.
+ * The deployments that wait for a later cut, oldest first. Each is one record, which holds its
+ * program too: the table may not have it, or may drop it.
  */
 final class DelayedQueue {
   /**
    * The height and position in the merge order at which it was first delayed.
    *
-   * @param isRationed whether that was for a missing import, under rules 6 or later. Only then does
-   *     the record have a byte for it. One that waits for funds must not be rationed: it would lose
-   *     its turn, and free its room for another
+   * @param isRationed whether that was for an import that is still missing, under rules 6 or later.
+   *     Only then does the record have a byte for it. One that waits for funds must not be
+   *     rationed: it would lose its turn, and free its room for another
    */
   private record Waiting(
       long height,
@@ -41,7 +41,11 @@ final class DelayedQueue {
       Call call,
       @Nullable Need need,
       List<Wanted> imports,
-      boolean isRationed) {}
+      boolean isRationed) {
+    Waiting unrationed() {
+      return new Waiting(height, position, sinceMs, call, need, imports, false);
+    }
+  }
 
   private final Store store;
   private final Map<Hash, Waiting> queue = new LinkedHashMap<>();
@@ -83,8 +87,7 @@ final class DelayedQueue {
   }
 
   void add(Candidate candidate, long height, int position, boolean isRationed) {
-    queue.put(
-        candidate.id(),
+    put(
         new Waiting(
             height,
             position,
@@ -93,13 +96,26 @@ final class DelayedQueue {
             candidate.need(),
             candidate.imports(),
             isRationed));
+  }
+
+  /** It goes on waiting, for something else. */
+  void onImportsFound(Hash id) {
+    Waiting waiting = queue.get(id);
+    if (waiting != null && waiting.isRationed()) {
+      put(waiting.unrationed());
+    }
+  }
+
+  private void put(Waiting waiting) {
+    Call call = waiting.call();
+    queue.put(call.id(), waiting);
     Encoder out = new Encoder(2048);
-    out.nat(height).nat(position).nat(candidate.sinceMs());
-    candidate.call().intent().encode(out).bytes(candidate.call().program().bytes());
-    if (isRationed) {
+    out.nat(waiting.height()).nat(waiting.position()).nat(waiting.sinceMs());
+    call.intent().encode(out).bytes(call.program().bytes());
+    if (waiting.isRationed()) {
       out.bool(true);
     }
-    store.put(RecordKind.DELAYED, candidate.id(), out.toArray());
+    store.put(RecordKind.DELAYED, call.id(), out.toArray());
   }
 
   void remove(Hash id) {
