@@ -55,3 +55,45 @@ The second tester had read the runtime too. It read all ten, and ran the four at
 | `mutual` | The only underwriter gives the pool 10,000, so the next one's 9,000 buy no share | 9,000 | The author's: `underwrite` takes no least number of shares |
 
 So 4 of the 10 first drafts stood up to both testers, and 6 do with today's language. The two slips are still in those contracts. After the fixes both attacks on the language abort, but no fresh tester has tried again.
+
+## A second trial
+
+Two fresh testers, both models, repeated the trial on `a549d0a6`. Neither read the runtime. **It missed the target**: 7 of 10 kept their intent where 8 should, and the second tester found three faults of the language.
+
+### The author's results
+
+It wrote ten new contracts, with their intents and scenarios, before compiling any. Seven compiled, and `licences`, `loyalty` and `loan` each lacked a `collect()`, which the compiler named.
+Once they compiled, seven kept their first intent in its own tests. Five did both. Each tester judged the three failures to be the author's, though the second had read the first's verdicts.
+
+| Contract | Failure | Why it is the author's, and what the manual lacked |
+|---|---|---|
+| `royalties` | One block paid the service 1,000 and then gave away half the shares. The giver got 500 | The manual says that `collect()` gives what earlier cuts paid, but only in one cell of a table |
+| `subscription` | A row's deposit of 1 was locked for good, and 20 of fuel came back only when a dead timer fired | The manual says that a kept row keeps its deposit, and that a timer cannot be cancelled |
+| `loan` | With the lender and the service both frozen, the borrower could not repay | A `rehome` had no `else`. Any address can be frozen, but the manual never says so of `self()` |
+
+### The robbery of the finished ten
+
+The second tester tried all ten in 46 scenarios: 9 attempts worked, 29 failed, 5 did only what the intent allows, and 3 were controls.
+It repeated the first two rows below on a devnet. There it also raced ten payments, withdrawals, bids and spends, a freeze among them. They fell into four cuts, and all paid rightly.
+
+| Contract | Attack | Harm | Whose fault |
+|---|---|---|---|
+| `treasury` | Someone donates dollars, which it does not name. The publisher takes them with `payPublisher`, and no vote | 1,000 | **The language's** (1) |
+| `dutch` | The seller buys out his own auction, which ends it, and deploys other code under its label. A buyer who had checked it calls it by name | 5,000 | **The language's** (2) |
+| `royalties`, `licences` | As for `treasury`: dollars go to an artist with no shares, or to the store | 1,000 each | **The language's** (1) |
+| `vesting` | The employer gives the grant a third address as its home, which is later frozen. Neither party is frozen, yet the worker cannot claim | 1,000 locked while the freeze lasts | **The language's** (3), narrowly |
+| `subscription` | The merchant sets the longest period. `toInt(now() + periodMs) else now()` then charges again at once | 5,000 for no service | The author's: a careless `else` |
+| `licences` | One block hands back and buys again, before each cooling-off ends | A licence that is never paid for | The author's |
+| `loyalty` | Points paid to the scheme's address go to the operator, who spends them at its own shop | 100 of the reserve | The author's: it could collect its own points |
+| `royalties` | The author's own payment in the cut of a gift | 500, against the first intent only | The author's |
+
+`rental`, `tickets` and `loan` stood up. Repeated calls in a block, calls after an end, false assets, a source that calls a private method public, re-entry by an upgrade, a notice that overflows and ended counterparties all failed.
+The author thought that the language forces `rental` to return an award to a frozen tenant. It does not: with `self()` as the pot's home, the landlord was paid.
+
+| | Why no author could be expected to stop it | The smallest rule that would remove its kind |
+|---|---|---|
+| 1 | The manual describes `payPublisher`, but a service that never ends cannot refuse it, replace it, or collect an asset that it does not name. `deploy` says only that tokens are "held for good" | The source names who gets uncollected assets, as it names an heir |
+| 2 | The manual calls the code final, and `name` showed it as open until 2096. A call signed before the swap was refused, but `tollgate call` finds the name anew, with no warning, and takes no id | A label stays taken until its declared latest end, even after `endAt` |
+| 3 | The manual says that a stack's home is the purse that it was drawn from "until you change it", and not that a caller may have. `rehome(pot, caller())` stopped the attack | A block cannot pass a freezable stack whose home is not its caller |
+
+The trial built none of these rules.
