@@ -104,7 +104,7 @@ final class Payouts {
 
   boolean movesOthers(Proc proc) {
     Set<Source> found = EnumSet.noneOf(Source.class);
-    trace(stacksIn(Proc.operandsOf(proc), proc), proc, false, new HashSet<>(), found);
+    trace(stacksIn(Proc.operandsOf(proc), proc), proc, new HashSet<>(), found);
     return found.contains(Source.PROGRAM);
   }
 
@@ -115,8 +115,7 @@ final class Payouts {
         .toList();
   }
 
-  private void trace(
-      List<Integer> stacks, Proc where, boolean entersState, Set<Integer> seen, Set<Source> found) {
+  private void trace(List<Integer> stacks, Proc where, Set<Integer> seen, Set<Source> found) {
     for (int stack : stacks.stream().filter(seen::add).toList()) {
       Proc binder =
           flow.nesting().around(where).stream()
@@ -133,16 +132,16 @@ final class Payouts {
         Route route = routes.of(bind);
         if (triggers.outsideCalls(receive).contains(bind) && !custody.isState(route)) {
           found.add(Source.CALLER);
-        } else if (route.sends.isEmpty() || (custody.outlastsACall(route) && !entersState)) {
+        } else if (route.sends.isEmpty() || custody.outlastsACall(route)) {
           found.add(Source.PROGRAM);
         } else {
           for (Proc.Send send : route.sends) {
             List<Expr> sent = List.of(send.arguments().get(Terms.fieldOf(held, bind)));
-            trace(stacksIn(sent, send), send, entersState, seen, found);
+            trace(stacksIn(sent, send), send, seen, found);
           }
         }
       } else {
-        trace(stacksIn(Proc.operandsOf(binder), binder), binder, entersState, seen, found);
+        trace(stacksIn(Proc.operandsOf(binder), binder), binder, seen, found);
       }
     }
   }

@@ -26,11 +26,6 @@ public final class TokenBucket {
     left = Math.min(burst, left(nowMicros) - amount);
   }
 
-  /** Takes the amount, but forgives any debt below the floor. */
-  public void spendDownTo(long floor, long amount, long nowMicros) {
-    left = Math.max((double) floor, left(nowMicros) - amount);
-  }
-
   /** Takes the amount only if it is there. */
   public boolean trySpend(long amount, long nowMicros) {
     if (left(nowMicros) < amount) {

@@ -66,10 +66,6 @@ public final class SavedSnapshots {
     return storage;
   }
 
-  public long diskBytes() {
-    return log.sizeBytes();
-  }
-
   Optional<Snapshot> at(long height) {
     return Optional.ofNullable(byHeight.get(height));
   }

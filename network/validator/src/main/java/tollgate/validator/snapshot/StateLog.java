@@ -118,10 +118,6 @@ final class StateLog implements NodeLog {
     return segment != null && offset < segment.getKey() + segment.getValue().size;
   }
 
-  long sizeBytes() {
-    return segments.values().stream().mapToLong(segment -> segment.size).sum();
-  }
-
   boolean needsSync() {
     return end - syncedEnd >= UNSYNCED_BYTES_MAX;
   }
