@@ -10,3 +10,4 @@
 Its `verify` calls a receipt with quotes in its output altered, its audit takes deposits for overcharges, and it reads nothing past a handover.
 
 No change here can reach those builds, and the data that they misread is certified. With the full receipt as the default, they at least no longer meet the short form unasked.
+For the same reason it has no test that is expected to fail: one would run only a released build, and nothing could make it pass.

@@ -26,3 +26,5 @@ With the term ended on purpose, 1 seed of 150 had a wait over 2 s among 13. The 
 Another search, of 670 seeds under random faults on 4, 7 and 13 validators, found no stall. But testers found two ways in which a busy machine makes one: [slow syncs](slow-disk-outlasts-timeouts.md) and [copies behind a backlog](burst-on-thin-links.md). Both are fixed. With no logs, it cannot be shown that either was the cause.
 
 **Since [stand-ins](../stand-ins.md)** that test passes. Over twelve seeds its longest wait fell from 2.3 to 2.9 s to 0.8 to 1.2 s, but for one seed at 3.0 s. The runs on real validators are still not explained.
+
+**Why no test is expected to fail.** After [the later mends](../after-a-skip.md), seeds 1 to 30 of that test give 0.79 to 1.09 s. So no simulated cause is left, and the two real runs kept nothing from which to build another.

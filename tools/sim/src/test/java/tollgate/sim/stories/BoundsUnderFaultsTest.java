@@ -39,11 +39,20 @@ class BoundsUnderFaultsTest {
 
   @Test
   void liarsWhoLeadInARowCostFiveSecondsInAll() {
-    Rig rig = new Rig(1, 13, Rig.SETTINGS);
-    List<Integer> liars = comingLeaders(rig, 4);
+    assertThat(silenceMsUnderCensors(4)).isLessThan(5_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/leaders-in-a-row.md", withExceptions = AssertionError.class)
+  void soDoSevenOfThem() {
+    assertThat(silenceMsUnderCensors(7)).isLessThan(5_000);
+  }
+
+  private static long silenceMsUnderCensors(int inARow) {
+    Rig rig = new Rig(1, 3 * inARow + 1, Rig.SETTINGS);
+    List<Integer> liars = comingLeaders(rig, inARow);
     censorAllBlocks(rig, liars);
-    Payers payers = new Payers(rig, rig.members().filter(it -> !liars.contains(it))).payFor(8);
-    assertThat(payers.silenceMs()).isLessThan(5_000);
+    return new Payers(rig, rig.members().filter(it -> !liars.contains(it))).payFor(8).silenceMs();
   }
 
   @Test

@@ -6,14 +6,18 @@ import static tollgate.sim.world.Cluster.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.consensus.WholeCut;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.feed.FeedPage;
 import tollgate.validator.feed.FeedRequest;
+import tollgate.validator.history.Gap;
 import tollgate.validator.history.Retention;
 import tollgate.validator.peers.Guest;
 
 class VotingArchiveTest {
+  private static final int IN_FIRST_CHUNK = 20;
+
   private final EpochRig rig =
       new EpochRig(382, 4, 5, Rig.SETTINGS.withRetention(Retention.ARCHIVE));
   private final Machine archive = rig.at(4);
@@ -33,6 +37,34 @@ class VotingArchiveTest {
 
     changeTo(3, 0, 1, 2, 3);
     assertServesEveryCut();
+  }
+
+  @Test
+  void oneThatFollowsFetchesTheCutsThatItsDiskHasLost() {
+    archive.follow();
+    changeTo(1, 0, 1, 3, 2);
+    assertThat(gapsLongAfterDamage()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/voting-archive-keeps-its-gaps.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatVotes() {
+    archive.follow();
+    changeTo(1, 0, 1, 2, 3, 4);
+    assertThat(gapsLongAfterDamage()).isEmpty();
+  }
+
+  private List<Gap> gapsLongAfterDamage() {
+    rig.world.runFor(SECOND);
+    archive.losePower();
+    archive.disk().names().stream()
+        .filter(it -> it.startsWith("feed-"))
+        .forEach(it -> archive.disk().corrupt(it, IN_FIRST_CHUNK));
+    archive.start();
+    rig.world.runFor(25 * SECOND);
+    return archive.validator().status().cutGaps();
   }
 
   private void changeTo(int epoch, Integer... keys) {
