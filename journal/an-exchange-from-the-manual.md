@@ -6,7 +6,7 @@ A coin, a market, a random scenario, bindings, a TypeScript back end, and a page
 on four validators and a follower. One validator and the SQLite indexer were each killed once.
 Three statements (50 movements, with an abort, timers, a plain escrow's deadline and a service's end) agreed with the feed in count and sum for each purse and asset.
 
-Not fixed:
+Found, and [since fixed](bugs/statement-omits-the-contract.md):
 
 - A statement's `contract` is empty in every `follow-up` row, so a refund by a timer or an end does not name the contract that its `hold` named.
 - Without `--against`, a statement only works back from today's balance.

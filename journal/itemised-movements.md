@@ -31,4 +31,6 @@ The command of 0.5.0 deployed an escrow, read histories that had assets in them,
 
 That is about 1.3 and 1.9 µs a deployment. Whole runs in turn could not resolve it: before the loops, old and new gave 21,600 and 16,900 a second and then 12,400 and 14,500 for plain, and 26,300 and 23,700 and then 24,100 and 24,500 for services.
 
-**Left out.** A purse has no item in a receipt that does not move its balance, so the payer of an escrow never sees its payout, and a freeze is in no history. A deposit whose refund is put off to a later slice shows as a `release`. One that a timer took from a stack goes in as a `hold`.
+**Left out.** A purse has no item in a receipt that does not move its balance, so the payer of an escrow never sees its payout. A deposit whose refund is put off to a later slice shows as a `release`.
+
+**Changed since.** Counting a change of home as a payment was [a mistake](bugs/payment-that-never-arrived.md), and [prepaid fuel](bugs/statement-omits-the-contract.md) has its own item.

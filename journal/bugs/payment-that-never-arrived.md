@@ -9,6 +9,12 @@
 
 **Cause.** A change of home counts as a payment, and any program can make any purse a home and take the stack away again.
 
-**Fix.** A purse that a receipt does not debit is shown no more payments than its balance gained, in both clients. The command prints a payment from its payee's item, and calls the rest `rehomed`. No stored byte changed.
+**The first fix** showed a purse that a receipt did not debit no more payments than its balance gained. That left two ways in:
 
-**Left.** A program can still choose a payment's counterparty, by passing the money through that home. And in a receipt that debits a purse or refunds its own money, a payment in may be matched by one out. Only the sum of a purse's items is what it gained.
+- The stranger frees 40 of the victim's own from a contract, and in the same call makes it the home of 40 that the contract keeps. The victim saw a payment of 40. So even the advice to credit by the net change was unsafe.
+- In a call that draws on the victim, a contract makes it the home of any sum, and keeps that. The victim saw a payment and a hold.
+
+**Fix.** Sums cannot tell these apart, so the machines say which happened. A `payment` is noted only as a balance is credited, and a change of home is a `rehome`. The cap is gone from both clients.
+A service's stack remembers, until its call ends, who gave all of it. So what a method returns still reaches its caller as a `payment`.
+
+**By design.** A program can choose a payment's counterparty, by passing the money through that home. That makes a real gift in another's name.

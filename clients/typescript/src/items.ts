@@ -21,19 +21,21 @@ export interface Item {
   readonly purse: Hash;
   readonly asset: Hash;
   /**
+   * A positive `payment` is always another's money that has reached the balance. A `rehome` only
+   * named a stack's home, and the program may take that away. `prepaid` is fuel for later steps.
    * A `hold` went into a contract, which keeps it for this purse, and a `release` came out of one.
    * Only receipts from before rules 6 have what is `unitemised`.
    */
   readonly kind: Leg["kind"] | "hold" | "release" | "unitemised";
   /** What it adds to the balance, or takes if it is negative. */
   readonly amount: bigint;
-  /** Of a payment: whose money it was, or whose it became. */
+  /** Of a payment or a rehome: whose money it was, or whose it became. */
   readonly counterparty?: Hash;
 }
 
-const LEG_KINDS = ["fuel", "deposit", "payment", "mint", "burn"] as const;
+const LEG_KINDS = ["fuel", "deposit", "mint", "payment", "burn", "rehome", "prepaid"] as const;
 
-/** A `deposit` is one that came home. */
+/** A `deposit` is one that came home. A negative amount goes the other way. */
 export interface Leg {
   readonly kind: (typeof LEG_KINDS)[number];
   readonly asset: Hash;
@@ -70,8 +72,9 @@ export function decodeMoves(text: string, tokens: Sums): { assets: AssetFlow[]; 
     const readLeg = (): Leg => {
       const kind = from.tag(LEG_KINDS);
       const [asset, purse] = [at(ids, from.nat()), at(purses, from.nat() - 1)];
-      const payee = kind === "payment" && { payee: at(purses, from.nat() - 1) };
-      return { kind, asset, purse, ...payee, amount: from.tokens() };
+      const hasPayee = kind === "payment" || kind === "rehome";
+      const payee = hasPayee && { payee: at(purses, from.nat() - 1) };
+      return { kind, asset, purse, ...payee, amount: from.signed() };
     };
     return { assets, legs: from.list(readLeg, Infinity) };
   });
@@ -86,9 +89,7 @@ export function itemsOf(receipt: Receipt): Item[] {
   const flows = [{ asset: TOKEN, debits: receipt.debits, credits: receipt.credits }];
   return [...flows, ...receipt.assets].flatMap(({ asset, ...sums }) => {
     const pages = new Map<Hash | undefined, Page>();
-    const debited = new Set(sums.debits.map(({ purse }) => purse));
-    for (const [purse, change] of changesIn(sums))
-      pages.set(purse, new Page(purse, asset, change, debited.has(purse)));
+    for (const [purse, change] of changesIn(sums)) pages.set(purse, new Page(purse, asset, change));
     const paying = asset === TOKEN ? pages.get(payer) : undefined;
     if (legs === undefined) paying?.add("fuel", -receipt.charge.spent);
     else if (paying) paying.deposit = -receipt.surcharge.deposit;
@@ -142,7 +143,6 @@ class Page {
     private readonly purse: Hash,
     private readonly asset: Hash,
     private readonly change: bigint,
-    private readonly isDebited: boolean,
   ) {}
 
   add(kind: Item["kind"], amount: bigint, counterparty?: Hash): void {
@@ -152,33 +152,12 @@ class Page {
   }
 
   close(hasLegs: boolean): Item[] {
-    if (!this.isDebited) this.#dropWhatNeverArrived();
     this.add("deposit", this.deposit);
     const unexplained = this.change - sumOf(this.#items);
     const rest = unexplained < 0n ? "hold" : "release";
     this.add(hasLegs ? rest : "unitemised", unexplained);
     return this.#items;
   }
-
-  #dropWhatNeverArrived(): void {
-    let room = this.change;
-    let passed = sumOf(this.#items.filter(isIncome)) - this.change;
-    for (const item of this.#items.splice(0)) {
-      let { amount } = item;
-      if (isIncome(item)) {
-        amount = amount < room ? amount : room;
-        room -= amount;
-      } else if (amount < 0n && passed > 0n && item.kind !== "fuel") {
-        passed += amount;
-        amount = passed < 0n ? passed : 0n;
-      }
-      this.add(item.kind, amount, item.counterparty);
-    }
-  }
-}
-
-function isIncome({ kind, amount }: Item): boolean {
-  return kind === "payment" && amount > 0n;
 }
 
 function sumOf(items: readonly Item[]): bigint {

@@ -7,7 +7,8 @@ import tollgate.codec.Hash;
  * debits and credits are sums, and its legs say what they were for.
  *
  * @param asset zero for the network's own token
- * @param payee of a payment. Any other kind has the purse here again
+ * @param payee of a kind that {@linkplain Kind#hasPayee has one}. Any other has the purse again
+ * @param amount negative if it goes the other way
  */
 public record Leg(Kind kind, Hash asset, Hash purse, Hash payee, long amount) {
   public enum Kind {
@@ -15,19 +16,24 @@ public record Leg(Kind kind, Hash asset, Hash purse, Hash payee, long amount) {
     FUEL,
     /** A deposit came home, whether unused or freed. */
     DEPOSIT_BACK,
-    /** Paid into another's balance, or given another home. */
-    PAYMENT,
+    /** It sorts before the payments that hand it out. */
     MINT,
-    BURN
+    /** Paid into another's balance, from where no program can take it back. */
+    PAYMENT,
+    BURN,
+    /** Given another home, and still at a program's disposal. */
+    REHOME,
+    /** Set aside for a service's later steps. */
+    PREPAID;
+
+    public boolean hasPayee() {
+      return this == PAYMENT || this == REHOME;
+    }
   }
 
   /** One of the network's token that concerns a single purse. */
   public Leg(Kind kind, Hash purse, long tokens) {
     this(kind, Hash.ZERO, purse, purse, tokens);
-  }
-
-  public static Leg payment(Hash asset, Hash payer, Hash payee, long amount) {
-    return new Leg(Kind.PAYMENT, asset, payer, payee, amount);
   }
 
   /** Orders legs by all but their amounts, so that those which add up compare as equal. */

@@ -175,14 +175,14 @@ final class Books {
       Stack.Tokens run = stack.run(i);
       Hash payee = purse == null ? run.home() : purse;
       credit(payee, release(run, run.home().equals(payee) ? Fate.RETURNED : Fate.PAID));
-      notePayment(run, payee);
+      note(Leg.Kind.PAYMENT, run, payee);
     }
     return stack.runCount();
   }
 
   void rehome(Stack stack, Hash home) {
     for (int i = release(stack, Fate.PAID) - 1; i >= 0; i--) {
-      notePayment(stack.run(i), home);
+      note(Leg.Kind.REHOME, stack.run(i), home);
     }
     changeHeld(home, stack.tokens());
   }
@@ -277,9 +277,9 @@ final class Books {
         pacing);
   }
 
-  private void notePayment(Stack.Tokens run, Hash payee) {
+  private void note(Leg.Kind kind, Stack.Tokens run, Hash payee) {
     if (!run.home().equals(payee)) {
-      report().add(Leg.payment(Hash.ZERO, run.home(), payee, run.count()));
+      report().add(new Leg(kind, Hash.ZERO, run.home(), payee, run.count()));
     }
   }
 

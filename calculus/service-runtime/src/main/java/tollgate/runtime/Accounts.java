@@ -79,6 +79,7 @@ final class Accounts {
 
   /** Empties a stack into a balance. A purse for tokens must be open. */
   void credit(Hash purse, Stack stack) {
+    notePayment(stack, purse);
     if (stack.isTokens()) {
       credit(purse, stack.takeAll());
     } else {
@@ -155,8 +156,14 @@ final class Accounts {
     }
   }
 
-  void hold(Hash purse, long tokens, Hash service) {
+  private void hold(Hash purse, long tokens, Hash service) {
     add(new Movement.Hold(purse, tokens, service, false));
+  }
+
+  /** A service keeps a purse's fuel for so many more steps, or fewer if they are negative. */
+  void holdFuel(Hash purse, long moreSteps, Hash service) {
+    hold(purse, moreSteps, service);
+    note(new Leg(Leg.Kind.PREPAID, purse, moreSteps));
   }
 
   /** A service keeps so many more units on a purse's deposit, or fewer if they are negative. */
@@ -167,7 +174,7 @@ final class Accounts {
 
   /** Sends home the fuel and the deposit of something that has gone. */
   void refund(Hash purse, long steps, long room, Hash service) {
-    hold(purse, -steps, service);
+    holdFuel(purse, -steps, service);
     holdDeposit(purse, -room, service);
     giveBack(purse, steps, room);
   }
@@ -178,16 +185,20 @@ final class Accounts {
     note(new Leg(Leg.Kind.DEPOSIT_BACK, purse, tariff.tokensFor(room)));
   }
 
-  /** Notes that all of a stack is about to become another's. */
-  void notePayment(Stack stack, Hash payee) {
-    if (!stack.home().equals(payee)) {
-      note(Leg.payment(stack.asset(), stack.home(), payee, stack.count()));
+  /** A stack is about to reach a balance. If it was rehomed to get there, that was a payment. */
+  private void notePayment(Stack stack, Hash payee) {
+    Hash giver = stack.giverTo(payee);
+    if (giver != null) {
+      note(new Leg(Leg.Kind.PAYMENT, stack.asset(), giver, payee, stack.count()));
+      if (stack.home().equals(payee)) {
+        note(new Leg(Leg.Kind.REHOME, stack.asset(), giver, payee, -stack.count()));
+      }
     }
   }
 
   /** Tells the receipt what some movement was for. It moves nothing. */
   void note(Leg leg) {
-    if (leg.amount() > 0) {
+    if (leg.amount() != 0) {
       legs.add(leg);
     }
   }

@@ -46,6 +46,9 @@ record Issuer(Transaction transaction, Scope scope) {
       return null;
     }
     transaction.accounts.assets().add(Kind.FREEZE, asset, address, isFrozen ? 1 : -1);
+    Value word = Value.of(isFrozen ? "frozen" : "thawed");
+    new Primitives(transaction, scope, null)
+        .emit(address, Value.Items.tuple(word, Value.of(asset), Value.of(address)));
     return Value.Items.UNIT;
   }
 

@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.kernel.Leg;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Type;
@@ -105,7 +106,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     if (frozen != null) {
       throw frozen(frozen);
     }
-    return stackAt(home, stack.asset(), giveTo(home, stack));
+    return join(stack, stack, home);
   }
 
   /** No service is given a frozen stack, which it would take for money that it can pay out. */
@@ -137,13 +138,10 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     return switch (op) {
       case EMIT -> emit(address, x[1]);
       case COLLECT -> transaction.accounts.collect(address, scope.state().deployed.address());
-      case REHOME -> stackAt(address, stack(x[0]).asset(), giveTo(address, stack(x[0])));
+      case REHOME -> join(stack(x[0]), stack(x[0]), address);
       case JOIN ->
           stack(x[0]).asset().equals(stack(x[1]).asset())
-              ? stackAt(
-                  address,
-                  stack(x[0]).asset(),
-                  giveTo(address, stack(x[0])) + giveTo(address, stack(x[1])))
+              ? join(stack(x[0]), stack(x[1]), address)
               : null;
       default -> {
         transaction.pay(stack(x[0]), address);
@@ -170,12 +168,19 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
   }
 
   private long giveTo(Hash home, Stack stack) {
-    transaction.accounts.notePayment(stack, home);
+    if (!stack.home().equals(home)) {
+      transaction.accounts.note(
+          new Leg(Leg.Kind.REHOME, stack.asset(), stack.home(), home, stack.count()));
+    }
     return stack.takeAll();
   }
 
-  private Stack stackAt(Hash home, Hash asset, long count) {
-    Stack stack = new Stack(asset, count, home);
+  /** Empties two stacks, which may be the same one, into a new one. */
+  private Stack join(Stack one, Stack other, Hash home) {
+    Hash giver = (one.count() > 0 ? one : other).giverTo(home);
+    boolean isOnesGift = other.count() == 0 || Objects.equals(giver, other.giverTo(home));
+    long count = giveTo(home, one) + giveTo(home, other);
+    Stack stack = new Stack(one.asset(), count, home, isOnesGift ? giver : null);
     transaction.prepareHome(home, stack);
     return transaction.accounts.track(stack);
   }
@@ -189,7 +194,7 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     emit(ownTopic(), Value.Items.tuple(Value.of(what), value));
   }
 
-  private Value emit(Hash topic, Value value) {
+  Value emit(Hash topic, Value value) {
     Bindings own = scope.bindings;
     transaction.emit(
         new Progress.Event(topic, value.toReceiptText(), own.id(), own.signer(), own.labels()));

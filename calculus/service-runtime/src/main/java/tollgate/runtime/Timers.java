@@ -2,6 +2,7 @@ package tollgate.runtime;
 
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.kernel.Leg;
 import tollgate.kernel.Limits;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
@@ -39,8 +40,9 @@ record Timers(Transaction transaction, Scope scope) {
       }
       payer = fuel.home();
       fuel.take(tokens);
-      transaction.accounts.hold(payer, held.steps(), service.id());
+      transaction.accounts.holdFuel(payer, held.steps(), service.id());
       transaction.accounts.holdDeposit(payer, held.room(), service.id());
+      transaction.accounts.note(new Leg(Leg.Kind.DEPOSIT_BACK, payer, held.steps() - tokens));
     }
     Hash cause = transaction.deployment;
     scope

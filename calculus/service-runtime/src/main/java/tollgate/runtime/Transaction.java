@@ -96,7 +96,7 @@ final class Transaction {
     requireFuel(fuel);
     stepsSetAside += fuel;
     takeRoom(units);
-    accounts.hold(payer, fuel, service);
+    accounts.holdFuel(payer, fuel, service);
     accounts.holdDeposit(payer, units, service);
   }
 
@@ -130,7 +130,6 @@ final class Transaction {
   /** Empties a stack into a balance. */
   void pay(Stack stack, Hash payee) {
     prepareHome(payee, stack);
-    accounts.notePayment(stack, payee);
     accounts.credit(payee, stack);
   }
 
@@ -157,6 +156,7 @@ final class Transaction {
     stepsSetAside += fuel;
     takeRoom(letter.room());
     accounts.forward(payer, fuel + cut.services.tariff.tokensFor(letter.room()));
+    accounts.note(new Leg(Leg.Kind.PREPAID, payer, fuel));
     letters = letters.isEmpty() ? new ArrayList<>() : letters;
     letters.add(letter);
   }

@@ -154,7 +154,7 @@ final class Turn {
   /** A transaction with fuel and room that the service has held for it. */
   private Transaction prepaid(Hash cause, Hash payer, Cost held) {
     Transaction transaction = new Transaction(cut, cause, payer, held);
-    transaction.accounts.hold(payer, -held.steps(), service.id());
+    transaction.accounts.holdFuel(payer, -held.steps(), service.id());
     transaction.accounts.holdDeposit(payer, -held.room(), service.id());
     return transaction;
   }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
@@ -13,12 +12,12 @@ import tollgate.kernel.Leg;
  * One line of a purse's books. A receipt's items for a purse and an asset add up to exactly the
  * change in that balance. They are net: fuel and deposit that came back unused are in none.
  *
- * <p>Anyone can make a purse the home of a stack, and take the stack away again. So a purse that
- * the receipt does not debit is shown no more payments to it than its balance has gained.
+ * <p>A positive {@code PAYMENT} is always another's money that has reached the balance. No other
+ * item is, so those alone are deposits that an exchange may credit.
  *
  * @param asset {@link Movements#TOKEN}, or an asset's id
  * @param amount what it adds to the balance, or takes if it is negative. Never 0
- * @param counterparty of a payment: whose money it was, or whose it became
+ * @param counterparty of a payment or a rehome: whose money it was, or whose it became
  */
 public record Item(Hash purse, Hash asset, Kind kind, long amount, @Nullable Hash counterparty) {
   public enum Kind {
@@ -26,8 +25,12 @@ public record Item(Hash purse, Hash asset, Kind kind, long amount, @Nullable Has
     FUEL,
     /** Held while something is kept in the ledger, or returned since that has gone. */
     DEPOSIT,
-    /** It changed hands: by being paid, or by getting another home in a contract. */
+    /** Set aside for a service's later steps, or come free to be burnt or returned. */
+    PREPAID,
+    /** It changed hands, and reached the payee's balance. */
     PAYMENT,
+    /** It got another home in a program, which may yet take it away again. */
+    REHOME,
     MINT,
     BURN,
     /** It went into a contract, which holds it for this purse. */
@@ -51,7 +54,6 @@ public record Item(Hash purse, Hash asset, Kind kind, long amount, @Nullable Has
     for (AssetFlow flow : receipt.movements().flows()) {
       Map<Hash, Page> pages = new LinkedHashMap<>();
       flow.changes().forEach((purse, sum) -> pages.put(purse, new Page(purse, flow.asset(), sum)));
-      flow.debits().forEach(it -> Objects.requireNonNull(pages.get(it.purse())).isDebited = true);
       Page paying = payer != null && flow.asset().equals(Movements.TOKEN) ? pages.get(payer) : null;
       if (paying != null && legs == null) {
         paying.add(Kind.FUEL, -receipt.charge().spent(), null);
@@ -75,18 +77,17 @@ public record Item(Hash purse, Hash asset, Kind kind, long amount, @Nullable Has
         case FUEL -> own.add(Kind.FUEL, -leg.amount(), null);
         case DEPOSIT_BACK -> own.deposit += leg.amount();
         case PAYMENT -> own.add(Kind.PAYMENT, -leg.amount(), leg.payee());
+        case REHOME -> own.add(Kind.REHOME, -leg.amount(), leg.payee());
+        case PREPAID -> own.add(Kind.PREPAID, -leg.amount(), null);
         case MINT -> own.add(Kind.MINT, leg.amount(), null);
         case BURN -> own.add(Kind.BURN, -leg.amount(), null);
       }
     }
-    Page paid = leg.kind() == Leg.Kind.PAYMENT ? pages.get(leg.payee()) : null;
+    Page paid = leg.kind().hasPayee() ? pages.get(leg.payee()) : null;
     if (paid != null) {
-      paid.add(Kind.PAYMENT, leg.amount(), leg.purse());
+      paid.add(
+          leg.kind() == Leg.Kind.PAYMENT ? Kind.PAYMENT : Kind.REHOME, leg.amount(), leg.purse());
     }
-  }
-
-  private boolean isIncome() {
-    return kind == Kind.PAYMENT && amount > 0;
   }
 
   /** The items of one balance. */
@@ -95,7 +96,6 @@ public record Item(Hash purse, Hash asset, Kind kind, long amount, @Nullable Has
     private final Hash asset;
     private final List<Item> items = new ArrayList<>(4);
     private final long change;
-    private boolean isDebited;
     private long deposit;
 
     Page(Hash purse, Hash asset, long change) {
@@ -112,33 +112,11 @@ public record Item(Hash purse, Hash asset, Kind kind, long amount, @Nullable Has
 
     /** What no leg explains is still the purse's own, so it has entered or left a contract. */
     List<Item> close(boolean hasLegs) {
-      if (!isDebited) {
-        dropWhatNeverArrived();
-      }
       add(Kind.DEPOSIT, deposit, null);
       long unexplained = change - items.stream().mapToLong(Item::amount).sum();
       Kind rest = unexplained < 0 ? Kind.HOLD : Kind.RELEASE;
       add(hasLegs ? rest : Kind.UNITEMISED, unexplained, null);
       return items;
-    }
-
-    /** Takes it off the payments that came, and then off those that passed it on. */
-    private void dropWhatNeverArrived() {
-      List<Item> all = List.copyOf(items);
-      long room = change;
-      long passed = all.stream().filter(Item::isIncome).mapToLong(Item::amount).sum() - change;
-      items.clear();
-      for (Item item : all) {
-        long amount = item.amount;
-        if (item.isIncome()) {
-          amount = Math.min(amount, room);
-          room -= amount;
-        } else if (amount < 0 && passed > 0 && item.kind != Kind.FUEL) {
-          amount = Math.min(0, amount + passed);
-          passed += item.amount;
-        }
-        add(item.kind, amount, item.counterparty);
-      }
     }
   }
 }

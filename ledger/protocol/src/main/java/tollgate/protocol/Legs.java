@@ -3,6 +3,7 @@ package tollgate.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
@@ -15,29 +16,35 @@ public final class Legs {
 
   private static final int MORE_FOR_EACH_PURSE = 4;
 
+  /** What can befall the same money any number of times in one cut. */
+  private static final Set<Leg.Kind> REPEATABLE =
+      Set.of(Leg.Kind.REHOME, Leg.Kind.MINT, Leg.Kind.BURN);
+
   private Legs() {}
 
   /**
-   * The receipt with those of its work's legs that concern a purse whose balance it moved, added up
-   * and in order. It stays as it is if its sums imply just those, as a transfer's do.
+   * The receipt with any legs that it has, and those of its work that concern a purse whose balance
+   * it moved, added up and in order. It stays as it is if its sums imply just those, as a
+   * transfer's do.
    */
   public static Receipt addTo(Receipt receipt, List<Leg> ofWork) {
     Movements sums = receipt.movements();
     HashIndex purses = sums.purses();
     List<Hash> assets = MovementNotes.idsOf(sums.assets());
     List<Leg> legs = new ArrayList<>(ofWork.size());
-    long assetTotal = 0;
+    if (sums.legs() != null) {
+      legs.addAll(sums.legs());
+    }
+    long turnover = 0;
     for (Leg leg : ofWork) {
-      if (leg.amount() > 0
-          && assets.contains(leg.asset())
-          && (purses.has(leg.purse()) || purses.has(leg.payee()))) {
+      if (assets.contains(leg.asset()) && (purses.has(leg.purse()) || purses.has(leg.payee()))) {
         legs.add(leg);
-        assetTotal += assetTotal < 0 || leg.asset().equals(Movements.TOKEN) ? 0 : leg.amount();
+        turnover += turnover < 0 ? 0 : Math.abs(leg.amount());
       }
     }
-    if (assetTotal < 0) {
+    if (turnover < 0) {
       // Only a loop that passes most of a supply to and fro overflows.
-      legs.removeIf(leg -> !leg.asset().equals(Movements.TOKEN));
+      legs.removeIf(leg -> REPEATABLE.contains(leg.kind()));
     }
     addUp(legs);
     if (legs.size() > LEGS_MAX + MORE_FOR_EACH_PURSE * purses.size()) {
@@ -84,7 +91,7 @@ public final class Legs {
     legs.add(new Leg(Leg.Kind.FUEL, payer, charge.spent()));
     legs.add(new Leg(Leg.Kind.DEPOSIT_BACK, payer, receipt.surcharge().deposit()));
     for (Map.Entry<Hash, Long> gain : gains.entrySet()) {
-      legs.add(Leg.payment(Movements.TOKEN, giver, gain.getKey(), gain.getValue()));
+      legs.add(new Leg(Leg.Kind.PAYMENT, Movements.TOKEN, giver, gain.getKey(), gain.getValue()));
     }
     legs.removeIf(leg -> leg.amount() <= 0);
     addUp(legs);
@@ -103,5 +110,6 @@ public final class Legs {
       }
     }
     legs.subList(size, legs.size()).clear();
+    legs.removeIf(leg -> leg.amount() == 0);
   }
 }

@@ -17,7 +17,7 @@ import tollgate.kernel.Leg;
  *
  * <p>Each label is {@code "moves "} and up to 120 characters of unpadded base64. Joined, they hold
  * the list of {@link AssetFlow}s and the list of legs. A leg is its kind, its asset (0 for the
- * token, or a flow's place from 1), its purse, a payment's payee, and its amount. A purse is its
+ * token, or a flow's place from 1), its purse, any payee, and its signed amount. A purse is its
  * place from 1 among {@link Movements#purses}, or else 0 and its address.
  *
  * <p>A refusal lists whatever names its sender chose, so its names are never read as these.
@@ -41,10 +41,10 @@ final class MovementNotes {
     Encoder out = new Encoder(32).list(movements.assets(), AssetFlow::encode).nat(legs.size());
     for (Leg leg : legs) {
       writePurse(leg.purse(), purses, out.tag(leg.kind()).nat(assets.indexOf(leg.asset())));
-      if (leg.kind() == Leg.Kind.PAYMENT) {
+      if (leg.kind().hasPayee()) {
         writePurse(leg.payee(), purses, out);
       }
-      out.nat(leg.amount());
+      out.signed(leg.amount());
     }
     String text = BASE64.encodeToString(out.toArray());
     List<Name> all = new ArrayList<>(names);
@@ -89,8 +89,8 @@ final class MovementNotes {
     Leg.Kind kind = in.tag(KINDS);
     Hash asset = assets.get(in.natUpTo(assets.size() - 1));
     Hash purse = readPurse(in, purses);
-    Hash payee = kind == Leg.Kind.PAYMENT ? readPurse(in, purses) : purse;
-    return new Leg(kind, asset, purse, payee, in.nat());
+    Hash payee = kind.hasPayee() ? readPurse(in, purses) : purse;
+    return new Leg(kind, asset, purse, payee, in.signed());
   }
 
   private static Hash readPurse(Decoder in, List<Hash> purses) {

@@ -69,7 +69,7 @@ public record Movements(
     }
   }
 
-  Movements withLegs(List<Leg> stored) {
+  public Movements withLegs(List<Leg> stored) {
     return new Movements(debits, credits, burnt, assets, stored);
   }
 

@@ -36,11 +36,14 @@ final class AssetFlows {
         Math.max(0, -minted));
   }
 
+  /** An issuer that mints is credited, if only with 0, so that its history and its items tell. */
   private static List<Amount> sums(Kind kind, List<AssetMove> moves) {
     Map<Hash, Long> sums = new LinkedHashMap<>();
     for (AssetMove move : moves) {
       if (move.kind() == kind) {
         sums.merge(move.purse(), move.amount(), Math::addExact);
+      } else if (kind == Kind.CREDIT && move.kind() == Kind.ISSUE && move.amount() > 0) {
+        sums.putIfAbsent(move.purse(), 0L);
       }
     }
     return sums.entrySet().stream().map(it -> new Amount(it.getKey(), it.getValue())).toList();

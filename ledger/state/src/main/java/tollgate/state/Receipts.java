@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
+import tollgate.kernel.Leg;
 import tollgate.machine.Accepted;
 import tollgate.machine.KeptId;
 import tollgate.machine.Notice;
@@ -88,6 +89,8 @@ record Receipts(long height, long timeMs, DirectCalls direct) {
   Receipt started(Post.Mail mail, Progress progress) {
     Accepted letter = mail.deployment();
     Effects effects = effects(progress, List.of(mail.name()), true);
+    Leg fuel =
+        new Leg(Leg.Kind.PREPAID, letter.instance().purses().getFirst(), -letter.instance().fuel());
     return new Receipt(
         letter.id(),
         status(progress, effects),
@@ -98,7 +101,7 @@ record Receipts(long height, long timeMs, DirectCalls direct) {
         progress.reductions(),
         new Surcharge(letter.deposit().tokens(), 0),
         charge(progress, 0),
-        movements(List.of(), progress),
+        movements(List.of(), progress).withLegs(List.of(fuel)),
         effects,
         null);
   }

@@ -17,6 +17,7 @@ import tollgate.protocol.Amount;
 import tollgate.protocol.AssetFlow;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Refusal;
+import tollgate.protocol.Topics;
 import tollgate.runtime.storage.Family;
 import tollgate.state.ServiceStory.Published;
 
@@ -53,8 +54,9 @@ class AssetsTest {
     Hash fuel = Exchange.main(0).address();
     long held = exchange.ledger.held(fuel);
     long kept = exchange.ledger.keptBytes();
+    Amount issuer = new Amount(exchange.ledger.asset(usd).orElseThrow().issuerAddress(), 0);
     assertThat(issue(1, 100).movements().assets())
-        .containsExactly(new AssetFlow(usd, List.of(), List.of(amount(1, 100)), 100, 0));
+        .containsExactly(new AssetFlow(usd, List.of(), List.of(issuer, amount(1, 100)), 100, 0));
     assertThat(exchange.ledger.held(fuel)).as("one account's deposit").isEqualTo(held + 1);
 
     story.run(pay(1, 2, 30));
@@ -167,6 +169,17 @@ class AssetsTest {
     assertThat(exchange.fate(tooSoon)).isEqualTo("frozen");
     story.run(pay(1, 3, 91));
     assertThat(dollars(1, 2, 3)).containsExactly(0L, 99L, 101L);
+  }
+
+  @Test
+  void aFreezeAndAThawAreInTheHistoryOfTheirAddress() {
+    for (String word : List.of("frozen", "thawed")) {
+      Receipt receipt = story.run(block(4, word.equals("frozen")));
+      assertThat(Topics.of(receipt)).contains(wallet(4));
+      assertThat(receipt.effects().events())
+          .singleElement()
+          .satisfies(it -> assertThat(it.value()).contains(word, "" + usd, "" + wallet(4)));
+    }
   }
 
   @Test

@@ -88,7 +88,8 @@ class ItemsTest {
             "w1 hold $-30",
             "w2 release $30",
             "w1 burn $-5",
-            "w1 payment $-7 w3");
+            "w1 rehome $-7 w3");
+    assertThat(linesOf("other")).containsExactly("other mint $100", "other payment $-100 w1");
     assertThat(linesOf("f1 deposit")).isNotEmpty();
     assertThat(-sum(Item.Kind.FUEL)).isEqualTo(exchange.ledger.checkpoint().supply().spent());
   }
@@ -106,8 +107,42 @@ class ItemsTest {
     int before = exchange.receipts.size();
     feints();
     assertThat(exchange.receipts.stream().skip(before).flatMap(it -> lines(it).stream()))
-        .filteredOn(it -> it.startsWith("w2"))
+        .filteredOn(it -> it.matches("w2 payment \\$?\\d.*"))
         .containsExactly("w2 payment 1 w1", "w2 payment 1 w1", "w2 payment $1 w1");
+  }
+
+  @Test
+  void aPursesOwnMoneyCannotBeMadeToPassForAPaymentToIt() {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published box =
+        story.deploy(
+            "box",
+            """
+            ends never {
+              cell pot: Stack
+              method swap(s: Stack, home: Address) { pot = rehome(s, home) }
+              method lure(change: Stack) { pot = rehome(pot, caller()); refund(change) }
+            }""");
+    story.call(2, "box.swap(draw(wallet, 40), wallet)", box);
+    // The victim's balance gains 40, which were its own.
+    Receipt refund = story.call(1, "box.swap(draw(wallet, 40), %s)".formatted(to(2)), box);
+    assertThat(lines(refund))
+        .filteredOn(it -> it.startsWith("w2"))
+        .containsExactly("w2 rehome 40 w1");
+    Receipt ownCall = story.call(3, "box.lure(draw(wallet, 1))", box);
+    assertThat(lines(ownCall))
+        .filteredOn(it -> it.startsWith("w3"))
+        .containsExactly("w3 rehome 40 w2", "w3 hold -40");
+  }
+
+  @Test
+  void fuelAndDepositsForTimersAreNoPartOfAHold() {
+    timers();
+    assertThat(linesOf("f")).noneMatch(it -> it.contains("hold") || it.contains("release"));
+    assertThat(linesOf("f1 prepaid")).hasSize(2);
+    assertThat(linesOf("w1")).containsExactly("w1 hold -200", "w1 release 200");
+    assertThat(linesOf("w2 prepaid")).hasSize(2);
+    assertThat(List.of(sum(Item.Kind.PREPAID), sum(Item.Kind.DEPOSIT))).containsOnly(0L);
   }
 
   @Test
@@ -138,6 +173,7 @@ class ItemsTest {
     if (System.getProperty("tollgate.update") != null) {
       forgery();
       feints();
+      timers();
       auction(exchange).cut(exchange.transfer(1, 2, 30));
       Stream<Receipt> all =
           Stream.concat(exchange.receipts.stream(), auction(older()).receipts.stream());
@@ -199,6 +235,24 @@ class ItemsTest {
     story.call(1, start.formatted("token", to(2)) + "deposit(s, wallet)");
     story.call(1, start.formatted("token", to(2)) + "own.keep(s)", own);
     story.call(1, start.formatted("usd", to(2)) + "deposit(s, %s)".formatted(to(3)));
+  }
+
+  private void timers() {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published orders =
+        story.deploy(
+            "orders",
+            """
+            ends by 9_000_000_000_000 to owner {
+              method order(pay: Stack) { lapse(pay) at now() + 1 }
+              method sponsor(pay: Stack, fuel: Stack) { lapse(pay) at now() + 1 from fuel else () }
+              method close() { endAt(now()) }
+              private method lapse(pay: Stack) { refund(pay) }
+            }""");
+    story.call(1, "orders.order(draw(wallet, 200))", orders);
+    story.call(2, "orders.sponsor(draw(wallet, 5), draw(wallet, 90))", orders);
+    story.call(3, "orders.close()", orders);
+    exchange.runOut();
   }
 
   /** It imports the notes of a receipt that paid dollars. */

@@ -1,10 +1,10 @@
 package tollgate.cli;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -133,35 +133,17 @@ public final class ReceiptText {
         count(charge.paid()) + " paid to others");
   }
 
-  /** A payment's row is its payee's item, since a payer can name a payee who gets nothing. */
+  /** What has changed hands has one row, though both purses may have an item for it. */
   private static List<String> rows(List<Item> items, Function<Hash, String> assetName) {
-    Map<List<Hash>, Long> arrived = new HashMap<>();
-    for (Item item : items) {
-      Hash payer = item.counterparty();
-      if (payer != null && item.amount() > 0) {
-        arrived.put(List.of(item.asset(), payer, item.purse()), item.amount());
-      }
-    }
+    Set<List<Object>> shown = new HashSet<>();
     List<String> rows = new ArrayList<>();
     for (Item item : items) {
       // A stranger chose the asset's name, so nothing follows that.
       String asset =
           item.asset().equals(Movements.TOKEN) ? "" : ", of asset " + assetName.apply(item.asset());
-      Hash payee = item.counterparty();
-      if (payee != null && item.amount() < 0) {
-        long rest =
-            -item.amount() - arrived.getOrDefault(List.of(item.asset(), item.purse(), payee), 0L);
-        if (rest > 0) {
-          String text =
-              "%s from %s to the name, but not the balance, of %s"
-                  .formatted(
-                      count(rest),
-                      TextForm.ADDRESS.format(item.purse()),
-                      TextForm.ADDRESS.format(payee));
-          rows.add(row("rehomed", text + asset));
-        }
-      } else {
-        rows.add(row(Json.word(item.kind()), describe(item) + asset));
+      String text = describe(item);
+      if (shown.add(List.of(item.asset(), item.kind(), text))) {
+        rows.add(row(Json.word(item.kind()), text + asset));
       }
     }
     return rows;

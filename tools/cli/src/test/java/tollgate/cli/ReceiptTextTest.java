@@ -19,18 +19,20 @@ class ReceiptTextTest {
 
   @Test
   void onlyWhatReachedThePayeeIsShownAsAPayment() {
-    assertThat(rowsIf(List.of(new Amount(BOB, 40)))).containsExactly("payment 40 from ann to bob");
-    assertThat(rowsIf(List.of(new Amount(BOB, 1))))
+    assertThat(rowsIf(40)).containsExactly("payment 40 from ann to bob");
+    assertThat(rowsIf(1))
         .containsExactly(
-            "rehomed 39 from ann to the name, but not the balance, of bob",
-            "payment 1 from ann to bob");
-    assertThat(rowsIf(List.of()))
-        .containsExactly("rehomed 40 from ann to the name, but not the balance, of bob");
+            "payment 1 from ann to bob", "rehome 39 from ann to bob", "hold 39 from bob");
+    assertThat(rowsIf(0)).containsExactly("rehome 40 from ann to bob");
   }
 
-  /** Ann has drawn 40, and made Bob their home. */
-  private static List<String> rowsIf(List<Amount> credits) {
-    List<Leg> legs = List.of(Leg.payment(Movements.TOKEN, ANN, BOB, 40));
+  /** Ann has drawn 40, paid Bob some, and made him the home of the rest. */
+  private static List<String> rowsIf(long paid) {
+    List<Amount> credits = paid == 0 ? List.of() : List.of(new Amount(BOB, paid));
+    List<Leg> legs =
+        List.of(
+            new Leg(Leg.Kind.PAYMENT, Movements.TOKEN, ANN, BOB, paid),
+            new Leg(Leg.Kind.REHOME, Movements.TOKEN, ANN, BOB, 40 - paid));
     Movements moved = new Movements(List.of(new Amount(ANN, 40)), credits, 0, List.of(), legs);
     Effects none = new Effects(List.of(), List.of(), List.of(), List.of(), List.of());
     Receipt receipt =

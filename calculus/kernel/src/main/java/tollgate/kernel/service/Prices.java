@@ -71,6 +71,9 @@ public final class Prices {
 
   private static final int LETTER_TICKS = 16_000;
 
+  /** A word, an asset and an address. */
+  private static final int FREEZE_EVENT_BYTES = 104;
+
   private Prices() {}
 
   public static int steps(Primitive op) {
@@ -207,7 +210,8 @@ public final class Prices {
       case VERIFY_ED25519 -> 6_000;
       case VERIFY_SECP256K1 -> 24_000;
       case MOVE, SPLIT, JOIN, REHOME, DEPOSIT, BURN -> PAYMENT_TICKS;
-      case END_AT, COLLECT, MINT, FREEZE, ESTATE -> ROW_TICKS;
+      case END_AT, COLLECT, MINT, ESTATE -> ROW_TICKS;
+      case FREEZE -> ROW_TICKS + (int) ticks(Primitive.EMIT, FREEZE_EVENT_BYTES);
       default -> PRIMITIVE_TICKS;
     };
   }

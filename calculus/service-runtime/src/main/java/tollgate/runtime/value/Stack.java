@@ -1,5 +1,6 @@
 package tollgate.runtime.value;
 
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.kernel.service.Type;
@@ -14,9 +15,15 @@ public final class Stack implements Value {
 
   private final Hash asset;
   private final Hash home;
+  private final @Nullable Hash giver;
   private long count;
 
   public Stack(Hash asset, long count, Hash home) {
+    this(asset, count, home, null);
+  }
+
+  public Stack(Hash asset, long count, Hash home, @Nullable Hash giver) {
+    this.giver = giver;
     this.asset = asset;
     this.count = count;
     this.home = home;
@@ -43,6 +50,14 @@ public final class Stack implements Value {
     return home;
   }
 
+  /**
+   * Whose money it would have been, if it came to an address now: its home's, or at home the one
+   * that all of it had earlier in this transaction. That is never stored.
+   */
+  public @Nullable Hash giverTo(Hash address) {
+    return address.equals(home) ? giver : home;
+  }
+
   /** Returns how many it took, which the caller must account for. */
   public long take(long some) {
     Invariant.check(some >= 0 && some <= count, "a stack gives only what it has");
@@ -56,7 +71,7 @@ public final class Stack implements Value {
 
   /** Moves so many to a new stack with the same home. */
   public Stack split(long some) {
-    return new Stack(asset, take(some), home);
+    return new Stack(asset, take(some), home, giver);
   }
 
   @Override

@@ -240,6 +240,7 @@ final class Activation {
     } else {
       model.frozenNext.remove(new Holder(asset, hash(address)));
     }
+    events++;
     return Values.UNIT;
   }
 

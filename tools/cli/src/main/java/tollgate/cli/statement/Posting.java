@@ -1,6 +1,7 @@
 package tollgate.cli.statement;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -12,22 +13,24 @@ import tollgate.schema.Json;
 /**
  * What one receipt did to one purse.
  *
- * @param contract the first name that it imported, published or heard from, or empty
+ * @param contract the first name that its deployment imported, published or heard from, or empty.
+ *     Null if that is not known
  */
 record Posting(
-    Hash id, long height, long timeMs, String status, String contract, List<Item> items) {
+    Hash id, long height, long timeMs, String status, @Nullable String contract, List<Item> items) {
   private static final Item.Kind[] KINDS = Item.Kind.values();
 
-  static Posting of(Receipt receipt, Hash purse) {
+  /** A follow-up lists none of its deployment's names, so those come from the {@code origin}. */
+  static Posting of(Receipt receipt, Receipt origin, Hash purse) {
     return new Posting(
         receipt.id(),
         receipt.height(),
         receipt.timeMs(),
         Json.word(receipt.status()),
-        receipt.effects().names().stream()
+        origin.effects().names().stream()
             .findFirst()
             .map(it -> TextForm.ADDRESS.format(it.publisher()) + "/" + it.label())
-            .orElse(""),
+            .orElse(origin.status() == Receipt.Status.FOLLOW_UP ? null : ""),
         receipt.items().stream().filter(it -> it.purse().equals(purse)).toList());
   }
 
@@ -37,7 +40,7 @@ record Posting(
         in.nat(),
         in.nat(),
         in.text(in.remaining()),
-        in.text(in.remaining()),
+        in.bool() ? in.text(in.remaining()) : null,
         in.list(
             in.remaining(),
             _ ->
@@ -50,7 +53,11 @@ record Posting(
   }
 
   void encode(Encoder out) {
-    out.hash(id).nat(height).nat(timeMs).text(status).text(contract).nat(items.size());
+    out.hash(id).nat(height).nat(timeMs).text(status).bool(contract != null);
+    if (contract != null) {
+      out.text(contract);
+    }
+    out.nat(items.size());
     for (Item item : items) {
       Hash other = item.counterparty();
       out.hash(item.purse()).hash(item.asset()).tag(item.kind()).signed(item.amount());

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.client.Subject;
@@ -23,6 +24,8 @@ import tollgate.schema.History;
 
 /** A purse's history, read backwards into a temporary file, and then replayed forwards. */
 final class Postings implements Closeable {
+  private static final int LOOK_UPS_AT_ONCE = 8;
+
   private record Page(long offset, int bytes) {}
 
   interface Reader {
@@ -34,6 +37,7 @@ final class Postings implements Closeable {
   private final FileChannel file;
   private final List<Page> oldestFirst = new ArrayList<>();
   private final Set<Hash> assets = new TreeSet<>();
+  private boolean isWhole;
 
   Postings(Client client, Hash purse) throws IOException {
     this.client = client;
@@ -49,6 +53,11 @@ final class Postings implements Closeable {
   /** Those that any posting so far has moved, the token among them. */
   Set<Hash> assets() {
     return assets;
+  }
+
+  /** Whether they go back to the genesis. */
+  boolean isWhole() {
+    return isWhole;
   }
 
   /**
@@ -78,6 +87,7 @@ final class Postings implements Closeable {
     // A cursor is a height's end, or a height and a place in its cut.
     long height = Long.parseLong(page.cursor().replaceFirst("\\..*", ""));
     long lowest = page.cursor().endsWith(".0") ? height : height + 1;
+    isWhole |= lowest <= 1;
     return lowest <= 1 ? 0 : lowest;
   }
 
@@ -95,8 +105,28 @@ final class Postings implements Closeable {
     file.close();
   }
 
+  /** The receipt that a follow-up follows, unless that is pruned. */
+  private Receipt originOf(Receipt receipt) {
+    if (receipt.status() != Receipt.Status.FOLLOW_UP) {
+      return receipt;
+    }
+    try {
+      return client.receipt(receipt.id(), 0).join().receipt();
+    } catch (CompletionException e) {
+      if (ApiException.problemOf(e).needsArchive()) {
+        return receipt;
+      }
+      throw e;
+    }
+  }
+
   private Page write(List<Receipt> receipts) throws IOException {
-    List<Posting> postings = receipts.stream().map(it -> Posting.of(it, purse)).toList();
+    List<Posting> postings =
+        receipts.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    LOOK_UPS_AT_ONCE, it -> Posting.of(it, originOf(it), purse)))
+            .toList();
     postings.forEach(posting -> posting.items().forEach(item -> assets.add(item.asset())));
     byte[] bytes = new Encoder().list(postings, Posting::encode).toArray();
     Page page = new Page(file.size(), bytes.length);

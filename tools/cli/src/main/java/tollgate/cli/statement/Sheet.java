@@ -43,6 +43,7 @@ final class Sheet {
   }
 
   void item(Posting posting, Item item, long balance) throws IOException {
+    String contract = posting.contract();
     Hash other = item.counterparty();
     printer.printRecord(
         Instant.ofEpochMilli(posting.timeMs()),
@@ -55,8 +56,8 @@ final class Sheet {
         item.amount(),
         balance,
         other == null ? null : TextForm.ADDRESS.format(other),
-        escaped(posting.contract()),
-        null);
+        contract == null ? null : escaped(contract),
+        contract == null ? "the receipt that names its contract is pruned" : null);
   }
 
   /** A row that moves nothing. */

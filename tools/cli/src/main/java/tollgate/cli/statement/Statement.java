@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tollgate.cli.Failure;
 import tollgate.client.Client;
@@ -25,8 +26,13 @@ import tollgate.schema.AssetBalances;
 
 /** One purse's items from a time up to another, between its balances then. */
 public final class Statement implements Closeable {
-  /** One asset's sums. */
-  public record Account(Hash asset, long opening, long closing, List<Long> certifiedAtHeights) {}
+  /**
+   * One asset's sums.
+   *
+   * @param reconciles whether its items were checked against a second balance
+   */
+  public record Account(
+      Hash asset, long opening, long closing, List<Long> certifiedAtHeights, boolean reconciles) {}
 
   /**
    * What was written.
@@ -44,6 +50,9 @@ public final class Statement implements Closeable {
 
   /** Of each asset, as far as the postings have been replayed. */
   private final Map<Hash, Long> balances = new TreeMap<>();
+
+  /** The assets whose items lead from nothing, at the genesis, to a certified balance. */
+  private final Set<Hash> fromNothing = new TreeSet<>();
 
   private long lowest;
   private long items;
@@ -83,6 +92,9 @@ public final class Statement implements Closeable {
     }
     add(earlier);
     reconcile(now.height());
+    if (postings.isWhole()) {
+      reconcileWithGenesis();
+    }
     return now;
   }
 
@@ -119,9 +131,11 @@ public final class Statement implements Closeable {
     for (Map.Entry<Hash, List<Anchor>> known : anchors.entrySet()) {
       Hash asset = known.getKey();
       long closing = balances.getOrDefault(asset, 0L);
-      sheet.mark("closing", end, asset, closing, noteOn(known.getValue()));
+      boolean reconciles = known.getValue().size() > 1 || fromNothing.contains(asset);
+      sheet.mark("closing", end, asset, closing, noteOn(known.getValue(), reconciles));
       List<Long> heights = known.getValue().stream().map(Anchor::height).toList();
-      accounts.add(new Account(asset, opening.getOrDefault(asset, 0L), closing, heights));
+      accounts.add(
+          new Account(asset, opening.getOrDefault(asset, 0L), closing, heights, reconciles));
     }
     return new Summary(items, accounts, keptFrom.map(_ -> lowest));
   }
@@ -158,27 +172,51 @@ public final class Statement implements Closeable {
   private void reconcile(long top) throws IOException {
     Map<Anchor, Long> atStart = new LinkedHashMap<>();
     anchors.values().forEach(all -> all.forEach(it -> atStart.put(it, it.balance())));
+    workBack(atStart, posting -> isBefore(posting, top));
+    atStart.forEach(
+        (anchor, balance) -> {
+          if (balance < 0
+              || !balances.computeIfAbsent(anchor.asset(), _ -> balance).equals(balance)) {
+            throw unreconciled(anchor);
+          }
+        });
+  }
+
+  /** The genesis has no asset but the token, of which it gives most purses none. */
+  private void reconcileWithGenesis() throws IOException {
+    Map<Anchor, Long> atGenesis = new LinkedHashMap<>();
+    anchors.values().forEach(all -> atGenesis.put(all.getFirst(), all.getFirst().balance()));
+    workBack(atGenesis, _ -> false);
+    atGenesis.forEach(
+        (anchor, balance) -> {
+          if (balance == 0) {
+            fromNothing.add(anchor.asset());
+          } else if (!anchor.asset().equals(Movements.TOKEN)) {
+            throw unreconciled(anchor);
+          }
+        });
+  }
+
+  /** Turns each anchor's balance into the one that the earlier postings leave. */
+  private void workBack(Map<Anchor, Long> sums, Predicate<Posting> isEarlier) throws IOException {
     postings.replay(
         posting -> {
           for (Item item : posting.items()) {
             for (Anchor anchor : anchors.getOrDefault(item.asset(), List.of())) {
               int sign =
-                  (isBefore(posting, top) ? 1 : 0) - (posting.height() <= anchor.height() ? 1 : 0);
-              atStart.merge(anchor, sign * item.amount(), Long::sum);
+                  (isEarlier.test(posting) ? 1 : 0) - (posting.height() <= anchor.height() ? 1 : 0);
+              sums.computeIfPresent(anchor, (_, sum) -> sum + sign * item.amount());
             }
           }
         });
-    atStart.forEach(
-        (anchor, balance) -> {
-          if (balance < 0
-              || !balances.computeIfAbsent(anchor.asset(), _ -> balance).equals(balance)) {
-            throw Failure.of(
-                    "unreconciled",
-                    "a receipt has been left out: those that came do not fit the certified balance of %d at height %d"
-                        .formatted(anchor.balance(), anchor.height()))
-                .with("asset", anchor.asset());
-          }
-        });
+  }
+
+  private static Failure unreconciled(Anchor anchor) {
+    return Failure.of(
+            "unreconciled",
+            "a receipt has been left out: those that came do not fit the certified balance of %d at height %d"
+                .formatted(anchor.balance(), anchor.height()))
+        .with("asset", anchor.asset());
   }
 
   private boolean isBefore(Posting posting, long top) {
@@ -206,16 +244,16 @@ public final class Statement implements Closeable {
     }
   }
 
-  private static String noteOn(List<Anchor> known) {
+  private String noteOn(List<Anchor> known, boolean reconciles) {
     return known.stream()
         .map(it -> it.balance() + " at height " + it.height())
         .collect(
             Collectors.joining(
                 " and ",
-                known.size() == 1
-                    ? "follows from the certified "
-                    : "reconciles with the certified ",
-                ""));
+                reconciles ? "reconciles with the certified " : "follows from the certified ",
+                fromNothing.contains(known.getFirst().asset())
+                    ? ", and with 0 at the genesis"
+                    : ""));
   }
 
   private Failure pruned(String what) {

@@ -108,6 +108,10 @@ final class StatementCommand implements Action {
                       "The statement is not whole: receipts below height "
                           + it
                           + " are pruned. Ask an archive."));
+      if (!summary.accounts().stream().allMatch(Statement.Account::reconciles)) {
+        console.progress(
+            "An opening balance is only worked back from today's. Compare it with your books, or give --against.");
+      }
       console.result(
           summary,
           out == null ? "" : ReceiptText.count(summary.items()) + " movements are in " + out);

@@ -120,8 +120,7 @@ class BooksTest {
                 .formatted(
                     Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(last.get("timeMs").nat())),
             false);
-    List<CSVRecord> rows =
-        CSVParser.parse(text, CSVFormat.RFC4180.builder().setHeader().get()).getRecords();
+    List<CSVRecord> rows = rowsOf(text);
     assertThat(rows)
         .filteredOn(it -> !it.get("asset").equals("token"))
         .map(it -> it.get("kind") + " " + it.get("amount") + " " + it.get("balance"))
@@ -137,6 +136,59 @@ class BooksTest {
         .isEqualTo(address(0) + "/=1+1\\u{3B}@\"\\u{E9}\",/x/dollar");
     assertThat(desk.run("statement dev:5 --against before.json").err())
         .contains("no certified balance of this purse");
+  }
+
+  @Test
+  void aRefundNamesTheContractThatItsHoldNamed() throws IOException {
+    Files.writeString(
+        folder.resolve("orders.rho"),
+        """
+        service "orders" ends never {
+          method order(pay: Stack) { lapse(pay) at now() }
+          private method lapse(pay: Stack) { refund(pay) }
+        }""");
+    send("deploy orders.rho");
+    send("call dev:0 orders order --from dev:13 --arg pay=200");
+    long height = send("transfer 1 --to dev:14 --json").json().get("height").nat();
+
+    assertThat(rowsOf(desk.run("statement dev:13 --min-height " + height).out()))
+        .filteredOn(it -> it.get("kind").matches("hold|release"))
+        .map(it -> it.get("status") + " " + it.get("amount") + " " + it.get("contract"))
+        .containsExactly(
+            "executed -200 " + address(0) + "/orders", "follow-up 200 " + address(0) + "/orders");
+  }
+
+  @Test
+  void anIssuersStatementHasItsMintsAndReconcilesWithTheGenesis() throws IOException {
+    JsonValue issued = issue(15, 61).json();
+    String recent = " --min-height " + issued.get("height").nat();
+    Call ofPayee = desk.run("statement dev:15" + recent);
+    assertThat(ofPayee.err()).as("its tokens are from the genesis").contains("--against");
+    String issuer = rowsOf(ofPayee.out()).get(2).get("counterparty");
+
+    Call ofIssuer = desk.run("statement " + issuer + recent);
+    assertThat(ofIssuer.err()).doesNotContain("--against");
+    List<CSVRecord> rows = rowsOf(ofIssuer.out());
+    assertThat(rows)
+        .map(it -> it.get("kind") + " " + it.get("amount") + " " + it.get("counterparty"))
+        .containsSequence("mint 61 ", "payment -61 " + address(15));
+    assertThat(rows.getLast().get("note")).startsWith("reconciles").endsWith("0 at the genesis");
+  }
+
+  @Test
+  void aStatementNoticesByItselfThatAnAssetsReceiptIsHidden() throws IOException {
+    long height = issue(16, 8).json().get("height").nat();
+    byte[] none = new History(List.of(), "1.0", false, 1).encode(new Encoder()).toArray();
+    StandIns.Answers answers =
+        (_, path) ->
+            Optional.of(new StandIns.Reply(200, none)).filter(_ -> path.endsWith("/history"));
+    try (StandIns standIns = new StandIns(network, answers)) {
+      Path file = Files.writeString(folder.resolve("hiding.json"), standIns.network.toText());
+      Call call =
+          Call.of(
+              "statement", "dev:16", "--network", file, "--min-height", height, "--timeout=600");
+      assertThat(call.err()).contains("left out");
+    }
   }
 
   @Test
@@ -241,6 +293,10 @@ class BooksTest {
       }
       assertThat(receipts).isGreaterThan(1);
     }
+  }
+
+  private static List<CSVRecord> rowsOf(String text) throws IOException {
+    return CSVParser.parse(text, CSVFormat.RFC4180.builder().setHeader().get()).getRecords();
   }
 
   private static Call issue(int user, long amount) throws IOException {
