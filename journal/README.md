@@ -138,6 +138,7 @@
 - [Ten contracts from the manual](ten-contracts.md)
 - [An exchange from the manual](an-exchange-from-the-manual.md)
 - [Release 0.6.0 on 300 real validators](300-validators.md)
+- [Small disks at a high rate](small-disks.md)
 
 ## Designs that have been replaced
 

@@ -64,4 +64,7 @@ public interface Disk {
 
   /** How much more can be written, by all who share the device. */
   long freeBytes();
+
+  /** About what all the folder's files take of the device. It is cheap to ask often. */
+  long sizeBytes();
 }

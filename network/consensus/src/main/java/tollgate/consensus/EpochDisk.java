@@ -77,4 +77,9 @@ public final class EpochDisk implements Disk {
   public long freeBytes() {
     return disk.freeBytes();
   }
+
+  @Override
+  public long sizeBytes() {
+    return disk.sizeBytes();
+  }
 }

@@ -59,6 +59,7 @@ public final class MemoryDisk implements Disk {
     return openCount;
   }
 
+  @Override
   public long sizeBytes() {
     return files.values().stream().mapToLong(MemoryFile::size).sum();
   }

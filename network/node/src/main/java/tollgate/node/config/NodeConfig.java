@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.Json;
@@ -192,9 +193,9 @@ public record NodeConfig(
             "archive",
             retention.isArchive(),
             "historyMiB",
-            retention.isArchive() || retention.equals(Retention.STANDARD)
-                ? null
-                : retention.budgetBytes() >> 20,
+            unusualMiB(Retention::budgetBytes),
+            "historyCeilingMiB",
+            unusualMiB(Retention::ceilingBytes),
             "pruneArchive",
             prunesArchive ? true : null,
             "switchWaitSeconds",
@@ -267,17 +268,33 @@ public record NodeConfig(
     if (isSet(json, "archive") && isSet(json, "pruneArchive")) {
       throw json.get("pruneArchive").complaint("cannot be set together with archive");
     }
-    JsonValue budget = json.find("historyMiB").orElse(null);
-    if (budget == null) {
-      return isSet(json, "archive") ? Retention.ARCHIVE : Retention.STANDARD;
-    }
-    if (isSet(json, "archive")) {
-      throw budget.complaint("cannot be set for an archive, which keeps everything");
-    }
-    if (budget.nat() < 1 || budget.nat() > Integer.MAX_VALUE) {
-      throw budget.complaint("must be from 1 to " + Integer.MAX_VALUE);
-    }
-    return new Retention(Retention.STANDARD.keepMsMin(), budget.nat() << 20);
+    Retention usual = Retention.STANDARD;
+    long budgetBytes = readHistoryBytes(json, "historyMiB").orElse(usual.budgetBytes());
+    long ceilingBytes = readHistoryBytes(json, "historyCeilingMiB").orElse(usual.ceilingBytes());
+    return isSet(json, "archive")
+        ? Retention.ARCHIVE
+        : new Retention(usual.keepMsMin(), budgetBytes, ceilingBytes, /* isPruned= */ true);
+  }
+
+  private static Optional<Long> readHistoryBytes(JsonValue json, String key) {
+    return json.find(key)
+        .map(
+            size -> {
+              if (isSet(json, "archive")) {
+                throw size.complaint("cannot be set for an archive, which keeps everything");
+              }
+              if (size.nat() < 1 || size.nat() > Integer.MAX_VALUE) {
+                throw size.complaint("must be from 1 to " + Integer.MAX_VALUE);
+              }
+              return size.nat() << 20;
+            });
+  }
+
+  private Optional<Long> unusualMiB(ToLongFunction<Retention> size) {
+    long bytes = size.applyAsLong(retention);
+    return retention.isArchive() || bytes == size.applyAsLong(Retention.STANDARD)
+        ? Optional.empty()
+        : Optional.of(bytes >> 20);
   }
 
   private static Duration readSeconds(JsonValue json) {

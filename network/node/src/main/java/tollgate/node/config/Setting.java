@@ -36,9 +36,13 @@ public enum Setting {
   ARCHIVE("archive"),
   /**
    * The budget for receipts, without their indexes. By default 2,048. The last hour is kept even
-   * past it, up to 16 GiB, and the last 20 minutes always.
+   * past it, up to {@code historyCeilingMiB}, and the last 20 minutes always.
    */
   HISTORY_MIB("historyMiB"),
+  /**
+   * The most that the last hour's receipts may take. By default 16,384. Lower it on a small disk.
+   */
+  HISTORY_CEILING_MIB("historyCeilingMiB"),
   /**
    * If true, keep to {@code historyMiB} even in an archive's data folder, which deletes its old
    * receipts and its mark. A folder from before 0.5.0 has no mark, and is not pruned until this or

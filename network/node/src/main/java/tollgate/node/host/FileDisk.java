@@ -15,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.host.Disk;
@@ -31,6 +32,8 @@ public final class FileDisk implements Disk {
 
   private final Path folder;
   private final Set<OpenFile> openFiles = ConcurrentHashMap.newKeySet();
+  private final AtomicLong sizeBytes = new AtomicLong();
+  private boolean isMeasured;
 
   public FileDisk(Path folder) {
     this.folder = folder;
@@ -60,14 +63,18 @@ public final class FileDisk implements Disk {
   @Override
   public void rename(String from, String to) {
     Path path = folder.resolve(from);
+    long replacedBytes = sizeOf(to);
     attempt(
         "rename", path, () -> Files.move(path, folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    sizeBytes.addAndGet(-replacedBytes);
   }
 
   @Override
   public void delete(String name) {
     Path path = folder.resolve(name);
+    long deletedBytes = sizeOf(name);
     attempt("delete", path, () -> Files.deleteIfExists(path));
+    sizeBytes.addAndGet(-deletedBytes);
   }
 
   @Override
@@ -82,6 +89,20 @@ public final class FileDisk implements Disk {
   @Override
   public long freeBytes() {
     return folder.toFile().getUsableSpace();
+  }
+
+  /** The folder is measured once, and from then on our own changes are counted. */
+  @Override
+  public synchronized long sizeBytes() {
+    if (!isMeasured) {
+      sizeBytes.set(names().stream().mapToLong(this::sizeOf).sum());
+      isMeasured = true;
+    }
+    return sizeBytes.get();
+  }
+
+  private long sizeOf(String name) {
+    return folder.resolve(name).toFile().length();
   }
 
   /** Closes whatever is still open. No thread may use those files any more. */
@@ -127,12 +148,13 @@ public final class FileDisk implements Disk {
     public void append(byte[] bytes, int length) {
       long start = size;
       write(start, bytes, length);
+      sizeBytes.addAndGet(Math.max(0, start + length - takenBytes()));
       size = start + length;
     }
 
     @Override
     public void reserve(long wanted) {
-      long start = Math.max(size, reserved);
+      long start = takenBytes();
       if (wanted > start) {
         // Linux caches a large write as one folio, which each later sync would dirty as a whole.
         for (long at = start; at < wanted; at += ZEROS.length) {
@@ -140,7 +162,12 @@ public final class FileDisk implements Disk {
         }
         sync();
         reserved = wanted;
+        sizeBytes.addAndGet(wanted - start);
       }
+    }
+
+    private long takenBytes() {
+      return Math.max(size, reserved);
     }
 
     private void write(long start, byte[] bytes, int length) {
@@ -187,6 +214,7 @@ public final class FileDisk implements Disk {
     @Override
     public void truncate(long newSize) {
       attempt("truncate", path, () -> channel.truncate(newSize));
+      sizeBytes.addAndGet(Math.min(0, newSize - takenBytes()));
       size = Math.min(size, newSize);
       reserved = Math.min(reserved, newSize);
     }

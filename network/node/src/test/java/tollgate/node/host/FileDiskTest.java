@@ -41,6 +41,31 @@ class FileDiskTest {
   @TempDir Path folder;
 
   @Test
+  void itsSizeFollowsEveryChange() {
+    try (Disk.File old = new FileDisk(folder).open("old")) {
+      old.append(new byte[70]);
+    }
+    FileDisk disk = new FileDisk(folder);
+    assertThat(disk.sizeBytes()).isEqualTo(70);
+    try (Disk.File file = disk.open("new")) {
+      List<Runnable> changes =
+          List.of(
+              () -> file.append(new byte[100]),
+              () -> file.reserve(500),
+              () -> file.append(new byte[300]),
+              () -> file.append(new byte[300]),
+              () -> file.truncate(200),
+              () -> disk.rename("new", "old"),
+              () -> disk.delete("new"),
+              () -> disk.delete("old"));
+      for (Runnable change : changes) {
+        change.run();
+        assertThat(disk.sizeBytes()).isEqualTo(new FileDisk(folder).sizeBytes());
+      }
+    }
+  }
+
+  @Test
   void readsBackWhatWasAppendedAcrossAReopenAndATruncation() {
     byte[] bytes = new byte[2 * FileDisk.TRANSFER_BYTES_MAX + 1];
     new SplittableRandom(1).nextBytes(bytes);

@@ -173,7 +173,8 @@ public final class Door {
   private boolean hasDiskFor(Submission submission, long bound) {
     Ration ration = history.ration();
     return ration.admitsDear()
-        || (ration.takesCuts() && !submission.claim(bound, submission.known().isEmpty()).isDear());
+        || (ration.admitsOrdinary()
+            && !submission.claim(bound, submission.known().isEmpty()).isDear());
   }
 
   private void queue(Submission submission, Claim claim) {
@@ -255,6 +256,7 @@ public final class Door {
       metrics.count(denial.get().count);
       return new Admission.NotAdmitted(denial.get().answer);
     }
+    history.ration().onAdmitted();
     metrics.time(Stage.DOOR, loop.nowMicros() - submission.submittedMicros());
     return new Admission.Admitted(pending.id(), true);
   }

@@ -267,19 +267,20 @@ public final class History {
   }
 
   private void add(List<CutRecord> records, boolean isRationed, Runnable finish, Runnable done) {
-    record Added(Kept kept, long grownBytes, long freeBytes) {}
+    record Added(Kept kept, long grownBytes, Ration.Usage usage) {}
     loop.work(
         Loop.Worker.BULK,
         () -> {
           long bytesBefore = shelf.coverage().bytes();
           records.forEach(shelf::add);
           finish.run();
-          return new Added(look(), shelf.coverage().bytes() - bytesBefore, disk.freeBytes());
+          long bytes = shelf.coverage().bytes();
+          var usage = new Ration.Usage(disk.sizeBytes(), bytes, disk.freeBytes());
+          return new Added(look(), bytes - bytesBefore, usage);
         },
         added -> {
           note(added.kept());
-          long grownBytes = isRationed ? added.grownBytes() : Math.min(0, added.grownBytes());
-          ration.onGrown(grownBytes, coverage().bytes(), added.freeBytes());
+          ration.onMeasured(added.usage(), added.grownBytes(), isRationed);
           done.run();
         });
   }

@@ -5,28 +5,59 @@ import static java.lang.System.Logger.Level.WARNING;
 import tollgate.host.Loop;
 
 /**
- * Keeps history from filling the disk, without pruning what is promised. It grows freely until only
- * twice the reserve is left. Then it may grow by the spare space in an hour, which leaves some
- * however long a flood lasts. Growth past that pace is a debt, and the debt's share of the free
- * space says what must wait.
+ * Keeps a validator from filling its disk, without pruning what is promised. Its files grow freely
+ * until only twice the reserve is left. Then they may grow by the spare space in an hour, which
+ * leaves some however long a flood lasts. Growth past that pace is a debt, and the debt's share of
+ * the free space says what must wait. A debt reaches any share before that space is gone, so this
+ * holds on a shared disk too. See journal/small-disks.md.
  */
 public final class Ration {
   private static final System.Logger LOG = System.getLogger(Ration.class.getName());
   private static final double HOUR_SECONDS = 3600;
-
-  /** For votes, cuts and the state. On a small disk it is an eighth of what history could have. */
   private static final long RESERVE_BYTES_MAX = 1L << 30;
 
   /** Empty cuts must go on, since history ages only by their time. */
   private static final double BYTES_PER_SECOND_MIN = 4096;
 
+  /** No less than a usual deployment adds to all files together. */
+  private static final double ORDINARY_BYTES = 2048;
+
   private static final long WARNING_GAP_MICROS = 60_000_000;
 
+  /** What all our files take, history's part of that, and what the disk has left. */
+  record Usage(long allBytes, long historyBytes, long freeBytes) {
+    /** The other files are logs, which go on growing for a while after the door has closed. */
+    long reserveBytes() {
+      long logBytes = Math.max(0, allBytes - historyBytes);
+      return Math.min(RESERVE_BYTES_MAX, freeBytes / 8 + historyBytes / 8 + logBytes / 4);
+    }
+
+    long spareBytes() {
+      return freeBytes - reserveBytes();
+    }
+
+    long bytesPastMark() {
+      return Math.max(0, 2 * reserveBytes() - freeBytes);
+    }
+
+    double bytesPerSecond() {
+      return Math.max(BYTES_PER_SECOND_MIN, spareBytes() / HOUR_SECONDS);
+    }
+  }
+
   private final Loop loop;
-  private long freeBytes = Long.MAX_VALUE;
-  private long spareBytes = Long.MAX_VALUE;
-  private double debtBytes;
+  private int doors = 1;
+
+  /** So that what the first measurement finds is no growth. */
+  private Usage usage = new Usage(Long.MAX_VALUE / 2, 0, Long.MAX_VALUE);
+
+  private double allDebtBytes;
+
+  /** History's growth lasts, so a log that is freed does not make up for it. */
+  private double historyDebtBytes;
+
   private long debtMicros;
+  private long nextOrdinaryMicros = Long.MIN_VALUE;
   private long nextWarningMicros = Long.MIN_VALUE;
 
   Ration(Loop loop) {
@@ -34,16 +65,41 @@ public final class Ration {
     this.debtMicros = loop.nowMicros();
   }
 
+  /** Says how many doors admit what this disk must keep. */
+  public void shareAmong(int doorCount) {
+    doors = doorCount;
+  }
+
+  /** Whether growth is a debt now, so that nothing should be kept that can be spared. */
+  public boolean isShort() {
+    return usage.bytesPastMark() > 0;
+  }
+
   public boolean admitsDear() {
-    return debt() <= freeBytes / 8.0;
+    return debt() <= usage.freeBytes / 8.0;
   }
 
   /**
-   * Refusing dear deployments stops neither other lanes, nor runs and timers that were accepted
-   * before. Payments are admitted for as long as cuts are taken, or those would shut them out.
+   * The door slows before the cuts do, since only cuts answer what was admitted, and free the logs.
+   * It still admits its share of the pace, or a long run could shut out all payments.
+   */
+  public boolean admitsOrdinary() {
+    return debt() <= usage.freeBytes / 6.0
+        || (takesCuts() && loop.nowMicros() >= nextOrdinaryMicros);
+  }
+
+  public void onAdmitted() {
+    double gapSeconds = doors * ORDINARY_BYTES / usage.bytesPerSecond();
+    nextOrdinaryMicros = loop.nowMicros() + (long) (1e6 * gapSeconds);
+  }
+
+  /**
+   * Our door stops neither other lanes, nor runs and timers that were accepted before. Logs stop
+   * the cuts only as a last resort.
    */
   public boolean takesCuts() {
-    return debt() <= Math.max(freeBytes / 2.0, 2.0 * spareBytes);
+    return debt() <= 4.0 * usage.freeBytes
+        && historyDebtBytes <= Math.max(usage.freeBytes / 2.0, 2.0 * usage.spareBytes());
   }
 
   boolean mayFetchOld() {
@@ -52,30 +108,33 @@ public final class Ration {
 
   /** While it has, old heights are no debt, or a new disk would close its door. */
   boolean hasSpareSpace() {
-    return spareBytes > 0;
+    return usage.spareBytes() > 0;
   }
 
-  /** Says how much new heights have added, less what was pruned, and what is left. */
-  void onGrown(long grownBytes, long keptBytes, long nowFreeBytes) {
-    long reserveBytes = Math.min(RESERVE_BYTES_MAX, nowFreeBytes / 8 + keptBytes / 8);
-    long owedBytes = Math.min(grownBytes, Math.max(0, 2 * reserveBytes - nowFreeBytes));
-    debtBytes = Math.max(0, debt() + owedBytes);
-    freeBytes = nowFreeBytes;
-    spareBytes = freeBytes - reserveBytes;
+  /**
+   * @param grownBytes what a job has added to history, less what it pruned
+   * @param isRationed whether that can be a debt
+   */
+  void onMeasured(Usage now, long grownBytes, boolean isRationed) {
+    long excusedBytes = isRationed ? 0 : Math.max(0, grownBytes);
+    allDebtBytes += Math.min(now.allBytes - usage.allBytes - excusedBytes, now.bytesPastMark());
+    historyDebtBytes += Math.min(grownBytes - excusedBytes, now.bytesPastMark());
+    usage = now;
     if (!(admitsDear() && hasSpareSpace()) && loop.nowMicros() >= nextWarningMicros) {
       nextWarningMicros = loop.nowMicros() + WARNING_GAP_MICROS;
       LOG.log(
           WARNING,
-          "the disk has only %d MiB free, so history is rationed. Make room"
-              .formatted(freeBytes >> 20));
+          "the disk has only %d MiB free, so deployments are rationed. Make room"
+              .formatted(usage.freeBytes >> 20));
     }
   }
 
+  /** Brings both debts up to date, and returns the greater. */
   private double debt() {
-    double seconds = (loop.nowMicros() - debtMicros) / 1e6;
+    double paidBytes = (loop.nowMicros() - debtMicros) / 1e6 * usage.bytesPerSecond();
     debtMicros = loop.nowMicros();
-    debtBytes -= seconds * Math.max(BYTES_PER_SECOND_MIN, spareBytes / HOUR_SECONDS);
-    debtBytes = Math.max(0, debtBytes);
-    return debtBytes;
+    allDebtBytes = Math.max(0, allDebtBytes - paidBytes);
+    historyDebtBytes = Math.max(0, historyDebtBytes - paidBytes);
+    return Math.max(allDebtBytes, historyDebtBytes);
   }
 }

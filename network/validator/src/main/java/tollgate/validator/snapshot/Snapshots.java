@@ -61,6 +61,10 @@ public final class Snapshots {
   private long[] offeredMicros;
   private Announcer announcer;
   private long turnMicros;
+
+  /** What was prunable before a short disk gave up its older snapshot. */
+  private long sparedHeight;
+
   private long servingUntilMicros = Long.MIN_VALUE;
 
   public Snapshots(Host host, Peers peers, SavedSnapshots saved) {
@@ -121,7 +125,11 @@ public final class Snapshots {
     return saved;
   }
 
-  public void tick() {
+  public void tick(boolean isDiskShort) {
+    // Where a member may fail, peers can replace a lone snapshot that is damaged.
+    if (isDiskShort && peers.isMember() && peers.census().faultsMax() > 0) {
+      spareOlder();
+    }
     saved.tick();
     live.tick();
     long staleMicros = host.loop().nowMicros() - LIVE_OFFER_MICROS;
@@ -142,7 +150,7 @@ public final class Snapshots {
    */
   public long prunableHeight() {
     List<Long> ours = saved.offered();
-    return ours.size() < KEPT_MIN ? 0 : Math.min(ours.getFirst(), quorumHeight());
+    return ours.size() < KEPT_MIN ? sparedHeight : Math.min(ours.getFirst(), quorumHeight());
   }
 
   /** The newest snapshot on disk that some honest peer offers, since more do than can lie; or 0. */
@@ -252,7 +260,7 @@ public final class Snapshots {
         snapshot,
         () -> {
           if (snapshot.isOffered()) {
-            prune();
+            prune(KEPT_MIN);
             if (peers.isMember()) {
               announcer.tellAllInTurn();
             }
@@ -261,12 +269,24 @@ public final class Snapshots {
         });
   }
 
-  private void prune() {
+  private void spareOlder() {
+    int count = saved.offered().size();
+    if (count >= KEPT_MIN) {
+      long prunable = prunableHeight();
+      prune(1);
+      if (saved.offered().size() < count) {
+        sparedHeight = prunable;
+        announcer.tellAllInTurn();
+      }
+    }
+  }
+
+  private void prune(int keptCount) {
     List<Long> ours = saved.offered();
     long quorumHeight = quorumHeight();
     long shared = ours.stream().filter(it -> it <= quorumHeight).reduce(0L, Math::max);
     int count = ours.size();
-    for (long height : ours.subList(0, Math.max(0, count - KEPT_MIN))) {
+    for (long height : ours.subList(0, Math.max(0, count - keptCount))) {
       if (height != shared && (!inUse.containsKey(height) || count > Message.OFFERS_MAX)) {
         count--;
         inUse.remove(height);

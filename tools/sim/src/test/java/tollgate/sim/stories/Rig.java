@@ -46,6 +46,8 @@ final class Rig {
   /** Every receipt that {@link #payFor} was given. */
   final List<CertifiedReceipt> saved = new ArrayList<>();
 
+  int admittedCount;
+
   Rig(long seed) {
     this(seed, 4, SETTINGS);
   }
@@ -177,21 +179,27 @@ final class Rig {
   /** Sends twenty payments a second to members that are up and ready. */
   void payFor(int seconds) {
     for (int i = 0; i < 20 * seconds; i++) {
-      Deployment payment = payment();
-      cluster
-          .anyOf(cluster.members())
-          .call(
-              validator ->
-                  validator.submit(
-                      0,
-                      payment.toBytes(),
-                      admission -> {
-                        if (admission instanceof Admission.Admitted) {
-                          validator.receipts().await(payment.id(), saved::add);
-                        }
-                      }));
+      pay();
       world.runFor(SECOND / 20);
     }
+  }
+
+  /** Sends one of them. */
+  void pay() {
+    Deployment payment = payment();
+    cluster
+        .anyOf(cluster.members())
+        .call(
+            validator ->
+                validator.submit(
+                    0,
+                    payment.toBytes(),
+                    admission -> {
+                      if (admission instanceof Admission.Admitted) {
+                        admittedCount++;
+                        validator.receipts().await(payment.id(), saved::add);
+                      }
+                    }));
   }
 
   /** Asserts that a member proves every receipt that any client was given. */

@@ -122,6 +122,51 @@ class SmallDiskTest {
     }
   }
 
+  @Test
+  void paymentsCannotFillASharedDiskAndAllThatAreAdmittedAreAnswered() {
+    long capacityBytes = usedBytes() + ROOM_BYTES;
+    for (int i = 0; i < 4_000; i++) {
+      rig.pay();
+      rig.world.runFor(SECOND / 100);
+      shareDisk(capacityBytes);
+    }
+    rig.world.runFor(SECOND);
+
+    assertThat(rig.count(0, Count.DENIED_DISK)).isPositive();
+    assertThat(rig.saved).hasSize(rig.admittedCount);
+    shareDisk(capacityBytes + ROOM_BYTES);
+    rig.world.runFor(2 * SECOND);
+    IntStream.range(0, 3).forEach(_ -> rig.deploy(0, rig.payment()));
+  }
+
+  @Test
+  void aShortDiskKeepsOneSnapshotAndStartsFromIt() {
+    rig.deploy(0, rig.deployments.run(printer(5_500), 0, rig.window(30_000)));
+    MemoryDisk disk = rig.member(3).disk();
+    for (int second = 0; second < 14; second++) {
+      disk.setCapacityBytes(disk.sizeBytes() + (second < 5 ? ROOM_BYTES : 1_500_000));
+      rig.payFor(1);
+    }
+    rig.world.runFor(5 * SECOND);
+
+    assertThat(rig.files(0, "snapshot-")).hasSize(2);
+    assertThat(rig.files(3, "snapshot-")).containsExactly(rig.files(0, "snapshot-").getLast());
+    rig.start(3);
+    rig.assertHasAllSaved(3);
+  }
+
+  private long usedBytes() {
+    return rig.members().mapToLong(member -> rig.member(member).disk().sizeBytes()).sum();
+  }
+
+  private void shareDisk(long capacityBytes) {
+    long freeBytes = capacityBytes - usedBytes();
+    assertThat(freeBytes).isPositive();
+    rig.members()
+        .mapToObj(member -> rig.member(member).disk())
+        .forEach(disk -> disk.setCapacityBytes(disk.sizeBytes() + freeBytes));
+  }
+
   private void shrinkDisk(int member) {
     MemoryDisk disk = rig.member(member).disk();
     disk.setCapacityBytes(disk.sizeBytes() + ROOM_BYTES);
