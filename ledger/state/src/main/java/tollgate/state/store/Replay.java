@@ -1,10 +1,14 @@
 package tollgate.state.store;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static tollgate.protocol.StateTree.FAN_OUT;
+import static tollgate.protocol.StateTree.digit;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 
@@ -13,8 +17,10 @@ import tollgate.codec.Workers;
  * each page read and hashed once, however many runs there are.
  */
 record Replay(NodeLog log, List<Run> runs) {
-  /** The pages that so many frames change must fit in memory together. */
   private static final int FRAMES_AT_ONCE = 64;
+
+  /** Each may change a page of its own, and no page can leave memory until they are all made. */
+  private static final int CHANGES_AT_ONCE = 2048;
 
   void all(Tree tree, Cache cache) {
     for (Section section : Section.ALL) {
@@ -26,8 +32,7 @@ record Replay(NodeLog log, List<Run> runs) {
   private void all(Position within, int frames, Tree tree, Cache cache) {
     // Each run has a frame that the next subtree must read again.
     if (frames <= FRAMES_AT_ONCE + FAN_OUT * runs.size()) {
-      within(within, tree, cache);
-      cache.trim(tree.root());
+      makeInParts(changesIn(within), within.section(), within.depth(), tree, cache);
       return;
     }
     for (int digit = 0; digit < FAN_OUT; digit++) {
@@ -35,10 +40,26 @@ record Replay(NodeLog log, List<Run> runs) {
     }
   }
 
+  /** The changes' keys agree in their digits above {@code depth}. */
+  private static void makeInParts(
+      List<Change> changes, Section section, int depth, Tree tree, Cache cache) {
+    if (changes.size() <= CHANGES_AT_ONCE) {
+      make(changes, section, tree, cache);
+      cache.trim(tree.root());
+      return;
+    }
+    changes.stream()
+        .collect(groupingBy(change -> digit(change.key(), depth), TreeMap::new, toList()))
+        .forEach((_, part) -> makeInParts(part, section, depth + 1, tree, cache));
+  }
+
   /** It leaves the tree committed. */
   void within(Position position, Tree tree, Cache cache) {
-    List<Change> changes = changesIn(position);
-    new Batch(tree, cache, Change.keysOf(changes, position.section(), 0))
+    make(changesIn(position), position.section(), tree, cache);
+  }
+
+  private static void make(List<Change> changes, Section section, Tree tree, Cache cache) {
+    new Batch(tree, cache, Change.keysOf(changes, section, 0))
         .change(Workers.NONE, (page, i) -> changes.get(i).makeIn(page));
     tree.commit();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,31 @@ class JournalTest {
     }
     assertThat(cuts).isGreaterThan(5);
     assertThat(servedKeys).isPositive();
+  }
+
+  @Test
+  void whatALargeCacheLeftIsReplayedInASmallOne() {
+    int purses = 200_000;
+    Store large = funded(new Storage(log, Long.MAX_VALUE, 64 << 20), purses, 1);
+    SavedRoot saved = large.save();
+    for (int height = 1; height <= 60; height++) {
+      large.beginHeight(height);
+      for (int i = height; i < purses; i += 400) {
+        large.move(address(i), 1, 2);
+      }
+      large.commit();
+      saved = large.save();
+    }
+    LongSummaryStatistics heldBytes = new LongSummaryStatistics();
+    Cache cache = new Cache(new Storage(log, 1 << 20, SLACK_BYTES));
+    log.onRead = () -> heldBytes.accept(cache.bytes());
+    Version version = new Version(log, saved);
+    Tree tree = new Tree(Node.loadRoot(log, version.basePlace), cache);
+
+    version.replayInto(tree, cache);
+
+    assertThat(tree.root().hash()).isEqualTo(large.root().hash());
+    assertThat(heldBytes.getMax()).isBetween(1L << 20, 3L << 20);
   }
 
   /** Peers and clients cannot tell a saved version from the tree in memory. */

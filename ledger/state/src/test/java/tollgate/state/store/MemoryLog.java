@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 public final class MemoryLog implements NodeLog {
   final NavigableMap<Long, byte[]> frames = new ConcurrentSkipListMap<>();
   int reads;
+  Runnable onRead = () -> {};
   private long end;
 
   @Override
@@ -24,6 +25,7 @@ public final class MemoryLog implements NodeLog {
   @Override
   public byte[] read(long offset, int length) {
     reads++;
+    onRead.run();
     byte[] frame = frames.get(offset);
     if (frame == null) {
       throw new DamagedStateException(offset);
