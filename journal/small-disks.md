@@ -19,6 +19,15 @@ Past a mark, growth of **any** of a validator's files is a debt, and the debt's 
 - The reserve has a quarter of what the logs hold, since they go on growing after the door has closed.
 - The door slows ordinary deployments before the cuts stop. Both used to happen at once, which left admitted deployments unanswered, and only cuts free the logs. It still admits its share of the pace, so [a long run](bugs/one-run-halts-small-disks.md) cannot shut out payments.
 - Past the mark, the older snapshot goes once a quorum has the newer. A validator whose lone snapshot is then damaged must fetch the state from its peers.
+- Past the mark, receipts older than the hour go too. Their budget of 2 GiB is more than such a disk has.
+- At a debt of twice the free space, a new base advances only in step with changes.
+
+## On real processes
+
+Four validators of one core were offered 5,000 services a second for 150 s, and shared 3,000 MiB. That disk was simulated: a patched build was told the size less what the four folders took.
+The doors closed with 247 MiB free, cuts went on, and the doors opened again at the next snapshot.
+
+**Our first version then stalled,** though it had passed in the simulator. It lacked the last point above. A base began just as the doors closed again, and took the free space down to 70 MiB, where the last resort stopped the cuts.
 
 ## What was not done
 

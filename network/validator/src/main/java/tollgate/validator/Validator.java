@@ -493,7 +493,7 @@ public final class Validator implements Network.Receiver {
       epoch.role.tick(executor, epoch.succession.rulesToRecover());
     }
     feeder.tick();
-    keeper.snapshots.tick(keeper.history.ration().isShort());
+    keeper.snapshots.tick(keeper.history.ration().isShort(), keeper.history.ration().isCramped());
     // Old receipts can wait while the core is needed to reach the present.
     keeper.history.tick(/* mayScrub= */ freshness.isNearPresent());
     keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent(), /* mayHurry= */ lane.isEasy());

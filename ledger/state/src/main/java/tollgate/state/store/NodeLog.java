@@ -30,6 +30,11 @@ public interface NodeLog {
   /** Throws {@link DamagedStateException} if the bytes are not there. */
   byte[] read(long offset, int length);
 
+  /** Whether the disk is so full that only changes should add to the log. */
+  default boolean isCramped() {
+    return false;
+  }
+
   /** Says that some bytes will soon be read, so that several reads can be under way at once. */
   default void expect(long offset, int length) {}
 }

@@ -122,6 +122,28 @@ class JournalTest {
     assertThat(heldBytes.getMax()).isBetween(1L << 20, 3L << 20);
   }
 
+  @Test
+  void aTurnWaitsWhileTheDiskIsCrampedAndNothingChanges() {
+    Storage storage = new Storage(log, Long.MAX_VALUE, 64 << 20);
+    Store store = funded(storage, 50_000, 1);
+    store.save();
+    log.isCramped = true;
+    for (int height = 1; height <= 260; height++) {
+      store.beginHeight(height);
+      store.move(address(height), 1, 2);
+      store.commit();
+      store.save();
+    }
+    long end = log.end();
+    store.commit();
+    assertThat(log.end()).isEqualTo(end);
+
+    log.isCramped = false;
+    Hash root = store.commit();
+    assertThat(log.end()).isGreaterThan(end + 100_000);
+    assertThat(Store.open(storage, store.save(), 0).commit()).isEqualTo(root);
+  }
+
   /** Peers and clients cannot tell a saved version from the tree in memory. */
   private void assertServes(Saved saved, Store store) {
     try (StoreView fromLog = StoreView.of(log, saved.root);

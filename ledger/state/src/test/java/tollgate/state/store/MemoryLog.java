@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 public final class MemoryLog implements NodeLog {
   final NavigableMap<Long, byte[]> frames = new ConcurrentSkipListMap<>();
   int reads;
+  boolean isCramped;
   Runnable onRead = () -> {};
   private long end;
 
@@ -31,6 +32,11 @@ public final class MemoryLog implements NodeLog {
       throw new DamagedStateException(offset);
     }
     return frame.clone();
+  }
+
+  @Override
+  public boolean isCramped() {
+    return isCramped;
   }
 
   /** Loses every frame that is not whole at an offset. Later ones take their places. */

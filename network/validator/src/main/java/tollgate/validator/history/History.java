@@ -281,6 +281,7 @@ public final class History {
         added -> {
           note(added.kept());
           ration.onMeasured(added.usage(), added.grownBytes(), isRationed);
+          shelf.setDiskShort(ration.isShort());
           done.run();
         });
   }

@@ -93,6 +93,11 @@ public final class Ration {
     nextOrdinaryMicros = loop.nowMicros() + (long) (1e6 * gapSeconds);
   }
 
+  /** Whether a new base of the state must wait, though it would free the log before it. */
+  public boolean isCramped() {
+    return debt() > 2.0 * usage.freeBytes;
+  }
+
   /**
    * Our door stops neither other lanes, nor runs and timers that were accepted before. Logs stop
    * the cuts only as a last resort.

@@ -45,9 +45,10 @@ public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boo
     return volume.bytes() >= volumeBytes();
   }
 
-  boolean mayPrune(Span oldestVolume, Coverage kept) {
+  /** A short disk has no room for the budget, and keeps only the newest. */
+  boolean mayPrune(Span oldestVolume, Coverage kept, boolean isDiskShort) {
     return isPruned
-        && kept.bytes() > budgetBytes
+        && (isDiskShort || kept.bytes() > budgetBytes)
         && ageMs(oldestVolume.untilMs(), kept) > keepMs(kept.bytes());
   }
 

@@ -42,6 +42,7 @@ final class Shelf {
   private int losses;
 
   private volatile boolean packs;
+  private volatile boolean isDiskShort;
 
   Shelf(Disk disk, Retention retention, long salt) {
     this.disk = disk;
@@ -180,6 +181,11 @@ final class Shelf {
     packs = true;
   }
 
+  /** Any thread may call this. */
+  void setDiskShort(boolean now) {
+    isDiskShort = now;
+  }
+
   /** Adds a certified record, unless its height is already here. */
   void add(CutRecord record) {
     if (holds(record.height())) {
@@ -230,7 +236,7 @@ final class Shelf {
   private void prune() {
     while (byLowHeight.size() > 1) {
       Volume oldest = byLowHeight.firstEntry().getValue();
-      if (!retention.mayPrune(oldest.span(), coverage)) {
+      if (!retention.mayPrune(oldest.span(), coverage, isDiskShort)) {
         return;
       }
       prunedHeight = Math.max(prunedHeight, oldest.span().high());

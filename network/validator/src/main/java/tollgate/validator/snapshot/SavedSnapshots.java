@@ -173,7 +173,8 @@ public final class SavedSnapshots {
     onBulk(() -> log.deleteWithin(from, to));
   }
 
-  void tick() {
+  void tick(boolean isCramped) {
+    log.setCramped(isCramped);
     if (!isSyncing && log.needsSync()) {
       isSyncing = true;
       loop.work(Loop.Worker.BULK, log::sync, () -> isSyncing = false);

@@ -125,12 +125,12 @@ public final class Snapshots {
     return saved;
   }
 
-  public void tick(boolean isDiskShort) {
+  public void tick(boolean isDiskShort, boolean isCramped) {
     // Where a member may fail, peers can replace a lone snapshot that is damaged.
     if (isDiskShort && peers.isMember() && peers.census().faultsMax() > 0) {
       spareOlder();
     }
-    saved.tick();
+    saved.tick(isCramped);
     live.tick();
     long staleMicros = host.loop().nowMicros() - LIVE_OFFER_MICROS;
     Arrays.setAll(liveOffers, peer -> offeredMicros[peer] < staleMicros ? 0 : liveOffers[peer]);

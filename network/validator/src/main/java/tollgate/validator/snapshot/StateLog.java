@@ -45,6 +45,7 @@ final class StateLog implements NodeLog {
   private volatile long end;
   private volatile long writtenEnd;
   private volatile long syncedEnd;
+  private volatile boolean isCramped;
   private long namedEnd;
 
   StateLog(Disk disk, long segmentBytes) {
@@ -110,6 +111,15 @@ final class StateLog implements NodeLog {
       closing.readLock().unlock();
       closeSpare();
     }
+  }
+
+  @Override
+  public boolean isCramped() {
+    return isCramped;
+  }
+
+  void setCramped(boolean now) {
+    isCramped = now;
   }
 
   /** Whether an offset lies in a segment that has not been deleted. */

@@ -155,6 +155,22 @@ class SmallDiskTest {
     rig.assertHasAllSaved(3);
   }
 
+  @Test
+  void aShortDiskPrunesWhatIsPastItsTimeThoughItFitsTheBudget() {
+    Rig brief = new Rig(1, 4, Rig.SETTINGS.withRetention(new Retention(5_000, 16 << 20)));
+    brief.deploy(0, brief.deployments.run(printer(5_500), 0, brief.window(30_000)));
+    brief.world.runFor(15 * SECOND);
+    String oldest = brief.files(3, "history-").getFirst();
+    MemoryDisk disk = brief.member(3).disk();
+    disk.setCapacityBytes(disk.sizeBytes() + 1_000_000);
+    brief.payFor(1);
+
+    assertThat(brief.files(3, "history-")).doesNotContain(oldest);
+    assertThat(brief.files(0, "history-")).contains(oldest);
+    brief.start(3);
+    brief.assertHasAllSaved(3);
+  }
+
   private long usedBytes() {
     return rig.members().mapToLong(member -> rig.member(member).disk().sizeBytes()).sum();
   }
