@@ -20,7 +20,7 @@ Past a mark, growth of **any** of a validator's files is a debt, and the debt's 
 - The door slows ordinary deployments before the cuts stop. Both used to happen at once, which left admitted deployments unanswered, and only cuts free the logs. It still admits its share of the pace, so [a long run](bugs/one-run-halts-small-disks.md) cannot shut out payments.
 - Past the mark, the older snapshot goes once a quorum has the newer. A validator whose lone snapshot is then damaged must fetch the state from its peers.
 - Past the mark, receipts older than the hour go too. Their budget of 2 GiB is more than such a disk has.
-- At a debt of twice the free space, a new base advances only in step with changes.
+- At a debt of twice the free space, a new base waits. Keeping it in step with changes would not do, since any change writes a whole chunk.
 
 ## On real processes
 

@@ -90,7 +90,7 @@ final class Journal {
     if (turn == null && (spentBytes >= spentBytesMax(root) || runs.needed().size() >= RUNS_MAX)) {
       beginTurn();
     }
-    long bytes = (log.isCramped() ? 0 : TURN_BYTES_MIN) + PACE * uncountedBytes + evictedBytes;
+    long bytes = log.isCramped() ? 0 : TURN_BYTES_MIN + PACE * uncountedBytes + evictedBytes;
     advance(root, runs.needed().size() < RUNS_LIMIT ? bytes : Long.MAX_VALUE);
   }
 

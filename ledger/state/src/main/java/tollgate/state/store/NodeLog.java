@@ -30,7 +30,7 @@ public interface NodeLog {
   /** Throws {@link DamagedStateException} if the bytes are not there. */
   byte[] read(long offset, int length);
 
-  /** Whether the disk is so full that only changes should add to the log. */
+  /** Whether the disk is so full that a new base should wait. */
   default boolean isCramped() {
     return false;
   }
