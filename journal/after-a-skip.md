@@ -62,5 +62,9 @@ At 10,000 a second, silent leaders in a row leave a worst second of 1.8 to 2.1 s
 ## The late vote to skip
 
 That vote was not held back: two ways of repeating it at once left the 1,446 ms as it was. A trace of one late voter showed that it had not heard of the notarization, and voted as soon as it did.
-Having aggregators answer such a vote with their certificates gave 1,319 ms, and a worst second of 1,499 in place of 1,605. Two runs with 60 silent leaders did not change. It is not merged, since the long simulations have not been run on it.
+Having aggregators answer such a vote with their certificates gave 1,319 ms, and a worst second of 1,499 in place of 1,605. Two runs with 60 silent leaders did not change.
 The silent region's 1,426 has another cause, as all its votes were in one view.
+
+**A second reader left it out.** It changes no vote, and each appeal gets at most one answer, within the peer's budget. But the gain did not repeat.
+We ran 120 seeds of 40 validators with a third silent, and switched the answer on only at the fault, so that each pair began alike. It was sent in 13 of them, 15 to 58 times each.
+The first receipt came sooner in none, within 20 ms in eight, and 120 to 160 ms later in five. We did not trace why, or repeat the run on 300.

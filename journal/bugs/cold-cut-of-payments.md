@@ -3,7 +3,7 @@
 - Ids: none
 - Status: open
 - Found by: a model tester, on quiet cores of a busy host
-- Test: none
+- Test: none, for the reason below
 
 Nine cold cuts each, after a first round that reached 520 ms:
 
@@ -14,3 +14,8 @@ Nine cold cuts each, after a first round that reached 520 ms:
 | One call that opens 1,856 accounts in an asset | 46 to 93 |
 
 Another driver gave 89 ms for the dearest plain cut an hour before, so the host may explain much of it. It has not been repeated on an idle one.
+
+**Repeated** on six quiet cores of a busy host, with `bench dearest`'s own cold trial. After a first round, 18 cuts of the first row took 78 to 200 ms of the thread's CPU, and 18 that open contracts took 77 to 127.
+The meter counted 5.3 to 5.6 million ticks for each, which stand for about 55 ms. The profile of those trials is flat: a quarter starts the runs, under a third runs them, a sixth writes the state, and no method takes over 4%.
+
+**Why it has no test.** The count that a test could hold, the cut's work, is within its limit. What is too high is the time of a tick on this host, and a test of that would pass or fail with the machine.
