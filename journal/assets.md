@@ -27,7 +27,7 @@ So waiting, places and the oracle hold for assets with no new rule. Each draw of
 - **An account opens when the call ends, and only if something is left there.** The first version opened it at every new home. Then each mint would have opened and closed the issuer's own.
 - **A closed account's deposit goes back in the receipt of the last deployment that changed it.** That one has a receipt in the cut anyway, and the record need not keep an id.
 - **The end pays the heir each asset that is a parameter.** Each has a unit of deposit from birth, in case the heir has no account. Strangers can send any number of other assets, and no deposit could cover those, so they wait for `estate<asset>`.
-- **Every service that never ends has `payPublisher(asset)`**, which aborts for the assets that the service collects. Before, one `collect()` of tokens counted as a way out for everything.
+- **Every service that never ends has `payPublisher(asset)`**, [now `payHeir`](bugs/publisher-takes-stray-assets.md), which aborts for the assets that the service collects. Before, one `collect()` of tokens counted as a way out for everything.
 - **A freeze or a thaw emits an event to its address.** At first neither showed anywhere. An event reaches every history, stream and client with no new format. Its declared work rose from 1,000 ticks to 2,864, so a call can freeze about a third as many as below.
 - **The `else` of a payment still has its stack.** The compiler had marked it as moved, so a timer that met a frozen payee could only send the money back.
 

@@ -96,4 +96,5 @@ The author thought that the language forces `rental` to return an award to a fro
 | 2 | The manual calls the code final, and `name` showed it as open until 2096. A call signed before the swap was refused, but `tollgate call` finds the name anew, with no warning, and takes no id | A label stays taken until its declared latest end, even after `endAt` |
 | 3 | The manual says that a stack's home is the purse that it was drawn from "until you change it", and not that a caller may have. `rehome(pot, caller())` stopped the attack | A block cannot pass a freezable stack whose home is not its caller |
 
-The trial built none of these rules.
+The first rule [was built](bugs/publisher-takes-stray-assets.md) afterwards. The second was not, but [`call` now takes an id](bugs/early-end-frees-the-label.md).
+The third would not hold: the payer could pass the stack through a service of its own, or be frozen itself. The manual now says to rehome such money to the service.

@@ -11,6 +11,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | none | none |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice` | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [A service that ends early frees its label for other code](early-end-frees-the-label.md) | none | [`ServiceEndTest.noOtherCodeTakesALabelBeforeItsDeclaredEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
@@ -289,6 +290,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Past column 4,095, a direct debit takes from another party's purse](positions-as-identities.md) | `programs/long-line-draws-wrong-purse` | [`MeaningTest.aSourceOnOneLongLineIsTheSameProgram`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The commands did not show the code of an upgrade until it was too late](posted-code-unreadable.md) | none | [`TermsTest.postedCodeCanBeReadByItsSignersAndDuringItsNotice`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [A payment ran after its client had said that it would not](pruned-by-wrong-clock.md) | `users/pruned-by-wrong-clock` | [`SubmitTest.norThatItWillNotRunNow`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
+| [The publisher of a shared treasury could take what was donated to it](publisher-takes-stray-assets.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java), [`BooksTest`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [A power cut after two quick changes of committee stopped the network for good](quick-changes-lose-the-state.md) | none | [`QuickChangesTest.aPowerCutEverywhereAsTheSecondChangeIsCertifiedLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/QuickChangesTest.java) |
 | [Calls that waited for funds were rationed as if they lacked an import](rationed-waiters-for-funds.md) | `rationed-waiters-for-funds` | [`LongWaitsTest.java`](../../ledger/state/src/test/java/tollgate/state/LongWaitsTest.java) |
 | [A client's read that throws, or that meets a damaged page, ends the validator](read-ends-process.md) | A | [`FailingReadsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |

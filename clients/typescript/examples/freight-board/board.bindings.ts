@@ -9,7 +9,7 @@ export default {
     "withdraw": { parameters: [["load", "Nat"]], result: [] },
     "award": { parameters: [["load", "Nat"], ["carrier", "Address"], ["price", "Nat"]], result: [] },
     "cancel": { parameters: [["load", "Nat"]], result: [] },
-    "payPublisher": { parameters: [["asset", "Asset"]], result: [] },
+    "payHeir": { parameters: [["asset", "Asset"]], result: [] },
   },
   views: {},
   cells: {

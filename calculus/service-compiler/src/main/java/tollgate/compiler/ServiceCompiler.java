@@ -17,6 +17,7 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Succession;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Declaration;
+import tollgate.syntax.service.Node;
 import tollgate.syntax.service.ServiceParser;
 import tollgate.syntax.service.ServiceSource;
 
@@ -162,7 +163,11 @@ public final class ServiceCompiler {
         upgradable == null
             ? null
             : errors.attempt(() -> upgradability.terms(upgradable, lifecycle)).orElse(null);
-    errors.passes(() -> globals.wayOut.provide(service.at()));
+    Node heir = service.heir();
+    errors.passes(
+        () ->
+            globals.wayOut.provide(
+                service.at(), heir == null ? null : lifecycle.given(heir, SourceType.ADDRESS)));
     lifecycle.checkEnd();
     globals.methods.checkTimers();
     declarations.reportUnknownImports();

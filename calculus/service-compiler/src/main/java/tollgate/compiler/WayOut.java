@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Primitive;
@@ -18,10 +20,11 @@ import tollgate.syntax.service.Node.Name;
 
 /**
  * Anyone can pay any asset to a service's address, and no key spends it. So one that never ends has
- * a public method for each asset that it collects, and all others go to its publisher.
+ * a public method for each asset that it collects, and all others go to its heir. If it names none,
+ * that is its publisher.
  */
-final class WayOut {
-  private static final String PAY_PUBLISHER = "payPublisher";
+public final class WayOut {
+  private static final String PAY_HEIR = "payHeir";
 
   private record Collected(Position at, SourceType stack, Term asset) {}
 
@@ -38,6 +41,17 @@ final class WayOut {
     this.globals = globals;
   }
 
+  /** Whom a checked service's {@code payHeir} pays, if it has one that makes one payment. */
+  public static Optional<Term> heirOf(Service service) {
+    List<Term> payees =
+        Stream.ofNullable(service.method(PAY_HEIR))
+            .flatMap(method -> Subterms.of(method.body()).stream())
+            .filter(term -> term instanceof Term.Apply it && it.op() == Primitive.DEPOSIT)
+            .map(term -> ((Term.Apply) term).operands().getLast())
+            .toList();
+    return payees.stream().findFirst().filter(_ -> payees.size() == 1);
+  }
+
   void collect(Position at, SourceType stack, Term asset) {
     collected.put(stack.bound(), new Collected(at, stack, asset));
   }
@@ -52,7 +66,7 @@ final class WayOut {
   }
 
   /** Once all else is compiled. */
-  void provide(Position at) {
+  void provide(Position at, Term.@Nullable Given heir) {
     if (globals.hasEnd) {
       return;
     }
@@ -70,7 +84,7 @@ final class WayOut {
       }
     }
     globals.methods.supply(
-        PAY_PUBLISHER, List.of(new Field("asset", Type.ASSET)), at, payPublisher(Terms.at(at)));
+        PAY_HEIR, List.of(new Field("asset", Type.ASSET)), at, payHeir(Terms.at(at), heir));
   }
 
   private void requireCollected(Payment payment) {
@@ -82,7 +96,7 @@ final class WayOut {
                 globals.errors.report(
                     Rejected.stack(
                         payment.at(),
-                        "%s may come to `self()` from here, and only its publisher could take them, since this service neither ends nor collects them"
+                        "%s may come to `self()` from here, and only its heir could take them, since this service neither ends nor collects them"
                             .formatted(
                                 isTokens(stack) ? "tokens" : "stacks of `" + nameOf(stack) + "`"),
                         "Name a person as their home, or add %s.".formatted(sweep(stack)))));
@@ -104,7 +118,7 @@ final class WayOut {
         Stream.of(SourceType.TOKENS));
   }
 
-  private Term payPublisher(int at) {
+  private Term payHeir(int at, Term.@Nullable Given heir) {
     Term asset = new Term.Local(0);
     List<Term> terms = new ArrayList<>();
     if (!collected.isEmpty()) {
@@ -118,7 +132,12 @@ final class WayOut {
     }
     terms.add(new Term.Let(new Binder.Bind(1), apply(at, Primitive.COLLECT, asset)));
     return Terms.sequence(
-        terms, apply(at, Primitive.DEPOSIT, new Term.Local(1), apply(at, Primitive.PUBLISHER)));
+        terms,
+        apply(
+            at,
+            Primitive.DEPOSIT,
+            new Term.Local(1),
+            heir == null ? apply(at, Primitive.PUBLISHER) : heir));
   }
 
   private static Term apply(int at, Primitive op, Term... operands) {

@@ -278,11 +278,11 @@ class AssetsTest {
         story.deploy("till", "ends never { method sweep() { deposit(collect<usd>(), caller()) } }");
     story.call(0, "bank.issue(address(till), 5); bank.issue(address(bank), 9)", bank, till);
 
-    assertThat(Exchange.faults(story.call(1, "till.payPublisher(usd)", till)))
+    assertThat(Exchange.faults(story.call(1, "till.payHeir(usd)", till)))
         .containsExactly("aborted");
     exchange.cut(
-        story.block(1, "bank.payPublisher(usd); till.sweep(); till.sweep()", bank, till),
-        story.block(2, "bank.payPublisher(usd); till.sweep()", bank, till));
+        story.block(1, "bank.payHeir(usd); till.sweep(); till.sweep()", bank, till),
+        story.block(2, "bank.payHeir(usd); till.sweep()", bank, till));
     assertThat(dollars(1, 2)).containsExactly(5L, 0L);
     assertThat(exchange.ledger.account(usd, Exchange.main(0).address()).balance()).isEqualTo(9);
   }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -133,11 +134,32 @@ class ServiceEndTest {
     story.call(1, "bank.open(draw(wallet, 7)); deposit(draw(wallet, 40), address(bank))", bank);
     Hash publisher = bank.name().publisher();
     long before = exchange.ledger.balance(publisher);
-    story.call(2, "bank.payPublisher(token); bank.payPublisher(token)", bank);
+    story.call(2, "bank.payHeir(token); bank.payHeir(token)", bank);
     story.call(1, "bank.withdraw()", bank);
 
     assertThat(exchange.ledger.balance(publisher)).isEqualTo(before + 40);
     assertThat(exchange.money(1)).isEqualTo(MONEY - 40);
+  }
+
+  @Test
+  void orElseToTheHeirThatItNames() {
+    Published bank = story.deploy("bank", BANK.replace("never", "never to owner"));
+    long before = exchange.ledger.balance(bank.name().publisher());
+    story.call(1, "deposit(draw(wallet, 40), address(bank))", bank);
+    story.call(2, "bank.payHeir(token)", bank);
+
+    assertThat(exchange.ledger.balance(bank.name().publisher())).isEqualTo(before);
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/early-end-frees-the-label.md",
+      withExceptions = AssertionError.class)
+  void noOtherCodeTakesALabelBeforeItsDeclaredEnd() {
+    story.call(0, "clock.close(0)", story.deploy("clock", ENDS + CLOCK));
+    IntStream.range(0, 3).forEach(_ -> exchange.cut());
+    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry()))).isNotEmpty();
   }
 
   @Test

@@ -207,7 +207,7 @@ class ServiceUpgradeTest {
     story.call(
         0, upgrade("box", story.successor(box, collecting).orThrow().program().bytes()), box);
     story.call(1, "deposit(draw(wallet, 9), address(box))", box);
-    story.call(1, "box.payPublisher(token)", box);
+    story.call(1, "box.payHeir(token)", box);
 
     assertThat(
             exchange.ledger.balance(

@@ -23,11 +23,12 @@ public sealed interface Declaration {
   record Import(Name name, Label label, @Nullable String file, boolean isService)
       implements Declaration {}
 
-  /** With no end, it says {@code ends never}. */
+  /** With no end it says {@code ends never}, and then it may add {@code to heir}. */
   record Service(
       Position at,
       Label label,
       @Nullable End end,
+      @Nullable Node heir,
       @Nullable Upgradable upgradable,
       List<Declaration> members)
       implements Declaration {}

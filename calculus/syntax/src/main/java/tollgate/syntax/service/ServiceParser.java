@@ -177,7 +177,7 @@ public final class ServiceParser {
       }
     }
     return heading.isEmpty()
-        ? new Declaration.Service(at, new Label("?", null), unparsedEnd(), null, members)
+        ? new Declaration.Service(at, new Label("?", null), unparsedEnd(), null, null, members)
         : heading.getFirst();
   }
 
@@ -189,11 +189,12 @@ public final class ServiceParser {
     Label label = label();
     Declaration.Upgradable upgradable = upgradable();
     Declaration.End end = end();
+    Node heir = end == null && cursor.acceptWord("to") ? values.operand() : null;
     upgradable = upgradable != null ? upgradable : upgradable();
     if (!cursor.at("{")) {
       throw cursor.expected("`{`");
     }
-    return new Declaration.Service(at, label, end, upgradable, members);
+    return new Declaration.Service(at, label, end, heir, upgradable, members);
   }
 
   private Declaration.@Nullable End end() {

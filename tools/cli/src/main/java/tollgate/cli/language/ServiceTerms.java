@@ -13,12 +13,14 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.compiler.Invocation;
+import tollgate.compiler.WayOut;
 import tollgate.kernel.Data;
 import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Term;
 import tollgate.schema.Json;
@@ -69,6 +71,12 @@ public final class ServiceTerms {
     Service service = program.service();
     if (service != null) {
       rows.add(ReceiptText.row("ends", end(service.ending(), shown)));
+      if (service.ending() == null) {
+        String gets =
+            ", who gets what is paid to its address, in any asset that it does not collect";
+        WayOut.heirOf(service)
+            .ifPresent(it -> rows.add(ReceiptText.row("heir", heir(it, shown) + gets)));
+      }
       service.assets().stream()
           .filter(Service.Asset::isFreezable)
           .forEach(
@@ -95,6 +103,14 @@ public final class ServiceTerms {
     return terms.admin() instanceof Term.Cell(int cell)
         ? "whoever its cell " + shown.apply(service.cells().get(cell).name()) + " names"
         : given((Term.Given) terms.admin(), shown);
+  }
+
+  private Object heir(Term payee, UnaryOperator<String> shown) {
+    return switch (payee) {
+      case Term.Given it -> given(it, shown);
+      case Term.Apply it when it.op() == Primitive.PUBLISHER -> "its publisher";
+      default -> "whoever its code names";
+    };
   }
 
   private String end(Service.@Nullable Ending ending, UnaryOperator<String> shown) {
@@ -199,8 +215,11 @@ public final class ServiceTerms {
   }
 
   private static Object value(Data data) {
-    return data instanceof Data.Blob(Bytes address)
-        ? TextForm.ADDRESS.format(Hash.read(address.array(), 0))
-        : (Object) ((Data.Int) data).value();
+    return switch (data) {
+      case Data.Blob(Bytes address) when address.array().length == Hash.BYTES ->
+          TextForm.ADDRESS.format(Hash.read(address.array(), 0));
+      case Data.Int number -> number.value();
+      default -> Notation.of(data);
+    };
   }
 }

@@ -17,7 +17,10 @@ final class ShapeOptions {
   @Option(names = "--validators", paramLabel = "N", description = "How many. Default: 4.")
   @Nullable Integer validators;
 
-  @Option(names = "--purses", paramLabel = "N", description = "Funded purses. Default: 1000.")
+  @Option(
+      names = "--purses",
+      paramLabel = "N",
+      description = "Funded purses, two or more for each dev:N. Default: 1000.")
   @Nullable Integer purses;
 
   @Option(

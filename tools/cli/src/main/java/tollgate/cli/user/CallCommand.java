@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.client.Draft;
 import tollgate.client.Published;
 import tollgate.client.ServiceMethod;
@@ -27,6 +28,7 @@ import tollgate.protocol.Name;
     description = "Calls a service's method, and waits for its certified receipt.",
     footer = {
       "A Stack argument is an amount, of the asset that the service wants. To name that: --arg NAME.asset=ASSET.",
+      "To call only the deployment that `tollgate name` showed, write PUBLISHER@ID.",
       "Exits with 1 if it is refused or aborts, or if a message that it sent faults."
     })
 final class CallCommand implements Action {
@@ -50,10 +52,15 @@ final class CallCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException {
-    Name name = published.name();
+    String[] publisher = published.publisher.split(Linking.BEFORE_PIN, 2);
+    Name name = new Name(References.address(publisher[0]), published.label);
     try (Target target = signing.sending.open()) {
       Signing.Party party = signing.gatherWithWallet(from);
       Published found = target.session().published(name);
+      if (publisher.length == 2 && !found.deployment().equals(References.id(publisher[1]))) {
+        throw Failure.of(
+            "replaced", "that name now belongs to another deployment, " + found.deployment());
+      }
       Signature wanted =
           LiveService.member(
               "method", method, LiveService.declaredBy(found).published(), Signature::name);

@@ -34,7 +34,7 @@ import tollgate.schema.TextFile;
 
 /** Proves a program against the names that are on a network, and pins the ones that it imports. */
 final class Linking {
-  private static final String BEFORE_PIN = "@(?=\\p{XDigit}{64}$)";
+  static final String BEFORE_PIN = "@(?=\\p{XDigit}{64}$)";
 
   @Mixin ArgumentOptions arguments;
 

@@ -95,7 +95,16 @@ final class NameCommand implements Action {
     answer
         .json()
         .find("endsAtMs")
-        .ifPresent(it -> lines.add(row("open until", Instant.ofEpochMilli(it.nat()))));
+        .ifPresent(
+            it -> {
+              lines.add(row("open until", Instant.ofEpochMilli(it.nat())));
+              lines.add(
+                  row(
+                      "",
+                      "or less, if its code ends it. Another can then take its name, so call it as"));
+              lines.add(
+                  row("", TextForm.ADDRESS.format(name.publisher()) + "@" + found.deployment()));
+            });
     answer
         .json()
         .find("bornAtHeight")

@@ -256,6 +256,27 @@ class BooksTest {
   }
 
   @Test
+  void aPinnedCallGoesOnlyToTheServiceThatWasShown() throws IOException {
+    String members = "{ method ping() { emit(1) } }";
+    Files.writeString(
+        folder.resolve("sale.rho"),
+        "purse p\nservice \"sale\" ends by 4_000_000_000_000 to p " + members);
+    String pinned = address(0) + "@" + send("deploy sale.rho --json").json().get("id").hash();
+    assertThat(desk.run("name dev:0 sale").out()).contains(pinned);
+    send("call " + pinned + " sale ping");
+    assertThat(desk.run("call dev:0@" + Hash.ZERO + " sale ping").err())
+        .contains("now belongs to another deployment");
+  }
+
+  @Test
+  void theHeirOfAServiceThatNeverEndsIsShown() throws IOException {
+    assertThat(desk.run("name dev:0 " + LABEL).out()).containsPattern("heir +its publisher, who");
+    Files.writeString(folder.resolve("trust.rho"), BANK.replace("never", "never to owner"));
+    assertThat(send("deploy trust.rho --arg owner=dev:3 --arg label=trust").err())
+        .containsPattern("heir +" + address(3));
+  }
+
+  @Test
   void aCallFailsIfItsMessageFaultsButNotForAnEventThatLooksLikeOne() throws IOException {
     Files.writeString(
         folder.resolve("till.rho"),
