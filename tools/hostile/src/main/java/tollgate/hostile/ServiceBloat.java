@@ -8,6 +8,7 @@ import static tollgate.kernel.service.ServiceLimits.TYPE_NODES_MAX;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -44,6 +45,8 @@ final class ServiceBloat {
 
   /** The terms that earn what joining two deep types takes. */
   private static final int TERMS_PER_JOIN = 5 * TYPE_DEPTH / 2;
+
+  private static final int POWERS_PER_BRANCH = 128;
 
   private ServiceBloat() {}
 
@@ -111,6 +114,51 @@ final class ServiceBloat {
         List.of(),
         listOf(count, i -> new Routine(NONE, signature(i, List.of()), 0, Term.UNIT)),
         repeated(n - count, _ -> Term.UNIT));
+  }
+
+  static Program manyAssets(int n) {
+    int count = Math.clamp(n, 1, MEMBERS_MAX);
+    return issuer(
+        count, repeated(n, i -> new Term.Blank(Type.stack(Type.FIRST_NAMED_ASSET + i % count))));
+  }
+
+  static Program manyUpgrades(int n) {
+    return powers(n, () -> apply(Primitive.UPGRADE, FIRST));
+  }
+
+  /**
+   * An issuer with {@code n} terms, whose locals are an address, a stack, a number and a Bool. They
+   * are in branches, since so many could not run in one call.
+   */
+  static Program powers(int n, Supplier<Term> term) {
+    return issuer(
+        1,
+        all(
+            let(0, Type.ADDRESS),
+            let(1, Type.stack(Type.FIRST_NAMED_ASSET)),
+            let(2, Type.INT),
+            let(3, Type.BOOL),
+            branches(n, term)));
+  }
+
+  private static Term branches(int n, Supplier<Term> term) {
+    return n <= POWERS_PER_BRANCH
+        ? all(repeated(n, _ -> term.get()), Term.UNIT)
+        : new Term.If(NONE, new Term.Local(3), branches(n / 2, term), branches(n - n / 2, term));
+  }
+
+  /** It is upgradable, and its assets are freezable. */
+  private static Program issuer(int assets, Term body) {
+    Routine method = new Routine(NONE, signature(0, List.of()), 0, all(body, Term.UNIT));
+    Service service =
+        new Service(
+            listOf(assets, i -> new Service.Asset(Character.toString(i), true)),
+            List.of(new Field("", Type.ADDRESS)),
+            List.of(),
+            List.of(method),
+            null,
+            new Service.Upgrading(new Term.Cell(0), new Term.Literal(new Data.Int(0))));
+    return Checker.price(draft(List.of(), service, Term.UNIT));
   }
 
   /** Assumed methods with {@code n} parameters in all, whose names share a hash table's bucket. */

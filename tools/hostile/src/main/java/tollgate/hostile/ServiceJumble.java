@@ -45,6 +45,23 @@ final class ServiceJumble {
     return withLocals(groups(n, TREE_NODES_MAX, nodes -> number(nodes, random)));
   }
 
+  static Program powers(int n, SplittableRandom random) {
+    Term asset = apply(Primitive.ISSUED, new Term.Literal(new Data.Int(0)));
+    Term stack = new Term.Local(1);
+    List<Term> terms =
+        List.of(
+            asset,
+            new Term.Blank(Type.stack(Type.FIRST_NAMED_ASSET)),
+            apply(Primitive.MINT, asset, new Term.Local(2)),
+            apply(Primitive.FREEZE, asset, FIRST, new Term.Local(3)),
+            apply(Primitive.BURN, stack),
+            apply(Primitive.ASSET, stack),
+            apply(Primitive.COLLECT, FIRST),
+            apply(Primitive.PUBLISHER),
+            apply(Primitive.UPGRADE, FIRST));
+    return ServiceBloat.powers(n, () -> terms.get(random.nextInt(terms.size())));
+  }
+
   private static Program withLocals(Term body) {
     return block(let(0, Type.INT), let(1, Type.tuple(Type.INT, Type.INT)), body);
   }
