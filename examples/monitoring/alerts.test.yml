@@ -44,6 +44,25 @@ tests:
           - { labels: '{alertname="TollgateNoVoteToSpare"}', value: 1 }
           - { labels: '{alertname="TollgateNotServing"}', value: 1 }
 
+  - name: the old leader is scraped after its term, and the new one before its own
+    interval: 1m
+    input_series:
+      - { series: 'tollgate_ready{instance="a"}', values: 1x6 }
+      - { series: 'tollgate_leading{instance="a"}', values: 1 0 0 0 1 0 0 }
+      - { series: 'tollgate_validators_out_max{instance="a"}', values: 1x6 }
+      - { series: 'tollgate_validators_out{instance="a"}', values: 1x5 0 }
+      - { series: 'tollgate_ready{instance="b"}', values: 1x6 }
+      - { series: 'tollgate_leading{instance="b"}', values: 0 0 1 0 0 0 1 }
+      - { series: 'tollgate_validators_out{instance="b"}', values: 1x5 0 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TollgateNoVoteToSpare"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+
   - name: one that is cut off does not speak for the network
     interval: 1m
     input_series:

@@ -14,8 +14,9 @@ groups:
         annotations:
           summary: No node has a recent certified cut. Start the validators that are down, and look for WAITING in the logs.
 
+      # Scrapes are not simultaneous, so around the end of a term none may show a leader.
       - alert: TollgateNoVoteToSpare
-        expr: tollgate:validators_out > 0 and tollgate:validators_out >= max(tollgate_validators_out_max)
+        expr: (last_over_time(tollgate:validators_out[5m]) > 0) >= max(tollgate_validators_out_max)
         for: 2m
         labels: { severity: critical }
         annotations:

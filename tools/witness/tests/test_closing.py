@@ -5,10 +5,11 @@ import threading
 import unittest
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 from tests.story import PAID, Story, denial, metrics, page, transfer
 from witness import diary, record
-from witness.closing import Closer
+from witness.closing import Closer, watch_committee
 from witness.evidence import Evidence
 from witness.load import Load
 from witness.network import Api, Network
@@ -78,6 +79,13 @@ class ClosingTest(unittest.TestCase):
         self.assertEqual(heights, list(range(4, HEIGHTS + 1)))
         heard = [s.exchange.validator for s in evidence.shown if s.exchange.kind == "checkpoint"]
         self.assertCountEqual(heard, range(len(HOSTS)))
+
+    def test_a_dropped_connection_is_no_handover(self) -> None:
+        answers = [(0, b""), (200, b"old"), (200, b"old"), (0, b""), (503, b"busy"), (200, b"new")]
+        api = Mock(Api)
+        api.handovers.side_effect = [Exchange("handovers", 1, "", 0, 0, *each) for each in answers]
+        has_moved_on = watch_committee(api, 1)
+        self.assertEqual([has_moved_on() for _ in range(4)], [False, False, False, True])
 
     def test_past_the_limit_everyone_is_isolated(self) -> None:
         diary.begin(self.file, NETWORK, "one", ["west", "c", "3"], are_dead=False, at_ms=1)

@@ -43,6 +43,17 @@ def follow(api: Api) -> None:
         api.follow(answer)
 
 
+def watch_committee(api: Api, validator: int) -> Callable[[], bool]:
+    """Returns a test of whether it has moved on since. A request that fails shows nothing."""
+    (known,) = _insist(api.handovers, [validator])
+
+    def has_moved_on() -> bool:
+        answer = api.handovers(validator)
+        return answer.code == 200 and answer.body != known.body
+
+    return has_moved_on
+
+
 def await_receipt(confirmed: list[Signed], since_ms: int) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while not any(signed.signed_ms >= since_ms for signed in confirmed):

@@ -12,7 +12,14 @@ from dataclasses import replace
 from functools import partial
 from itertools import cycle
 
-from witness.closing import PATIENCE_S, StalledError, await_ready, await_receipt, follow
+from witness.closing import (
+    PATIENCE_S,
+    StalledError,
+    await_ready,
+    await_receipt,
+    follow,
+    watch_committee,
+)
 from witness.devnet import ROOT, Devnet
 from witness.leaders import TERM_VIEWS
 from witness.network import Api
@@ -274,10 +281,10 @@ class Nemesis:
         """As soon as one has moved on, when few have saved the state that they moved on with."""
         self._devnet.propose_move(self._everyone)
         (watched,) = self._some(1)
-        known = self._api.handovers(watched).body
+        has_moved_on = watch_committee(self._api, watched)
         with ThreadPoolExecutor() as operator:
             submitted = operator.submit(self._devnet.submit_change)
-            while not submitted.done() and self._api.handovers(watched).body == known:
+            while not submitted.done() and not has_moved_on():
                 time.sleep(0.005)
             fault = self._crash(self._everyone, name)
         submitted.result()
