@@ -3,7 +3,7 @@
 - Ids: N27, N38, N39
 - Status: open
 - Found by: a model developer, on real validators
-- Test: [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java), for N38
+- Test: [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38
 - Exposed: networks that run near their capacity, or start cold on a large ledger
 - Meanwhile: raise the load gradually, keep capacity to spare, and send again what was turned away
 
@@ -20,3 +20,6 @@ Filling at 1,800 a second left none unserved (N39), though some waited 17 s in o
 **N38** is mended in the model of the doors, whose clients now mark their retries: 5 s after a burst of twice the capacity the p99 is 0.5 s, where it was 8.3, and the test passes.
 A door also remembers what it has shed, so [`OverloadTest`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) passes for a sender that marks none. On a large committee such a sender still finds new doors.
 On four real validators, 3 s after 40 s of 40,000 a second, waits were 386 ms at the median and 501 at the p99, against a usual 363 and 456. That is one run. See [surges](../surges.md).
+
+**What is left of it.** Retries may fill the network after a short overload, so that a burst is served whole. In the model, 3 s after five times the limit, the next 5 s should have a p99 under 540 ms.
+After 5 s of it they have 546, and after 10 s, which is the test, 599. After 20 and 60 s they have 491 and 496. N27 and N39 have no test, since they have no known cause and did not show again.

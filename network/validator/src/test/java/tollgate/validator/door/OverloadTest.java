@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
@@ -139,10 +140,21 @@ class OverloadTest {
 
   @Test
   void waitsAreAsUsualFiveSecondsAfterABurstThatMarksNoRetries() {
-    Flow burst = traffic.freight(2 * LIMIT).neverMarkingRetries();
-    traffic.run(10);
+    assertUsualWaitsAfter(traffic.freight(2 * LIMIT).neverMarkingRetries(), 10, 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/waits-near-the-limit.md",
+      withExceptions = AssertionError.class)
+  void soTheyAreThreeSecondsAfterAShortOverload() {
+    assertUsualWaitsAfter(traffic.freight(5 * LIMIT), 10, 3);
+  }
+
+  private void assertUsualWaitsAfter(Flow burst, int seconds, int calmSeconds) {
+    traffic.run(seconds);
     burst.stop();
-    traffic.run(5);
+    traffic.run(calmSeconds);
     Flow later = traffic.freight(PEAK);
     traffic.run(5);
     traffic.finish();
