@@ -26,6 +26,10 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http2</artifactId>
+    </dependency>
+    <dependency>
       <groupId>tollgate</groupId>
       <artifactId>tollgate-prover</artifactId>
       <version>${project.version}</version>

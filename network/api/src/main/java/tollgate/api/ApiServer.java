@@ -13,6 +13,7 @@ import io.netty.channel.ServerChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -55,11 +56,17 @@ public final class ApiServer implements AutoCloseable {
       Transport transport,
       Optional<Tls> tls,
       Limits limits,
-      List<String> listedFollowers) {
-    /** For one that lists no followers. */
+      List<String> listedFollowers,
+      Optional<List<InetAddress>> proxies) {
+    /** For one that lists no followers or proxies. */
     public Options(
         InetSocketAddress listen, Transport transport, Optional<Tls> tls, Limits limits) {
-      this(listen, transport, tls, limits, List.of());
+      this(listen, transport, tls, limits, List.of(), Optional.empty());
+    }
+
+    /** With no list, whatever runs on this machine counts as one. */
+    boolean isProxy(InetAddress client) {
+      return proxies.map(all -> all.contains(client)).orElseGet(client::isLoopbackAddress);
     }
   }
 
@@ -109,7 +116,7 @@ public final class ApiServer implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(http.entrance(tls.isPresent()))
-            .childHandler(initializer(tls, options.transport(), http))
+            .childHandler(initializer(tls, options, http))
             .bind(options.listen())
             .awaitUninterruptibly();
     ApiServer server = new ApiServer(bound.channel(), http, proxy);
@@ -171,13 +178,16 @@ public final class ApiServer implements AutoCloseable {
   }
 
   private static ChannelInitializer<Channel> initializer(
-      Optional<SslContext> tls, Transport transport, HttpServer http) {
+      Optional<SslContext> tls, Options options, HttpServer http) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        transport.tune().accept(channel.config());
+        options.transport().tune().accept(channel.config());
         tls.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
-        http.accept(channel);
+        http.accept(
+            channel,
+            channel.remoteAddress() instanceof InetSocketAddress client
+                && options.isProxy(client.getAddress()));
       }
     };
   }

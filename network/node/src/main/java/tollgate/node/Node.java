@@ -287,6 +287,7 @@ final class Node {
             files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,
             OpenFiles.limit(),
             files.network().validators().size()),
-        files.config().listedFollowers());
+        files.config().listedFollowers(),
+        listen.apiProxies());
   }
 }

@@ -339,7 +339,8 @@ public final class HostFolder {
         Optional.of(Addresses.checkHost(wanted.orElse(before))),
         kept.peers().filter(isEdited),
         kept.api().filter(isEdited),
-        kept.apiTls());
+        kept.apiTls(),
+        kept.apiProxies());
   }
 
   private Stream<Integer> portsEverOf(String name) {

@@ -15,6 +15,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -23,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.schema.ErrorCode;
 
-/** One client's socket. It gathers a request, and reads no more until that exchange is over. */
+/**
+ * One client's socket, or one stream of a proxy's. It gathers a request, and reads no more until
+ * that exchange is over.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final System.Logger LOG = System.getLogger(Connection.class.getName());
 
@@ -37,6 +44,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Router router;
   private final ConnectionScore account;
   private final long number;
+  private boolean mayMultiplex;
   private RequestReader requests;
 
   private Phase phase = Phase.IDLE;
@@ -49,10 +57,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long refusedMicros;
   private boolean isSkippingBody;
   private boolean isEndless;
+  private boolean isMultiplexed;
   private boolean reading;
   private boolean closed;
 
-  Connection(Channel channel, Crowd crowd, Router router) {
+  Connection(Channel channel, Crowd crowd, Router router, boolean mayMultiplex) {
+    this.mayMultiplex = mayMultiplex;
     this.channel = channel;
     this.crowd = crowd;
     this.router = router;
@@ -67,11 +77,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (tls != null) {
       channel.pipeline().addFirst(new TlsMeter(tls, this::onTlsHeld));
     }
-    channel.pipeline().addLast(new ResponseEncoder(), this);
+    if (!isShared()) {
+      channel.pipeline().addLast(new ResponseEncoder());
+    }
+    channel.pipeline().addLast(this);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!closed && message instanceof HttpRequest head) {
+      readShared(head);
+    }
     if (closed || !(message instanceof ByteBuf bytes)) {
       ReferenceCountUtil.release(message);
       return;
@@ -88,13 +104,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     boolean isClientsDoing =
-        cause instanceof IOException || cause.getCause() instanceof IOException;
+        cause instanceof IOException
+            || cause.getCause() instanceof IOException
+            || Http2CodecUtil.getEmbeddedHttp2Exception(cause) != null;
     LOG.log(isClientsDoing ? Level.DEBUG : Level.WARNING, "closing an API connection", cause);
     close();
   }
 
   Channel channel() {
     return channel;
+  }
+
+  boolean isShared() {
+    return channel instanceof Http2StreamChannel;
   }
 
   long number() {
@@ -107,7 +129,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** The part of those that is a heavy head, or has yet to be parsed. */
   long readerBytes() {
-    return readerBytes + (isClientsTurn() ? 0 : tlsBytes);
+    return readerBytes + (isClientsTurn() || isMultiplexed ? 0 : tlsBytes);
   }
 
   void buffer(long changeBytes) {
@@ -187,6 +209,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Closes, and frees every buffer at once. */
   void cutOff() {
+    if (isShared()) {
+      // Closing a stream leaves its last piece queued, for as long as its window is shut.
+      channel.writeAndFlush(new DefaultHttp2ResetFrame(Http2Error.CANCEL));
+    }
     close();
     // TLS would first wait for all that is unsent, and this goes past it.
     ChannelHandlerContext first = channel.pipeline().firstContext();
@@ -202,6 +228,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     buffer(-bufferedBytes);
     closed = true;
     crowd.leave(this, phase);
+    if (isMultiplexed) {
+      crowd.removeStream(false);
+    }
     requests.clear();
     leaveQueue();
     if (exchange != null) {
@@ -295,6 +324,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void read(HttpObject part) {
     if (part instanceof HttpRequest head) {
+      if (mayMultiplex && Multiplexer.isPreface(head)) {
+        multiplex();
+        return;
+      }
+      mayMultiplex = false;
       exchange = new Exchange(this, head);
       timeRequest();
     }
@@ -303,10 +337,41 @@ final class Connection extends ChannelInboundHandlerAdapter {
       close();
     } else if (part.decoderResult().isFailure()) {
       current.abort(ErrorCode.BAD_REQUEST, "this is not an HTTP request, or its head is too long");
+    } else if (part instanceof HttpRequest head && Multiplexer.isPreface(head)) {
+      current.abort(
+          ErrorCode.BAD_REQUEST, "only a follower speaks HTTP/2, and only to its apiProxies");
     } else if (part instanceof HttpRequest head) {
       admitBody(current, head);
     } else if (part instanceof HttpContent content) {
       readBody(current, content);
+    }
+  }
+
+  /** The socket is as endless as a stream's, and takes the place of one. */
+  private void multiplex() {
+    if (!crowd.tryAddStream(false)) {
+      close();
+      return;
+    }
+    isMultiplexed = true;
+    enter(Phase.FOLLOWING);
+    Multiplexer.takeOver(
+        channel.pipeline().context(ResponseEncoder.class),
+        requests.surrender(),
+        crowd.arrivals(),
+        stream -> new Connection(stream, crowd, router, false).start());
+    buffer(Multiplexer.HELD_BYTES);
+  }
+
+  /** A body that waited for its turn would use up the window that all the streams share. */
+  private void readShared(HttpRequest head) {
+    HttpUtil.setKeepAlive(head, false);
+    if (head instanceof LastHttpContent) {
+      requests.add(head);
+      readOn();
+    } else {
+      exchange = new Exchange(this, head);
+      exchange.abort(ErrorCode.BAD_REQUEST, "send a request that has a body over HTTP/1.1");
     }
   }
 

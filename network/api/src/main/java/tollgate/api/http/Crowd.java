@@ -59,6 +59,7 @@ public final class Crowd {
 
   private int count;
   private int streams;
+  private int sharedStreams;
   private long accepted;
   private long dropped;
   private long bufferedBytes;
@@ -168,14 +169,20 @@ public final class Crowd {
   }
 
   /** Counts one more connection among the streams, if there is room. */
-  boolean tryAddStream() {
-    boolean hasRoom = streams < limits.streamsMax();
+  boolean tryAddStream(boolean isShared) {
+    boolean hasRoom = (isShared ? sharedStreams : streams - sharedStreams) < streamsMax(isShared);
     streams += hasRoom ? 1 : 0;
+    sharedStreams += hasRoom && isShared ? 1 : 0;
     return hasRoom;
   }
 
-  void removeStream() {
+  int streamsMax(boolean isShared) {
+    return isShared ? limits.sharedStreamsMax() : limits.streamsMax();
+  }
+
+  void removeStream(boolean isShared) {
     streams--;
+    sharedStreams -= isShared ? 1 : 0;
   }
 
   void move(Connection connection, Phase from, Phase to) {

@@ -170,12 +170,13 @@ public final class Exchange {
       return false;
     }
     Crowd crowd = connection.crowd();
-    if (!crowd.tryAddStream()) {
-      int max = crowd.limits().streamsMax();
+    boolean isShared = connection.isShared();
+    if (!crowd.tryAddStream(isShared)) {
+      int max = crowd.streamsMax(isShared);
       fail(ErrorCode.BUSY, "this validator carries at most " + max + " streams; try another");
       return false;
     }
-    onFinish(crowd::removeStream);
+    onFinish(() -> crowd.removeStream(isShared));
     head.setUri("/").headers().clear();
     connection.onEndless();
     // A stream reads the disk only when it is behind.

@@ -28,8 +28,9 @@ public final class HttpServer {
     return new Entrance(crowd.arrivals(), isTls ? TLS_CONNECTION_MICROS : CONNECTION_MICROS);
   }
 
-  public void accept(Channel channel) {
-    new Connection(channel, crowd, router).start();
+  /** Only a proxy may speak HTTP/2, since no firewall can count the streams in its socket. */
+  public void accept(Channel channel, boolean isProxy) {
+    new Connection(channel, crowd, router, isProxy && crowd.streamsMax(true) > 0).start();
   }
 
   public Crowd crowd() {

@@ -4,13 +4,14 @@ package tollgate.api.http;
  * The server's ceilings.
  *
  * @param connectionsMax streams aside
- * @param streamsMax the connections that follow events
+ * @param streamsMax the sockets that follow events
  * @param bufferedBytesMax for bodies, unsent responses, unparsed bytes and heavy heads, over all
  *     connections
  * @param transferMsMax the time allowed for sending one request, or for reading one response
  * @param wastePercent the share of the core for requests that come to nothing
  * @param readPercent the share of the core for reads
  * @param arrivalPercent the share of the core for accepting connections
+ * @param sharedStreamsMax further streams, which share the sockets of proxies
  */
 public record Limits(
     int connectionsMax,
@@ -21,7 +22,8 @@ public record Limits(
     long idleMsMax,
     int wastePercent,
     int readPercent,
-    int arrivalPercent) {
+    int arrivalPercent,
+    int sharedStreamsMax) {
   public static final Limits DEFAULT =
       new Limits(8192, 40_960, 512 << 10, 24 << 20, 20_000, 90_000, 2, 25, 40);
 
@@ -30,7 +32,31 @@ public record Limits(
    * shared core, so a share of over 100% still leaves time to streams.
    */
   public static final Limits FOLLOWER =
-      new Limits(8192, 65_536, 512 << 10, 96 << 20, 20_000, 90_000, 2, 250, 40);
+      new Limits(8192, 65_536, 512 << 10, 96 << 20, 20_000, 90_000, 2, 250, 40, 40_960);
+
+  /** For a server that speaks no HTTP/2. */
+  public Limits(
+      int connectionsMax,
+      int streamsMax,
+      int bodyBytesMax,
+      int bufferedBytesMax,
+      long transferMsMax,
+      long idleMsMax,
+      int wastePercent,
+      int readPercent,
+      int arrivalPercent) {
+    this(
+        connectionsMax,
+        streamsMax,
+        bodyBytesMax,
+        bufferedBytesMax,
+        transferMsMax,
+        idleMsMax,
+        wastePercent,
+        readPercent,
+        arrivalPercent,
+        0);
+  }
 
   /** The share for streams that are behind, and again for those that may skip. */
   int laggardPercent() {
@@ -47,6 +73,7 @@ public record Limits(
         idleMsMax,
         wastePercent,
         readPercent,
-        arrivalPercent);
+        arrivalPercent,
+        sharedStreamsMax);
   }
 }

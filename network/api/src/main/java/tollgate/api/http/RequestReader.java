@@ -4,13 +4,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * decoder would turn all that has arrived into objects, which take far more room than their bytes.
  */
 final class RequestReader extends HttpRequestDecoder {
-  private static final int HEAD_BYTES_MAX = 8 << 10;
+  static final int HEAD_BYTES_MAX = 8 << 10;
 
   /** A head's text is held as parsed, as decoded, and in the parser's own buffer. */
   private static final int HEAD_COPIES = 3;
@@ -50,6 +54,24 @@ final class RequestReader extends HttpRequestDecoder {
       unread.discardSomeReadBytes();
     }
     unread = MERGE_CUMULATOR.cumulate(bytes.alloc(), unread, bytes);
+  }
+
+  /** Takes a request with no body that was parsed elsewhere. */
+  void add(HttpRequest head) {
+    parts.add(
+        new DefaultHttpRequest(head.protocolVersion(), head.method(), head.uri(), head.headers()));
+    parts.add(LastHttpContent.EMPTY_LAST_CONTENT);
+    heaviestHeadBytes = weigh(head.uri());
+    for (Map.Entry<String, String> field : head.headers()) {
+      heaviestHeadBytes += FIELD_BYTES + weigh(field.getKey()) + weigh(field.getValue());
+    }
+  }
+
+  /** Hands over the bytes that have not been parsed, and forgets all else. */
+  ByteBuf surrender() {
+    ByteBuf rest = unread.retain();
+    clear();
+    return rest;
   }
 
   /** The next part, which the caller must release, or null if more bytes are needed. */
@@ -106,10 +128,18 @@ final class RequestReader extends HttpRequestDecoder {
         from,
         to - from,
         next -> {
-          headBytes += next == '\n' || next == '&' || next == ';' ? FIELD_BYTES : HEAD_COPIES;
+          headBytes += weigh(next);
           return true;
         });
     heaviestHeadBytes = Math.max(heaviestHeadBytes, headBytes);
+  }
+
+  private static int weigh(String text) {
+    return text.chars().map(RequestReader::weigh).sum();
+  }
+
+  private static int weigh(int next) {
+    return next == '\n' || next == '&' || next == ';' ? FIELD_BYTES : HEAD_COPIES;
   }
 
   private void releaseUnread() {

@@ -22,6 +22,8 @@
  *       likely to be doing honest work makes room.
  * </ul>
  *
+ * <p>A follower also speaks HTTP/2 to its own proxies. All of the above then holds for each stream.
+ *
  * <p>Everything here runs on the server's event loop, but for the making of large bodies.
  */
 package tollgate.api.http;

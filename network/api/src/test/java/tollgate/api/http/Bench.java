@@ -61,8 +61,12 @@ final class Bench {
   }
 
   Socket connect() {
+    return connect(false);
+  }
+
+  Socket connect(boolean isProxy) {
     Socket socket = new Socket();
-    server.accept(socket.channel);
+    server.accept(socket.channel, isProxy);
     return socket;
   }
 

@@ -90,7 +90,7 @@ class ReservationTest {
     for (int i = 0; i < 10; i++) {
       Socket socket = new Socket().stopReading();
       socket.channel.pipeline().addLast(tls.newHandler(socket.channel.alloc()));
-      bench.server.accept(socket.channel);
+      bench.server.accept(socket.channel, false);
       socket.channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {22, 3, 1, 0x3F, 0, 1}));
       senders.add(socket);
     }

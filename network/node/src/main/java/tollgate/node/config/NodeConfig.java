@@ -1,6 +1,7 @@
 package tollgate.node.config;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -55,9 +56,15 @@ public record NodeConfig(
       Optional<String> host,
       Optional<InetSocketAddress> peers,
       Optional<InetSocketAddress> api,
-      Optional<Pem> apiTls) {
+      Optional<Pem> apiTls,
+      Optional<List<InetAddress>> apiProxies) {
     public static final Listen AS_LISTED =
-        new Listen(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+        new Listen(
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty());
 
     public InetSocketAddress peersOf(Seat seat) {
       return peers.orElseGet(() -> instead(Addresses.parse(seat.peer())));
@@ -119,7 +126,9 @@ public record NodeConfig(
   }
 
   public NodeConfig following(Follow whom, InetSocketAddress api) {
-    Listen at = new Listen(listen.host(), listen.peers(), Optional.of(api), listen.apiTls());
+    Listen at =
+        new Listen(
+            listen.host(), listen.peers(), Optional.of(api), listen.apiTls(), listen.apiProxies());
     return with(network, data, at, Optional.of(whom), listedFollowers);
   }
 
@@ -190,6 +199,8 @@ public record NodeConfig(
             listen.api().map(Addresses::toText),
             "apiTls",
             listen.apiTls(),
+            "apiProxies",
+            listen.apiProxies().map(all -> all.stream().map(InetAddress::getHostAddress).toList()),
             "archive",
             retention.isArchive(),
             "historyMiB",
@@ -218,7 +229,8 @@ public record NodeConfig(
             json.find("listen").map(text -> text.textAs(Addresses::checkHost)),
             json.find("peerListen").map(text -> text.textAs(Addresses::parse)),
             json.find("apiListen").map(text -> text.textAs(Addresses::parse)),
-            json.find("apiTls").map(tls -> readPem(tls, path)));
+            json.find("apiTls").map(tls -> readPem(tls, path)),
+            json.find("apiProxies").map(all -> all.list(NodeConfig::readIp)));
     return new NodeConfig(
         path.apply(json.get("network")),
         path.apply(json.get("key")),
@@ -239,6 +251,15 @@ public record NodeConfig(
       throw json.complaint("must not be empty");
     }
     return json.textAs(Path::of);
+  }
+
+  private static InetAddress readIp(JsonValue json) {
+    String text = json.text();
+    try {
+      return InetAddress.ofLiteral(text);
+    } catch (IllegalArgumentException _) {
+      throw json.complaint("must be an IP address, with no port");
+    }
   }
 
   private static String readLogin(JsonValue json) {

@@ -30,6 +30,11 @@ public enum Setting {
    */
   API_TLS("apiTls"),
   /**
+   * The IP addresses to which a follower speaks HTTP/2, so that many streams share a connection. By
+   * default, loopback. Each must limit its own clients' streams.
+   */
+  API_PROXIES("apiProxies"),
+  /**
    * If true, keep all history. This marks the data folder, which then stays an archive's under any
    * config.
    */

@@ -20,6 +20,7 @@ class NodeConfigTest {
       {"format": "tollgate-node", "version": 1,
        "network": "../network.json", "key": "validator.key", "data": "/srv/data",
        "peerListen": "[::]:7400", "archive": true,
+       "apiProxies": ["192.0.2.7", "::1"],
        "apiTls": {"certificate": "chain.pem", "key": "key.pem"}}
       """;
 
@@ -33,9 +34,16 @@ class NodeConfigTest {
     assertThat(config.listen().peers().map(Addresses::toText)).contains("[::]:7400");
     assertThat(config.listen().apiTls().map(NodeConfig.Pem::key))
         .contains(folder.resolve("key.pem"));
+    assertThat(config.listen().apiProxies().orElseThrow()).hasSize(2);
     assertThat(config.retention().isArchive()).isTrue();
     assertThat(config.development()).isEqualTo(NodeConfig.Development.OFF);
     assertThat(read(config.toText())).isEqualTo(config);
+  }
+
+  @Test
+  void aSettingThatTheLastReleaseRefusesIsWrittenOnlyIfSet() {
+    assertThat(NodeConfig.beside(folder, NodeConfig.Development.OFF).toText())
+        .doesNotContain("apiProxies");
   }
 
   @ParameterizedTest
@@ -43,6 +51,7 @@ class NodeConfigTest {
       delimiter = '|',
       textBlock =
           """
+          192.0.2.7    | proxy:80     | must be an IP address
           apiTls       | apiTLS       | apiTLS is not a setting
           "/srv/data"  | ""           | data must not be empty
           "key.pem"    | " "          | key must not be empty

@@ -15,6 +15,7 @@ import tollgate.schema.NetworkFile;
 /** The event streams that are held open beside a run. */
 final class StreamOptions {
   private static final int STREAMS_MAX = 100_000;
+  private static final int PER_CONNECTION_MAX = 1024;
 
   @Option(
       names = "--streams",
@@ -34,13 +35,26 @@ final class StreamOptions {
       description = "A follower that carries them instead. Several share them.")
   List<String> carriers = new ArrayList<>();
 
+  @Option(
+      names = "--streams-per-connection",
+      paramLabel = "N",
+      description =
+          "Above 1, they share connections of plain HTTP/2, as a follower's proxy would. Default: 1.")
+  int perConnection = 1;
+
   @Nullable Followers open(NetworkFile network, Population population) throws InterruptedException {
     Failure.checkRange("--streams", count, 0, STREAMS_MAX);
     Failure.checkRange("--streams-at", validator, 0, network.validators().size() - 1);
+    Failure.checkRange("--streams-per-connection", perConnection, 1, PER_CONNECTION_MAX);
     return count == 0
         ? null
         : new Followers(
-            network, population, validator, carriers.stream().map(BaseUrl::parse).toList(), count);
+            network,
+            population,
+            validator,
+            carriers.stream().map(BaseUrl::parse).toList(),
+            count,
+            perConnection);
   }
 
   static String text(StreamReport report) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -50,30 +51,44 @@ public final class Followers implements AutoCloseable {
   private final AtomicInteger lost = new AtomicInteger();
   private final AtomicLong readyNanosMax = new AtomicLong();
   private final int count;
+  private final int connections;
 
   /**
    * Returns once each stream is open or lost.
    *
    * @param carriers the APIs of followers that carry the streams in that validator's place, if any
+   * @param perConnection above 1, so many streams share each connection
    */
   public Followers(
-      NetworkFile network, Population population, int validator, List<URI> carriers, int count)
+      NetworkFile network,
+      Population population,
+      int validator,
+      List<URI> carriers,
+      int count,
+      int perConnection)
       throws InterruptedException {
     this.count = count;
     NetworkFile.Seat seat = network.validators().get(validator);
     List<URI> apis = carriers.isEmpty() ? List.of(seat.api()) : carriers;
     List<Endpoint> followed = apis.stream().map(api -> transport.endpoint(api, count)).toList();
+    Map<Integer, SharedConnection> shared = new HashMap<>();
     Semaphore opening = new Semaphore(OPENING_MAX);
     for (int i = 0; i < count; i++) {
       Hash purse = population.purse(population.fuelPurse(i % population.users())).address();
       opening.acquire();
       Stream stream = new Stream(this::onEvent, opening::release, lost::incrementAndGet);
-      open(
-          transport,
-          followed.get(i % apis.size()),
-          Subject.purse(purse).path() + "/events",
-          stream);
+      String path = Subject.purse(purse).path() + "/events";
+      int api = i % apis.size();
+      if (perConnection == 1) {
+        open(transport, followed.get(api), path, stream);
+      } else {
+        int first = i - i % (perConnection * apis.size()) + api;
+        shared
+            .computeIfAbsent(first, _ -> new SharedConnection(transport.loop(), apis.get(api)))
+            .follow(path, stream);
+      }
     }
+    this.connections = perConnection == 1 ? count : shared.size();
     opening.acquire(OPENING_MAX);
     watchCuts(seat);
     // A follower's source may be in any region, and the first to have a cut.
@@ -94,6 +109,7 @@ public final class Followers implements AutoCloseable {
         .forEach(nanos -> lagsMicros.add(Math.max(0, nanos) / 1000));
     return new StreamReport(
         count,
+        connections,
         lost.get(),
         lagsMicros.count(),
         lagsMicros.percentile(50) / 1000,

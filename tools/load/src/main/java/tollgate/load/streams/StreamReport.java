@@ -9,6 +9,7 @@ package tollgate.load.streams;
  */
 public record StreamReport(
     int streams,
+    int connections,
     int lost,
     int events,
     double lagP50Ms,
