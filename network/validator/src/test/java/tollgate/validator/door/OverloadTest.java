@@ -140,7 +140,11 @@ class OverloadTest {
 
   @Test
   void waitsAreAsUsualFiveSecondsAfterABurstThatMarksNoRetries() {
-    assertUsualWaitsAfter(traffic.freight(2 * LIMIT).neverMarkingRetries(), 10, 5);
+    Flow burst = traffic.freight(2 * LIMIT).neverMarkingRetries();
+    traffic.run(10);
+    burst.stop();
+    traffic.run(5);
+    assertUsualWaits();
   }
 
   @Test
@@ -148,13 +152,18 @@ class OverloadTest {
       value = "journal/bugs/waits-near-the-limit.md",
       withExceptions = AssertionError.class)
   void soTheyAreThreeSecondsAfterAShortOverload() {
-    assertUsualWaitsAfter(traffic.freight(5 * LIMIT), 10, 3);
+    sendFor(10, 5 * LIMIT);
+    sendFor(3, PEAK);
+    assertUsualWaits();
   }
 
-  private void assertUsualWaitsAfter(Flow burst, int seconds, int calmSeconds) {
+  private void sendFor(int seconds, int perSecond) {
+    Flow flow = traffic.freight(perSecond);
     traffic.run(seconds);
-    burst.stop();
-    traffic.run(calmSeconds);
+    flow.stop();
+  }
+
+  private void assertUsualWaits() {
     Flow later = traffic.freight(PEAK);
     traffic.run(5);
     traffic.finish();
