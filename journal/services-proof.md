@@ -44,6 +44,16 @@ The figures are ns a byte from `CheckBench`, with the collector of `tollgate ben
 
 We had guessed that joins would be dearest. They take 18. Arrays in place of lists gained nothing that we could see. The last change makes no type cheaper to check: it makes a sender pay for one in bytes.
 
+**Assets and upgrades** came later, and got three families: many assets, many upgrades, and their primitives in a random order. These are two runs of `tollgate bench check` at each size, on cores of their own on a busy host.
+
+| Bytes | Dearest of the three | Dearest service | Dearest plain |
+|---|---|---|---|
+| 1,024 | 11.0, 15.5 | 22.0, at most 23.1 | 30.2, 36.3 |
+| 65,536 | 10.4, 13.9 | 23.3, at most 23.6 | 30.3, 38.1 |
+
+**The stack.** These walks recurse, so their need depends on which compiler has run. A thread of 144 KiB is enough without C1, and the deepest calls need 304 KiB with C1 alone. A validator's threads have 1 MiB.
+The test had given them the plain checker's 160 KiB, and so failed by chance. It now gives 384.
+
 ## The model
 
 `calculus/soundness` has a model that shares only the terms and their prices with the evaluator. It keeps no balances, but what each address would have if everything went home.

@@ -31,6 +31,7 @@ import tollgate.machine.Budget;
 import tollgate.machine.edition.Edition;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
+import tollgate.protocol.AssetFlow;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
@@ -38,6 +39,7 @@ import tollgate.protocol.Effects;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Item;
 import tollgate.protocol.Name;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
@@ -313,11 +315,26 @@ final class Exchange {
       receipts.add(receipt);
       assertThat(Decoder.whole(receipt.toBytes(), Receipt::decode).movements())
           .isEqualTo(receipt.movements());
+      assertThatPaymentsArrived(receipt);
       if (receipt.status().isFinal()) {
         assertThat(answers.put(receipt.id(), receipt)).as("an earlier answer").isNull();
       }
     }
     return applied;
+  }
+
+  private static void assertThatPaymentsArrived(Receipt receipt) {
+    Map<List<Hash>, Long> credited = new HashMap<>();
+    for (AssetFlow flow : receipt.movements().flows()) {
+      flow.credits().forEach(it -> credited.put(List.of(flow.asset(), it.purse()), it.tokens()));
+    }
+    for (Item item : receipt.items()) {
+      if (item.kind() == Item.Kind.PAYMENT && item.amount() > 0) {
+        assertThat(credited.merge(List.of(item.asset(), item.purse()), -item.amount(), Long::sum))
+            .as("what was credited, less the payments")
+            .isNotNegative();
+      }
+    }
   }
 
   private static Applied apply(CheckedCut cut, Ledger to, boolean switches, Workers workers) {

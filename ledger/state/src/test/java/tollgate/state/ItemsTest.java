@@ -146,6 +146,19 @@ class ItemsTest {
   }
 
   @Test
+  void norIsTheTollOfAMessage() {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published till =
+        story.deployPlain(
+            "till", "new till in { publish till | contract till(@n: Nat) = { Nil } }");
+    ServiceStory.Published shop =
+        story.deploy("shop", "ends never { method ring() { till!(1) } }", till);
+    story.call(1, "shop.ring()", shop);
+    assertThat(linesOf("f1")).noneMatch(it -> it.contains("hold") || it.contains("release"));
+    assertThat(sum(Item.Kind.PREPAID)).isZero();
+  }
+
+  @Test
   void anAccountIsProvedAsItIsAndNoOtherWay() {
     Hash dollar = banking();
     Hash root = exchange.ledger.checkpoint().stateRoot();

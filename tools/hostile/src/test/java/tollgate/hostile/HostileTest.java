@@ -31,6 +31,10 @@ import tollgate.kernel.check.VerifiedProgram;
 class HostileTest {
   private static final int FUZZ_ROUNDS = Integer.getInteger("tollgate.fuzzRounds", 200_000);
   private static final int SMALL_STACK_BYTES = 160 * 1024;
+
+  /** Their walks recurse, and need 304 KiB while the first compiler's large frames are in use. */
+  private static final int SERVICE_STACK_BYTES = 384 * 1024;
+
   private static final int ALLOCATED_PER_BYTE_MAX = 160;
 
   @ParameterizedTest
@@ -60,7 +64,8 @@ class HostileTest {
               Checker.check(program);
               return threads.getCurrentThreadAllocatedBytes();
             });
-    Thread.ofPlatform().stackSize(SMALL_STACK_BYTES).start(allocatedBytes);
+    int stackBytes = family instanceof ServiceFamily ? SERVICE_STACK_BYTES : SMALL_STACK_BYTES;
+    Thread.ofPlatform().stackSize(stackBytes).start(allocatedBytes);
     assertThat(allocatedBytes.get() / program.length).isLessThan(ALLOCATED_PER_BYTE_MAX);
   }
 
