@@ -98,3 +98,43 @@ The author thought that the language forces `rental` to return an award to a fro
 
 The first rule [was built](bugs/publisher-takes-stray-assets.md) afterwards. The second was not, but [`call` now takes an id](bugs/early-end-frees-the-label.md).
 The third would not hold: the payer could pass the stack through a service of its own, or be frozen itself. The manual now says to rehome such money to the service.
+
+## A third trial
+
+Two more fresh testers, both models, repeated the trial on `1a8d0784`. Neither read the runtime. **It missed the target**: 6 of 10 compiled and kept their whole intent as first written, and the second tester found one fault of the language.
+Leaving aside errors that the compiler named, as the target does, 8 of 10 worked. So the miss is that fault, and the robberies that the author's slips allowed.
+
+### The author's results
+
+Eight compiled. `pawn` and `option` lacked a `collect()`, which the compiler named, and then kept their intent. So did `emoney`, `vesting`, `rain`, `drought`, `royalty` and `circle`. The author saw no wrong payment.
+
+| Contract | Failure | Whose fault |
+|---|---|---|
+| `credit` | The heir was frozen at the end, and 300 stayed at the service's address after the thaw | The manual's |
+| `tenancy` | 3 tokens that were paid after the end stayed there too | The manual's |
+
+**Neither sum is locked.** On a devnet, the second tester got the heir of `credit`'s first draft both the 300 and a late 3, with `atomic { estate<money>(id, born, heir) }`, which anyone may send. The importer, posing as the heir, got nothing.
+But the manual says that the heir "gets" later payments, and only links to those steps. No command takes them, `name` no longer shows the id and height after the end, and a wrong heir gives `executed` and pays nothing.
+
+The author also found that statements omit a burn or a rehoming of money that an earlier call held, and that a scenario pays the heir a step after the end. The second tester did not check these.
+
+### The robbery of the third ten
+
+The second tester tried all ten in 40 scenarios: 9 attempts worked, 30 failed, two of them at the compiler, and 1 did only what the intent allows.
+It repeated the first row on a devnet. Its one race there, for `circle`'s seats, fell into separate cuts, so calls shared a cut only within a block.
+
+| Contract | Attack | Harm | Whose fault |
+|---|---|---|---|
+| `drought` | Its `rain.rho` says `ends never`, but it is deployed on a service with the same methods that ends. Then `settle` always aborts | 600 locked for good | **The language's** |
+| `drought` | The insurer deploys it on a `rain` that lies | 500 not paid | Not the language's: `name` shows the pinned import, whose source a user must read too |
+| `pawn`, `option`, `credit` | The issuer freezes both the payee and the service, so no one can repay, exercise or certify in time | A pledge of 5,000, an option, a shipment of 300 | The author's: `rehome` or `join` has no `else`, though the manual says that `self()` can be frozen. It needs the issuer, whom the author trusted |
+| `royalty` | Income in euros all goes to the label, as heir | The artist's 300 | The author's: it could name a joint heir |
+| `royalty`, upgraded | The artist raises her price just before a buyer overpays | 450 | The author's |
+| `royalty`, upgraded | Income in the cut of a sale goes to the buyer | 300 | The author's: the manual says what `collect` sees |
+| `vesting` | After `revoke`, one turn's fuel waits for the dead timer | A delay | The author's: a timer cannot be cancelled |
+
+`emoney`, `rain`, `tenancy` and `circle` stood up. Repeated calls in a block, false assets, foreign homes, ended counterparties, moving frozen coins through a service or its heir, rounding, overflowing times, and upgrades that re-enter or draw on a signer all failed.
+
+The first row is the language's because the author wrote against a service that never ends, and nothing catches an abort. An upgradable stand-in is refused as `type-conflict`, but one that ends is accepted.
+`deploy`, `call` and `name` of `drought` warn of nothing, and nor does `prove` when the imported file itself ends. Only `name` of the import shows its end.
+The smallest rule that removes the kind: **a service that never ends may import only services that never end**, which the ledger checks when it binds the import. A service that ends needs no such rule, since its stacks go home.
