@@ -20,7 +20,7 @@ Past a mark, growth of **any** of a validator's files is a debt, and the debt's 
 - The door slows ordinary deployments before the cuts stop. Both used to happen at once, which left admitted deployments unanswered, and only cuts free the logs. It still admits its share of the pace, so [a long run](bugs/one-run-halts-small-disks.md) cannot shut out payments.
 - Past the mark, the older snapshot goes once a quorum has the newer. A validator whose lone snapshot is then damaged must fetch the state from its peers.
 - Past the mark, receipts older than the hour go too. Their budget of 2 GiB is more than such a disk has.
-- At a debt of twice the free space, a new base waits. Keeping it in step with changes would not do, since any change writes a whole chunk.
+- With a debt and only the reserve left, a new base waits. Keeping it in step with changes would not do, since any change writes a whole chunk.
 
 ## On real processes
 
@@ -28,6 +28,9 @@ Four validators of one core were offered 5,000 services a second for 150 s, and 
 The doors closed with 247 MiB free, cuts went on, and the doors opened again at the next snapshot.
 
 **Our first version then stalled,** though it had passed in the simulator. It lacked the last point above. A base began just as the doors closed again, and took the free space down to 70 MiB, where the last resort stopped the cuts.
+
+**So did our second,** at 48 MiB. Its bases waited at a debt of twice the free space. By then history's debt, which had been safe when the door closed, could be over half of what was left, and validators whose bases began later wrote on.
+Now all stop at the reserve.
 
 ## What was not done
 

@@ -93,9 +93,12 @@ public final class Ration {
     nextOrdinaryMicros = loop.nowMicros() + (long) (1e6 * gapSeconds);
   }
 
-  /** Whether a new base of the state must wait, though it would free the log before it. */
+  /**
+   * Whether all that can wait must, even a new base of the state. All who share a disk must stop at
+   * about the same free space, or the last would shrink it until the others' debts stop the cuts.
+   */
   public boolean isCramped() {
-    return debt() > 2.0 * usage.freeBytes;
+    return !hasSpareSpace() && !admitsDear();
   }
 
   /**
@@ -108,7 +111,7 @@ public final class Ration {
   }
 
   boolean mayFetchOld() {
-    return hasSpareSpace() || admitsDear();
+    return !isCramped();
   }
 
   /** While it has, old heights are no debt, or a new disk would close its door. */
