@@ -57,7 +57,7 @@ final class Keeper {
       Runnable onSaved) {
     this.loop = host.loop();
     this.onOldCertificate = onOldCertificate;
-    history = new History(host, settings.retention(), settings.state().cacheBytes() / 16);
+    history = new History(host, settings.retention());
     backfill = new Backfill(host, history, peers, metrics);
     var saved = new SavedSnapshots(host, settings.rulebook(), settings.state());
     snapshots = new Snapshots(host, peers, saved);

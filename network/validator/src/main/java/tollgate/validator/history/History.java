@@ -55,10 +55,6 @@ public final class History {
   private record Kept(Coverage coverage, int losses, int unreadCount) {}
 
   public History(Host host, Retention retention) {
-    this(host, retention, 0);
-  }
-
-  public History(Host host, Retention retention, long cacheBytes) {
     this.loop = host.loop();
     this.disk = host.disk();
     this.retention = retention;
@@ -67,7 +63,7 @@ public final class History {
     this.shelf = new Shelf(host.disk(), retention, salt);
     this.scrubOrder = new SplittableRandom(salt);
     this.rereading = new Rereading(loop, done -> change(shelf::readAgain, done));
-    this.lookups = new Lookups(shelf, cacheBytes);
+    this.lookups = new Lookups(shelf);
     this.programs = new ProgramLog(disk, retention);
     this.questions = new Errands(loop, Loop.Worker.BULK, QUESTION_MICROS_PER_SECOND);
     this.checks = new Errands(loop, Loop.Worker.BULK, CHECK_MICROS_PER_SECOND);

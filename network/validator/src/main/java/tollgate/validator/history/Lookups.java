@@ -29,7 +29,6 @@ public final class Lookups {
 
   private static final int USUAL_RECEIPT_BYTES = 512;
   private static final int RECEIPTS_CACHED_MAX = 2_000;
-  private static final int RECEIPTS_PACKED_MAX = 10_000;
 
   /** However large they are. Under overload cuts swell, and clients who resend ask for them. */
   private static final int CUTS_CACHED_MIN = 8;
@@ -57,20 +56,11 @@ public final class Lookups {
           RECEIPTS_CACHED_MAX,
           each -> Math.min(each.size(), RECEIPTS_CACHED_MAX / CUTS_CACHED_MIN));
 
-  /** After a stall, clients ask other validators for receipts of the last few seconds. */
-  private final Recent<Long, PackedCut> packed;
-
   /** What the question in hand may still read of receipts. */
   private long allowedBytes = Long.MAX_VALUE;
 
   Lookups(Shelf shelf) {
-    this(shelf, 0);
-  }
-
-  /** It may use so much memory for the cuts that were asked for lately. */
-  Lookups(Shelf shelf, long cacheBytes) {
     this.shelf = shelf;
-    this.packed = new Recent<>(Math.clamp(cacheBytes, 8 << 20, 64 << 20), PackedCut::sizeBytes);
   }
 
   /** The answer to a question, unless it would read more receipts than so many bytes hold. */
@@ -203,15 +193,8 @@ public final class Lookups {
     if (isStranded(height)) {
       return List.of();
     }
-    PackedCut known = packed.get(height);
-    if (known != null) {
-      return known.receiptsOf(id);
-    }
     Opened cut = open(height);
     List<Receipt> receipts = cut.record().receipts();
-    if (cut.size() <= RECEIPTS_PACKED_MAX) {
-      packed.put(height, new PackedCut(receipts, cut.tree(), cut.certified()));
-    }
     List<CertifiedReceipt> found = new ArrayList<>();
     for (int i = 0; i < receipts.size(); i++) {
       if (receipts.get(i).id().equals(id)) {
