@@ -85,3 +85,21 @@ It fell behind while warming, and recovered by itself 40 s into the measured tim
 **Our first ration was wrong.** It also passed over calls that waited for funds, which overfilled their queue and let free waiters stall a purse. A tester found it before any release.
 
 **Judged not worth it:** hashing beside the next cut, which needs an overlay on every read, and running calls speculatively in parallel.
+
+## A larger cache of cuts
+
+Eight open cuts are 0.4 s, and clients who ask a second validator do so for seconds. The commit "Keep the cuts that clients ask for again, packed" kept up to 64 MiB of them encoded, with their trees. **It is taken out again.**
+
+Old and new ran in turn on one rented machine, at 34,000 a second for 15 s after 27 s of warming. They were profiled, and not audited.
+
+| | Before | Packed |
+|---|---|---|
+| Carried | 24,885; 33,925; 34,068 | 34,195; 34,239; 34,229 |
+| p50 | 1,680; 542; 523 | 625; 595; 569 |
+| p99 | 28,960; 1,843; 1,483 | 1,041; 790; 1,454 |
+| History, µs | 14.7; 12.6; 7.6 | 11.5; 11.5; 9.8 |
+| `execute`, in cores | 0.88; 0.82; 0.83 | 0.89; 0.91; 0.86 |
+
+The first old run had a late generator and the most time stolen, 5 s, and left 2,556 unserved. The p99 was better in each pair. But history cost no less, which was the whole idea, and where both kept up the median was worse. Three short pairs cannot tell that from chance.
+On four overloaded validators of one core, look-ups took under 1% of the CPU before the change, so it cannot mend their warm-up. One pair of runs there carried 7,119 of 8,000 before and 6,115 after, both with a late generator.
+Most of history's time there went to adding receipts, and over half of that to finding and indexing their topics.
