@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.load.plan.Action;
 import tollgate.load.plan.Contracts;
@@ -55,11 +56,13 @@ class LateClosesTest {
     assertThat(auction.paidRightfulWinner(SELLER, 1)).isEqualTo(mayWin);
   }
 
-  @Test
-  void anAuditThatBeginsBehindAQueueOfClosesWaitsForThem() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void anAuditThatBeginsBehindAQueueOfClosesWaitsForThem(long stallMs) throws IOException {
     long lastAnswer =
         TRUE.receipts().filter(it -> it.status().isFinal()).toList().getLast().height();
-    assertThat(LateDepositsTest.auditFrom(lastAnswer, withLastWordsLateBy(70))).isEmpty();
+    Rehearsed network = stalling(withLastWordsLateBy(70), lastAnswer, stallMs);
+    assertThat(LateDepositsTest.auditFrom(lastAnswer, network)).isEmpty();
   }
 
   @Test
@@ -94,6 +97,15 @@ class LateClosesTest {
       cuts.add(new Witness.Cut(cut.checkpoint(), own));
     }
     return with(TRUE, "cuts", cuts).changing(1, cut -> cut);
+  }
+
+  private static Rehearsed stalling(Rehearsed network, long afterHeight, long stallMs) {
+    List<Witness.Cut> cuts = new ArrayList<>();
+    for (Witness.Cut cut : network.cuts()) {
+      long timeMs = cut.checkpoint().timeMs() + (cut.height() > afterHeight ? stallMs : 0);
+      cuts.add(new Witness.Cut(with(cut.checkpoint(), "timeMs", timeMs), cut.receipts()));
+    }
+    return with(network, "cuts", cuts).changing(1, cut -> cut);
   }
 
   private static Receipt printingLater(Receipt receipt, int cutsLate) {
