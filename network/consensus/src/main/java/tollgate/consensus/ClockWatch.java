@@ -91,9 +91,10 @@ final class ClockWatch {
         .toList();
   }
 
+  /** Its last frames may have come after the poll set out. */
   private boolean isSilent(int peer) {
-    return askedMicros[peer] < context.nowMicros() - ROUND_MICROS
-        && !context.peers().isHeardSince(peer, askedMicros[peer]);
+    long sinceMicros = context.nowMicros() - ROUND_MICROS;
+    return askedMicros[peer] < sinceMicros && !context.peers().isHeardSince(peer, sinceMicros);
   }
 
   boolean isCutOff() {

@@ -37,6 +37,24 @@ class WhoIsOutTest {
     assertThat(rig.at((paused + 1) % 4).status().warnings().out()).containsExactly(paused);
   }
 
+  /** At some of these moments, its last vote crosses the poll that it never answers. */
+  @Test
+  void atWhateverMomentItIsPaused() {
+    for (long delay = 2 * SECOND; delay < 3 * SECOND; delay += SECOND / 10) {
+      Rig each = Rig.worldwide(1, 4);
+      each.payFor(1);
+      each.world.runFor(delay);
+      int leader = each.leader();
+      int paused = leader == 3 ? 2 : 3;
+      each.member(paused).loop().pause();
+      each.world.runFor(7 * SECOND);
+
+      assertThat(each.at(leader).status().warnings().out())
+          .as("paused after %d µs", delay)
+          .containsExactly(paused);
+    }
+  }
+
   private List<Integer> out() {
     return rig.at(rig.leader()).status().warnings().out();
   }
