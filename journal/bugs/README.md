@@ -187,6 +187,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`host stop` lists validators as stopped while they run](host-stop-says-stopped.md) | `ops6/host-stop-says-stopped` | [`FoundingCommandsTest.aHostFindsItsValidatorWhateverBecameOfItsLogs`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), and `aHostDoesNotStopAnotherKeysValidatorThatHasItsDataFolder` beside it |
 | [A validator whose disk hangs says that it is ready, and does not vote](hung-disk-says-ready.md) | `operator/hung-disk-says-ready` | [`StateOnDiskTest.oneWhoseDiskHangsIsNotReadyUntilItAnswers`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A stranger's bid spent the seller's coins](import-speaks-for-deployer.md) | `inputs/import-speaks-for-deployer` | [`DeputiesTest.aSendThatStrangersSetOffDoesNotSpeakForTheDeployer`](../../calculus/prover/src/test/java/tollgate/prover/DeputiesTest.java) |
+| [A service that never ends lost its import, and locked its money](import-that-ends-locks-money.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A Java follower that caught up kept every page, and ran out of heap](java-catch-up-fills-heap.md) | `exchange4/java-catch-up-fills-heap` | [`HistoryTest.aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [In a private join, `caller()` is whoever called first](join-names-earlier-caller.md) | `programs/join-names-an-earlier-caller` | [`RewritesTest.whoeverCalledIsTheCallerAtTheEndOfAnyChain`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [With pruned history and one member down, new validators never become ready](joiners-never-ready.md) | `operator/joiners-never-ready` | [`DenialsTest`](../../network/validator/src/test/java/tollgate/validator/history/DenialsTest.java) |

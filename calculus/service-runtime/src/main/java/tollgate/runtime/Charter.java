@@ -17,6 +17,7 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.state.Directory;
+import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Functions;
 
 /**
@@ -51,11 +52,19 @@ record Charter(
   static Charter of(
       DirectCall call, Bindings bindings, long height, Function<Hash, Deployed> living) {
     VerifiedProgram program = call.instance().program();
+    Direct direct = Scope.directOf(program);
+    Service service = Objects.requireNonNull(direct.service());
+    Service.Ending ending = service.ending();
     List<Hash> addresses = new ArrayList<>();
     Set<Hash> footprint = new LinkedHashSet<>();
     for (Hash id : call.imports()) {
       boolean isPlain = program.program().header().imports().get(addresses.size()).isSentOn();
       Deployed imported = isPlain ? null : living.apply(id);
+      if (ending == null && imported != null && imported.service().ending() != null) {
+        // Once that had gone, a method that calls it could never again pay out what is held.
+        throw new Fault(
+            Fault.Reason.WRONG_TYPE, "a service that never ends cannot import one that ends");
+      }
       addresses.add(imported == null ? Hash.ZERO : imported.address());
       footprint.add(id);
       footprint.addAll(imported == null ? List.of() : imported.charter().footprint());
@@ -63,9 +72,6 @@ record Charter(
     if (footprint.size() >= ServiceLimits.FOOTPRINT_MAX) {
       throw Transaction.tooManyServices();
     }
-    Direct direct = Scope.directOf(program);
-    Service service = Objects.requireNonNull(direct.service());
-    Service.Ending ending = service.ending();
     Hash heir =
         ending == null
             ? Hash.ZERO

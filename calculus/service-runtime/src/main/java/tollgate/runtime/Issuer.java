@@ -24,7 +24,7 @@ record Issuer(Transaction transaction, Scope scope) {
     if (!(amount instanceof Value.Int(long count))
         || count < 0
         || (count > 0 && transaction.cut.assets.isFrozen(asset, self()))
-        || !addSupply(asset, count)) {
+        || !addSupply(asset, self(), count)) {
       return null;
     }
     transaction.accounts.note(new Leg(Leg.Kind.MINT, asset, self(), self(), count));
@@ -37,7 +37,7 @@ record Issuer(Transaction transaction, Scope scope) {
     }
     transaction.accounts.note(
         new Leg(Leg.Kind.BURN, stack.asset(), stack.home(), stack.home(), stack.count()));
-    addSupply(stack.asset(), -stack.takeAll());
+    addSupply(stack.asset(), stack.home(), -stack.takeAll());
     return Value.Items.UNIT;
   }
 
@@ -52,9 +52,9 @@ record Issuer(Transaction transaction, Scope scope) {
     return Value.Items.UNIT;
   }
 
-  private boolean addSupply(Hash asset, long more) {
+  private boolean addSupply(Hash asset, Hash home, long more) {
     boolean fits = transaction.cut.services.assets.addSupply(asset, more);
-    transaction.accounts.assets().add(Kind.ISSUE, asset, self(), fits ? more : 0);
+    transaction.accounts.assets().add(Kind.ISSUE, asset, home, fits ? more : 0);
     return fits;
   }
 

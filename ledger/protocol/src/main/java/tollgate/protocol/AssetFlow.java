@@ -9,8 +9,8 @@ import tollgate.codec.Hash;
 
 /**
  * What one receipt's work did to the balances and the supply of an asset. Each list has a purse
- * once, and at most one of {@code minted} and {@code burnt} is above 0. An issuer that mints is
- * among the credits, if only with 0.
+ * once, and at most one of {@code minted} and {@code burnt} is above 0. The home of what is minted
+ * or burnt is among the credits, if only with 0.
  */
 public record AssetFlow(
     Hash asset, List<Amount> debits, List<Amount> credits, long minted, long burnt) {

@@ -36,13 +36,13 @@ final class AssetFlows {
         Math.max(0, -minted));
   }
 
-  /** An issuer that mints is credited, if only with 0, so that its history and its items tell. */
+  /** The home of what is minted or burnt is credited, if only with 0, so that its books tell. */
   private static List<Amount> sums(Kind kind, List<AssetMove> moves) {
     Map<Hash, Long> sums = new LinkedHashMap<>();
     for (AssetMove move : moves) {
       if (move.kind() == kind) {
         sums.merge(move.purse(), move.amount(), Math::addExact);
-      } else if (kind == Kind.CREDIT && move.kind() == Kind.ISSUE && move.amount() > 0) {
+      } else if (kind == Kind.CREDIT && move.kind() == Kind.ISSUE) {
         sums.putIfAbsent(move.purse(), 0L);
       }
     }

@@ -68,7 +68,7 @@ class AssetsTest {
 
     Receipt burnt = story.call(1, "bank.redeem(draw<usd>(wallet, 70))", bank);
     assertThat(burnt.movements().assets())
-        .containsExactly(new AssetFlow(usd, List.of(amount(1, 70)), List.of(), 0, 70));
+        .containsExactly(new AssetFlow(usd, List.of(amount(1, 70)), List.of(amount(1, 0)), 0, 70));
     assertThat(burnt.movements().credits()).contains(new Amount(fuel, 1));
     assertThat(supply()).isEqualTo(30);
 

@@ -45,6 +45,7 @@ class ItemsTest {
         method keep(pay: Stack<dollar>) { kept.put(caller(), pay) }
         method give(to: Address) { kept.put(to, rehome(kept.take(caller()) else abort "none", to)) }
         method leave() { kept.remove(caller()) }
+        method cashOut() { burn(kept.take(caller()) else abort "none") }
         method redeem(pay: Stack<dollar>) { burn(pay) }
       }""";
 
@@ -146,7 +147,16 @@ class ItemsTest {
   }
 
   @Test
-  void norIsTheTollOfAMessage() {
+  void aBurnOfWhatWasHeldIsInItsOwnersBooks() {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published bank = story.deploy("bank", BANK);
+    story.call(1, "bank.keep(bank.sell(draw(wallet, 5)))", bank);
+    assertThat(lines(story.call(1, "bank.cashOut()", bank)))
+        .contains("w1 burn $-10", "w1 release $10");
+  }
+
+  @Test
+  void theTollOfAMessageIsNoPartOfAHold() {
     ServiceStory story = new ServiceStory(exchange);
     ServiceStory.Published till =
         story.deployPlain(

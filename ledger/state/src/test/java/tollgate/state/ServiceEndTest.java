@@ -163,6 +163,13 @@ class ServiceEndTest {
   }
 
   @Test
+  void aServiceThatNeverEndsCannotImportOneThatEnds() {
+    Published clock = story.deploy("clock", ENDS + CLOCK);
+    Published user = story.draft("user", "ends never { method go() { clock.close(0) } }", clock);
+    assertThat(Exchange.faults(story.run(user.entry()))).containsExactly("wrong-type");
+  }
+
+  @Test
   void aTimerWithTooManyEstatesToCollectTakesItsElse() {
     String members =
         """
@@ -367,11 +374,15 @@ class ServiceEndTest {
     Published fund = story.deploy("fund", ENDS + "{ view where(): Address { return self() } }");
     Published shop =
         story.deploy(
-            "shop", "ends never { method buy(pay: Stack) { deposit(pay, address(fund)) } }", fund);
+            "shop",
+            "ends by 9000000 to owner { method buy(pay: Stack) { deposit(pay, address(fund)) } }",
+            fund);
     assertThat(story.call(1, "return address(fund) == fund.where()", fund).effects().stdout())
         .containsExactly("true");
     story.call(1, "shop.buy(draw(wallet, 5))", shop);
-    exchange.runOut();
+    exchange.nowMs = 3_000_000;
+    IntStream.range(0, 3).forEach(_ -> exchange.cut());
+    assertThat(exchange.ledger.published(fund.name())).isEmpty();
 
     story.call(1, "shop.buy(draw(wallet, 6))", shop);
     story.call(

@@ -58,7 +58,10 @@ class ServiceUpgradeTest {
   @Test
   void newCodeTakesOverAfterTheNoticeWithTheRowsTimersAndCallersOfTheOld() {
     Published caller =
-        story.deploy("caller", "ends never { view ask(): Nat { return s.version() } }", service);
+        story.deploy(
+            "caller",
+            "ends by 5000000 to owner { view ask(): Nat { return s.version() } }",
+            service);
     story.call(
         1, "s.put(draw(wallet, 30)); s.set(1, now() + 50000); s.set(2, now() + 150000)", service);
     VerifiedProgram second = successor(SECOND);
@@ -163,7 +166,8 @@ class ServiceUpgradeTest {
 
   @Test
   void newCodeMayAssumeOnlyWhatItsImportsHave() {
-    String terms = "ends never upgradable by owner after 0 { view ask(): Nat { return %s } }";
+    String terms =
+        "ends by 5000000 to owner upgradable by owner after 0 { view ask(): Nat { return %s } }";
     Published caller = story.deploy("caller", terms.formatted("s.version()"), service);
     story.draft("s", FIRST.replace("view version", "view other"));
     byte[] code =
@@ -178,7 +182,7 @@ class ServiceUpgradeTest {
   void newCodeMayStopUsingItsImportsThoughTheyHaveGone() {
     Published till =
         story.deployPlain("till", "new till in { publish till | contract till(_) = { Nil } }");
-    String terms = "ends never upgradable by owner after 0 { method m() { %s } }";
+    String terms = "ends by 5000000 to owner upgradable by owner after 0 { method m() { %s } }";
     Published user = story.deploy("user", terms.formatted("till!(s.version())"), till, service);
     Program last = exchange.ledger.published(user.name()).orElseThrow().program().program();
     Function<String, Attempt> withNeither =

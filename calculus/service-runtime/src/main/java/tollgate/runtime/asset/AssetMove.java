@@ -10,7 +10,7 @@ public record AssetMove(Kind kind, Hash asset, Hash purse, long amount) {
     CREDIT,
     /** Services hold so much more for the purse, or less if it is negative. */
     HOLD,
-    /** The purse is the issuer, and has minted so much, or burnt it if it is negative. */
+    /** So much is minted with the purse as its home, or burnt if it is negative. */
     ISSUE,
     /** The amount is 1 to freeze, and -1 to thaw. */
     FREEZE

@@ -235,7 +235,12 @@ final class Model {
     }
     gainTokens(party.payer(), -instance.unwrapSteps());
     if (party.service != null
-        && call.imports().stream().anyMatch(id -> timeMs >= services.get(id).endMs)) {
+        && call.imports().stream()
+            .anyMatch(
+                id ->
+                    timeMs >= services.get(id).endMs
+                        || (party.service.ending() == null
+                            && services.get(id).service.ending() != null))) {
       return new Effect(true, instance.unwrapSteps(), 0);
     }
     Effect effect = attempt(party, party.code().entry(), draws, party.payer());

@@ -223,7 +223,8 @@ class TermsTest {
         write(
             """
             import service lot = "lot/7" from "lot.rho"
-            service "ticker" ends never {
+            purse owner
+            service "ticker" ends by 4_000_000_000_000 to owner {
               view times(n: Wide): Wide { let (_, best) = lot.leading(); return best * n }
             }"""));
     assertThat(sourceCheckIn(desk.run("name dev:0 ticker --json").json())).isEqualTo("matches");
