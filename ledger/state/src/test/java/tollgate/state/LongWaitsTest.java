@@ -53,15 +53,17 @@ class LongWaitsTest {
 
   @Test
   void theQueueIsBoundedThoughCutsPassMostOfThemOver() {
-    String large =
-        "ends never { method look(pay: Stack) { refund(pay) } method is(text: String<8>) { require text == \"%s\" } }";
-
     List<Integer> sizes =
-        sizesAsPursesCall(i -> story.deploy("large" + i, large.formatted(i + "x".repeat(40_000))));
+        sizesAsPursesCall(i -> story.deploy("large" + i, largeShop(i)));
 
     // Nineteen purses fill the bytes of both halves.
     assertThat(Collections.max(sizes))
         .isBetween(Merge.DELAYED_MAX, 19 * Merge.DELAYED_PER_PURSE_MAX);
+  }
+
+  private static String largeShop(int number) {
+    return "ends never { method look(pay: Stack) { refund(pay) } method is(text: String<8>) { require text == \"%s\" } }"
+        .formatted(number + "x".repeat(40_000));
   }
 
   private List<CheckedCut.Entry> callsBesideACrowd(Published callee) {

@@ -102,10 +102,16 @@ final class Connections {
     countFailure(THROTTLES_PER_FAILURE);
   }
 
-  /** A flood may be all valid, and show only in how much room strangers ask for. */
+  /**
+   * A flood may be all valid, and show only in how much room strangers ask for. Its small ones pass,
+   * so unless the others took that credit back, they would prove all its connections.
+   */
   void onThrottled(long source) {
-    if (recordOf(source) <= 0) {
+    long record = recordOf(source);
+    if (record <= 0) {
       countFailure(1);
+    } else if (isFlooded()) {
+      addToRecord(source, Math.max(FAILURE, -record));
     }
   }
 

@@ -117,6 +117,9 @@ final class Gate {
       if (graceMicros == 0) {
         backlog.onShed(claim.cost());
         onShed(claim.id());
+      } else if (graceMicros < 0) {
+        // Or a flood that was being shed would seem to have ended.
+        connections.onThrottled(source);
       }
       return Optional.of(Denial.BACKLOG);
     }
@@ -127,8 +130,9 @@ final class Gate {
 
   /** How much longer than others' its wait may be, or how much shorter. */
   private long graceMicros(Claim claim, int rank, long source) {
-    if (connections.mayBeOfTheFlood(source)) {
-      return -Backlog.WAIT_MICROS / 2;
+    // Slow answers make honest clients open connections, but unlike a flood they try again.
+    if (connections.mayBeOfTheFlood(source) && !isRetry(claim.id())) {
+      return isEasy() ? -Backlog.WAIT_MICROS / 2 : -Backlog.WAIT_MICROS;
     }
     // Shedding one that publishes strands all its callers, who then cost more than it would have.
     return claim.publishes() && !needsSpareRoom(claim, rank) ? Backlog.WAIT_MICROS : 0;

@@ -66,6 +66,19 @@ class ConnectionsTest {
     assertThat(connections.grantsCheck(FAILING, PAYMENT)).isTrue();
   }
 
+  @Test
+  void duringAFloodBeingThrottledTakesBackARecordButNeverMakesItAFailingOne() {
+    IntStream.range(0, Connections.PROVEN_RECORD)
+        .forEach(_ -> connections.onPassed(NEWCOMER, PAYMENT));
+    IntStream.range(0, 100).forEach(_ -> connections.onThrottled(NEWCOMER));
+    fail(FAILURES_BORNE + 1);
+    assertThat(turnOf(NEWCOMER, LARGE)).isEqualTo(Turn.USUAL);
+
+    IntStream.range(0, 100).forEach(_ -> connections.onThrottled(NEWCOMER));
+    assertThat(connections.mayBeOfTheFlood(NEWCOMER)).isTrue();
+    assertThat(turnOf(NEWCOMER, LARGE)).isEqualTo(Turn.LAST);
+  }
+
   private void fail(int times) {
     IntStream.range(0, times).forEach(_ -> connections.onFailed(FAILING));
   }
