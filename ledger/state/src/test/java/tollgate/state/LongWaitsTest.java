@@ -53,8 +53,7 @@ class LongWaitsTest {
 
   @Test
   void theQueueIsBoundedThoughCutsPassMostOfThemOver() {
-    List<Integer> sizes =
-        sizesAsPursesCall(i -> story.deploy("large" + i, largeShop(i)));
+    List<Integer> sizes = sizesAsPursesCall(i -> story.deploy("large" + i, largeShop(i)));
 
     // Nineteen purses fill the bytes of both halves.
     assertThat(Collections.max(sizes))

@@ -30,6 +30,8 @@ final class Connections {
   /** Honest senders are throttled too, and try again. So it takes many to count as one failure. */
   private static final int THROTTLES_PER_FAILURE = 20;
 
+  private static final int THROTTLES_PER_LARGE = 5;
+
   /** A door stays flooded for this long. */
   static final long FLOODED_MICROS = 5_000_000;
 
@@ -102,14 +104,21 @@ final class Connections {
     countFailure(THROTTLES_PER_FAILURE);
   }
 
-  /**
-   * A flood may be all valid, and show only in how much room strangers ask for. Its small ones pass,
-   * so unless the others took that credit back, they would prove all its connections.
-   */
+  /** A flood may be all valid, and show only in how much room strangers ask for. */
+  void onNoRoom(long source, long cost) {
+    onThrottled(source, cost > SMALL_COST_MAX ? THROTTLES_PER_LARGE : 1);
+  }
+
+  /** It was not its turn. That counts little, or one sender's retries would keep a door flooded. */
   void onThrottled(long source) {
+    onThrottled(source, 1);
+  }
+
+  /** A flood's small ones pass, and would prove its connections unless the rest took that back. */
+  private void onThrottled(long source, int throttles) {
     long record = recordOf(source);
     if (record <= 0) {
-      countFailure(1);
+      countFailure(throttles);
     } else if (isFlooded()) {
       addToRecord(source, Math.max(FAILURE, -record));
     }

@@ -108,7 +108,7 @@ final class Gate {
     boolean isCrowded = pausedMicros == 0 && pauses.isFullFor(claim, rank);
     if (isCrowded
         || (needsSpareRoom(claim, rank) && !spare.hasRoomFor(rank, claim.cost(), since))) {
-      connections.onThrottled(source);
+      connections.onNoRoom(source, claim.cost());
       return Optional.of(Denial.NO_SPARE_ROOM);
     }
     long graceMicros = graceMicros(claim, rank, source);
@@ -117,9 +117,10 @@ final class Gate {
       if (graceMicros == 0) {
         backlog.onShed(claim.cost());
         onShed(claim.id());
-      } else if (graceMicros < 0) {
-        // Or a flood that was being shed would seem to have ended.
-        connections.onThrottled(source);
+      }
+      // Shedding must not hide a flood, nor make one of an overload of ordinary deployments.
+      if (graceMicros < 0 || claim.isDear()) {
+        connections.onNoRoom(source, claim.cost());
       }
       return Optional.of(Denial.BACKLOG);
     }

@@ -53,6 +53,18 @@ class StrangersTest {
     assertThat(gate.connections.isFlooded()).isFalse();
   }
 
+  @Test
+  void sheddingLargeOnesShowsAFloodAndSheddingPaymentsDoesNot() {
+    world.runFor(2 * Connections.FLOODED_MICROS);
+    gate.backlog.add(0, Backlog.COST_MIN, true);
+    LongStream.range(0, 5_000).forEach(this::denialOn);
+    assertThat(gate.connections.isFlooded()).isFalse();
+
+    Claim large = new Claim(Hash.ZERO, Hash.ZERO, 5_000);
+    LongStream.range(0, 500).forEach(source -> gate.denialOf(large, source, 0));
+    assertThat(gate.connections.isFlooded()).isTrue();
+  }
+
   private void runACut(long micros) {
     long finalMicros = world.nowMicros();
     world.runFor(micros);
