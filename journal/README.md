@@ -125,6 +125,7 @@
 - [Wakes and compilers on one core](wakes-and-compilers.md)
 - [An overload sheds last what others will call](overload-and-callers.md)
 - [Overloads and whole floods, on real validators](surges.md)
+- [Strangers in a flood](strangers-in-a-flood.md)
 - [What the rebuilt path gained together](second-steps-of-the-rate.md)
 - [The first second after a third fails](after-a-skip.md)
 - [Assets](assets.md)

@@ -20,4 +20,4 @@ A first flood of the default mix lifted the p99 to about 1.1 s for two seconds, 
 
 **Not tried.** The room is 1.2 s of work for every rank, and what is admitted is served in order, so a full room slows everyone. Giving worse ranks less room would turn their payers away sooner, which is [a promise of its own](floods-get-more-in.md).
 
-**With the whole flood sent,** [the figures](../surges.md#a-whole-flood) are worse. The test cannot pass while payers are ranked by their rate: the freight's busiest users send more than any of the flood's keys, and over one deployment in a hundred is theirs.
+**With the whole flood sent,** [the figures](../surges.md#a-whole-flood) are worse. [Later changes](../strangers-in-a-flood.md) shortened them. The test cannot pass while payers are ranked by their rate: the freight's busiest users send more than any of the flood's keys, and over one deployment in a hundred is theirs.
