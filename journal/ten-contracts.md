@@ -138,3 +138,6 @@ It repeated the first row on a devnet. Its one race there, for `circle`'s seats,
 The first row is the language's because the author wrote against a service that never ends, and nothing catches an abort. An upgradable stand-in is refused as `type-conflict`, but one that ends is accepted.
 `deploy`, `call` and `name` of `drought` warn of nothing, and nor does `prove` when the imported file itself ends. Only `name` of the import shows its end.
 The smallest rule that removes the kind: **a service that never ends may import only services that never end**, which the ledger checks when it binds the import. A service that ends needs no such rule, since its stacks go home.
+
+That rule [was then built](bugs/import-that-ends-locks-money.md). A burn of held money is now in its owner's items, and the manual shows how to fetch an estate. [A rehoming of held money](bugs/held-money-leaves-no-item.md) still shows nowhere.
+No fresh tester has tried these changes.

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -153,6 +154,15 @@ class ItemsTest {
     story.call(1, "bank.keep(bank.sell(draw(wallet, 5)))", bank);
     assertThat(lines(story.call(1, "bank.cashOut()", bank)))
         .contains("w1 burn $-10", "w1 release $10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/held-money-leaves-no-item.md",
+      withExceptions = AssertionError.class)
+  void soIsItsRehoming() {
+    banking();
+    assertThat(linesOf("w1")).contains("w1 rehome $-30 w2");
   }
 
   @Test
