@@ -312,6 +312,46 @@ final class HandoverCrashTest {
     rig.audit();
   }
 
+  /** A short disk keeps one snapshot, and an epoch cannot restart from its last. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void shortDisksOutliveBlackoutsBetweenTheLastSnapshotAndTheMove(long seed) {
+    EpochRig rig = new EpochRig(seed, 4);
+    List<Machine> founders = rig.members();
+    rig.world.runFor(30 * SECOND);
+    founders.forEach(it -> keepShort(rig, it));
+    rig.await("one snapshot each", () -> founders.stream().allMatch(it -> snapshotsOf(it) == 1));
+    rig.slowMoves(1 + seed % 3 * 20_000);
+    rig.propose(1, rig.change(FOUNDERS.reversed()));
+    Predicate<Machine> hasSaved =
+        it ->
+            it.isUp()
+                && it.epoch() == 1
+                && it.validator().status().snapshotHeight()
+                    >= rig.handovers.getFirst().last().height();
+    while (founders.stream().anyMatch(Machine::isUp)) {
+      rig.await("the last snapshot", () -> founders.stream().anyMatch(hasSaved));
+      founders.stream().filter(hasSaved).forEach(Machine::losePower);
+    }
+    assertThat(founders).allMatch(it -> it.recordedEpoch() == 0);
+
+    founders.forEach(Machine::start);
+    rig.world.runFor(rig.world.random().nextLong(2 * SECOND));
+    founders.forEach(Machine::losePower);
+    founders.forEach(Machine::start);
+    crashAtRandom(rig, founders, null);
+    rig.audit();
+  }
+
+  private static void keepShort(EpochRig rig, Machine machine) {
+    machine.disk().setCapacityBytes(machine.disk().sizeBytes() * 13 / 10);
+    rig.world.after(SECOND / 100, () -> keepShort(rig, machine));
+  }
+
+  private static long snapshotsOf(Machine machine) {
+    return machine.disk().names().stream().filter(name -> name.startsWith("snapshot-")).count();
+  }
+
   /** Some of them lose power, three times over. */
   private static void crashAtRandom(
       EpochRig rig, List<Machine> machines, @Nullable CommitteeChange order) {
