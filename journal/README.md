@@ -140,6 +140,7 @@
 - [An exchange from the manual](an-exchange-from-the-manual.md)
 - [Release 0.6.0 on 300 real validators](300-validators.md)
 - [Small disks at a high rate](small-disks.md)
+- [Streams that share a connection](shared-connections.md)
 
 ## Designs that have been replaced
 
