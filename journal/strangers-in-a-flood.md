@@ -29,8 +29,10 @@ The worst second's p99 in ms, for each network's first and second flood of a kin
 | A, with a profiler on one validator | Services | 0.60 | 12,879; 1,355 | 19,922 |
 | Before, [as measured earlier](surges.md#a-whole-flood) | | | 1,814 to 2,112 | 10,862 to 17,741 |
 | A and B | Plain | 0.49 | 801; 583 | 5,257; 3,379 |
+| **A, B and C** | Plain | 0.35 | **692** | **1,533; 1,126** |
 
 The rows differ in their load and their host, so they do not give each change's own gain. With A alone, the second flood's p99 fell to about 750 from its third second, against 1,350, but first floods got no better.
+C cut a valid flood's spare room, after its first second, from about 200,000 a second to 50,000. Its p99 was under 800 ms after four seconds the first time, and after one the second. So a valid flood still misses the target as it begins. Services were not measured with B or C.
 
 **The training's gain is not shown.** On 300 validators the compilers went from 2 to 15% of a core in a first flood, which is why it was tried. Among four they still took 170 to 290 ms in each second of a first flood. An attempt to time it apart, on shared cores, never got warm.
 
