@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Node.Name;
 
@@ -49,6 +50,13 @@ final class Globals {
 
   boolean has(String name) {
     return declared.containsKey(name);
+  }
+
+  /** Whether it keeps stacks that no end will send home. */
+  boolean holdsMoneyForGood() {
+    return !hasEnd
+        && (cells.values().stream().anyMatch(it -> it.type().has(Kind.STACK))
+            || tables.values().stream().anyMatch(it -> it.row().has(Kind.STACK)));
   }
 
   /** Claims a name, and runs its declaration. */

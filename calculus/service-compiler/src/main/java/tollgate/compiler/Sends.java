@@ -53,6 +53,16 @@ final class Sends {
           "the toll of `" + name + "` depends on the message",
           "A service sends only for a constant toll.");
     }
+    boolean isAtStart = body.mayDraw;
+    if (!fallback.isPresent() && !isAtStart && body.globals.holdsMoneyForGood()) {
+      body.errors.report(
+          Rejected.of(
+              "missing-else",
+              send.at(),
+              "a send needs an `else` here, since `%s` may retire and this service holds money for good"
+                  .formatted(name),
+              "Follow it with `else ()`, or with `else abort \"why\"` if no money leaves by this call."));
+    }
     target.sent().put(shape.arity(), shape);
     body.effects.change(send, "a send");
     return body.frame.scoped(() -> sent(target.index(), shape));

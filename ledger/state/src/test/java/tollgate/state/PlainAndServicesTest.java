@@ -1,6 +1,7 @@
 package tollgate.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.state.Exchange.MONEY;
 
 import java.util.ArrayList;
@@ -61,6 +62,22 @@ class PlainAndServicesTest {
   private final Exchange exchange =
       new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(100, 1 << 30));
   private final ServiceStory story = new ServiceStory(exchange);
+
+  @Test
+  void aNameThatRetiresCannotLockWhatIsHeldForGood() {
+    Published till = story.deployPlain("till", TILL);
+    for (String members :
+        List.of(
+            "{ method leave() { refund(pot); SEND }\n cell pot: Stack }",
+            "{ table kept: Nat -> (Nat, Stack)\n method leave() { kept.remove(1); SEND } }")) {
+      String bare = members.replace("SEND", "till!(1, ())");
+      assertThatThrownBy(() -> story.draft("vault", "ends never " + bare, till))
+          .hasMessageContaining("`till` may retire");
+      story.draft("vault", "ends by 2000000 to owner " + bare, till);
+      story.draft("vault", "ends never " + members.replace("SEND", "till!(1, ()) else ()"), till);
+    }
+    story.draft("vault", "ends never { cell pot: Stack\n on start { till!(1, ()) } }", till);
+  }
 
   @Test
   void aBodyReadsAViewAsThisCutsCallsLeftItAndBurnsItsSteps() {
