@@ -232,6 +232,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A stranger's listener still held a call that began before rationing, and a retiring program's refunds](listener-holds-call-or-refunds.md) | `break-machine/listener-at-the-threshold-holds-call`, `break-machine/listener-holds-refunds` | [`HeldUpTest.notEvenIfThatCodeIsWhatStartsTheRationing`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItHoldWhatTheCallSendsHome`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
 | [Followers of `/v1/live` take the API's whole thread](live-streams.md) | `guards/live-streams-saturate-api` | [`HeavyRequestsTest.followersOfCutsShareEachEvent`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [`load` fails if no validator answers in its first three seconds](load-gives-up-at-start.md) | none; seen once in CI | [`OpeningsTest`](../../tools/load/src/test/java/tollgate/load/drive/OpeningsTest.java) |
+| [One long head ended every stream of a shared connection](long-head-ends-shared-streams.md) | none | [`MultiplexerTest`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [A stranger's long keys block everyone's short ones](long-keys-block-short-ones.md) | `contracts/long-keys-block-confirmations` | [`RightPartyTest.norDoReceivesThatAskForWhatHasNoKey`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [On a slow link, TypeScript never finished a long page](long-page-on-a-slow-link.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "a page whose cursors take long to check on a slow link is cut short, and not lost" |
 | [In a long pool, interest is paid from another saver's tokens](long-pool-pays-from-savers.md) | `money/long-pool-pays-interest-from-savers` | [`PoolTest.interestComesOnlyFromWhatALongPoolOwesToNoOne`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |

@@ -32,6 +32,9 @@ final class Multiplexer extends ChannelDuplexHandler {
   /** Flow control holds back bodies, but not heads or acknowledgements. */
   private static final int UNSENT_BYTES_MAX = 128 << 10;
 
+  /** Netty ends all the streams at a head well past this, so it is more than proxies pass on. */
+  private static final int DECODED_HEAD_BYTES_MAX = 32 << 10;
+
   /** The part of the preface that reads as a head of HTTP/1.1. */
   private static final int PREFACE_HEAD_BYTES = 18;
 
@@ -62,7 +65,7 @@ final class Multiplexer extends ChannelDuplexHandler {
     Http2Settings settings =
         new Http2Settings()
             .maxConcurrentStreams(STREAMS_MAX)
-            .maxHeaderListSize(RequestReader.HEAD_BYTES_MAX);
+            .maxHeaderListSize(DECODED_HEAD_BYTES_MAX);
     ChannelInitializer<Channel> opener =
         new ChannelInitializer<>() {
           @Override

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -11,6 +12,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * decoder would turn all that has arrived into objects, which take far more room than their bytes.
  */
 final class RequestReader extends HttpRequestDecoder {
-  static final int HEAD_BYTES_MAX = 8 << 10;
+  private static final int HEAD_BYTES_MAX = 8 << 10;
 
   /** A head's text is held as parsed, as decoded, and in the parser's own buffer. */
   private static final int HEAD_COPIES = 3;
@@ -58,12 +60,18 @@ final class RequestReader extends HttpRequestDecoder {
 
   /** Takes a request with no body that was parsed elsewhere. */
   void add(HttpRequest head) {
-    parts.add(
-        new DefaultHttpRequest(head.protocolVersion(), head.method(), head.uri(), head.headers()));
+    HttpRequest bare =
+        new DefaultHttpRequest(head.protocolVersion(), head.method(), head.uri(), head.headers());
+    parts.add(bare);
     parts.add(LastHttpContent.EMPTY_LAST_CONTENT);
     heaviestHeadBytes = weigh(head.uri());
+    int textBytes = head.uri().length();
     for (Map.Entry<String, String> field : head.headers()) {
       heaviestHeadBytes += FIELD_BYTES + weigh(field.getKey()) + weigh(field.getValue());
+      textBytes += field.getKey().length() + field.getValue().length();
+    }
+    if (textBytes > HEAD_BYTES_MAX) {
+      bare.setDecoderResult(DecoderResult.failure(new TooLongHttpHeaderException()));
     }
   }
 

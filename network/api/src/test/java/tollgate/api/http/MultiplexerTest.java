@@ -112,6 +112,19 @@ class MultiplexerTest {
   }
 
   @Test
+  void soDoesAHeadThatOnlyTheProxyFindsShortEnough() {
+    int staying = proxy.ask("GET", "/stream");
+    String head = Proxy.head("GET", "/echo/a") + Proxy.field("cookie", "x".repeat(15_000));
+    int refused = proxy.open(head, Http2Flags.END_STREAM);
+
+    assertThat(proxy.heard(proxy.ask("GET", "/echo/b"))).isEqualTo("\"b\"" + ENDED);
+    assertThat(proxy.heard(refused)).contains("its head is too long");
+    assertThat(proxy.heard(staying)).isEqualTo("\0");
+    assertThat(crowd.connections(Phase.FOLLOWING)).isEqualTo(2);
+    assertThat(crowd.bufferedBytes()).isEqualTo(Multiplexer.HELD_BYTES);
+  }
+
+  @Test
   void usersWhoComeAndGoArePacedAndEndNoOtherStream() {
     int staying = proxy.ask("GET", "/stream");
     int visits = 0;
