@@ -58,7 +58,7 @@ final class SimCommand implements Action {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Seeds run at once. Default: ${DEFAULT-VALUE}.")
+      description = "Seeds run at once. Default: the cores, up to 8.")
   int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   private record Failed(long seed, String message, String scenario) {}
