@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -86,29 +89,38 @@ final class IdleClock implements Clock, AutoCloseable {
     }
   }
 
-  /** It looks twice, since work can pass to a thread that was just looked at. */
+  /** Work can pass to a thread that was just looked at, so none may have run between two looks. */
   private void move() {
     while (!Thread.interrupted()) {
       LockSupport.parkNanos(LOOK_EVERY_NANOS);
-      if (Stream.generate(IdleClock::isProcessIdle).limit(2).allMatch(it -> it)) {
+      Optional<List<String>> before = switchesIfIdle();
+      if (before.isPresent() && before.equals(switchesIfIdle())) {
         step();
       }
     }
   }
 
-  /** Only the system knows: to Java, a thread that waits for a socket is running. */
-  private static boolean isProcessIdle() {
+  /**
+   * How often each thread has left a core, if all are asleep. Only the system knows: to Java, a
+   * thread that waits for a socket is running.
+   */
+  private static Optional<List<String>> switchesIfIdle() {
+    List<String> switches = new ArrayList<>();
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       for (Path thread : threads.toList()) {
-        String stat = Files.readString(thread.resolve("stat"));
-        if (Stream.of(") S ", "(idle-clock)", " CompilerThre").noneMatch(stat::contains)) {
-          return false;
+        String status = Files.readString(thread.resolve("status"));
+        if (status.contains("idle-clock") || status.contains(" CompilerThre")) {
+          continue;
         }
+        if (!status.contains("State:\tS")) {
+          return Optional.empty();
+        }
+        status.lines().filter(it -> it.contains("ctxt_switches")).forEach(switches::add);
       }
-      return true;
+      return Optional.of(switches);
     } catch (IOException | UncheckedIOException _) {
       // One has just ended.
-      return false;
+      return Optional.empty();
     }
   }
 }
