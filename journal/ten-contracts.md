@@ -141,3 +141,45 @@ The smallest rule that removes the kind: **a service that never ends may import 
 
 That rule [was then built](bugs/import-that-ends-locks-money.md). A burn of held money is now in its owner's items, and the manual shows how to fetch an estate. [A rehoming of held money](bugs/held-money-leaves-no-item.md) still shows nowhere.
 No fresh tester has tried these changes.
+
+## A fourth trial
+
+Two more fresh testers, both models, repeated the trial. The second used `c85f6f3f`. It had read the trials above and the author's verdicts, but not the runtime.
+**Neither found a fault of the language**, and 8 of 10 worked as first written in the author's tests. **The target's last part was missed**: the second tester robbed `cover` and `loan` through the author's slips.
+
+### The author's results
+
+Nine compiled. `emoney` lacked a `collect()`, which the compiler named, and then kept its intent. So did `lease`, `subs`, `cover`, `royalties`, `circle`, `hotel` and `agency`. The other two passed their first tests and failed later ones.
+
+| Contract | Failure | Whose fault, by both testers |
+|---|---|---|
+| `vesting` | A frozen employer could not revoke, so the worker kept vesting | The author's: a `deposit` had no `else`. The author mended it |
+| `loan` | With the lender and the service both frozen, no one could repay, and the lender got the pledge | The author's: a `rehome` has no `else`. With the manual's `else`, the second tester saw both paid rightly |
+
+The second slip has now come up in three trials running. The manual covers it, but the compiler asks for that `else` only in code that may not abort.
+On a devnet the author also saw a statement book a service's deployment to the service that it imports. The amounts were right.
+
+### The robbery of the fourth ten
+
+The second tester tried all ten in 55 scenarios: 9 attempts worked, 41 failed, two of them at the compiler, 4 did only what the intent allows, and 1 was a control.
+One of the nine repeats `loan`'s failure above. The last row below is a tenth, from a devnet where a unit of deposit cost 100.
+
+| Contract | Attack | Harm | Whose fault |
+|---|---|---|---|
+| `cover` | Before departure, the oracle's reporter insures, reports a delay and claims, in one block | 630 | The author's: it trusts the reporter, and `claim` tests no time |
+| `cover` | The insurer deploys it to close before departure | A premium of 50 for no cover | The author's: it checks no dates |
+| `loan` | The asset's regulator lends, and then freezes the borrower | A pledge of 800 for 500 | The author's: the deadline runs during a freeze |
+| `vesting` | The regulator freezes the service | 1,000 waits for the thaw | Neither's: that is what a freeze is for |
+| `royalties` | The label pays in 3 × 10^18 three times, so the running total is full | All later income is locked for good | The author's: the total should be a `Wide`. It needs the issuer's mint |
+| `cover` | The insurer deploys it on an oracle that ends, though `flights.rho` says `ends never` | 500 not paid | Not the language's: whoever deploys chooses the import, which could as well lie, and `name` shows it |
+| `agency` | The agent deploys it on a hotel that keeps the change | 285 | Likewise |
+| `subs` | After `cancel`, one turn's fuel waits for the dead timer | A delay | The author's: a timer cannot be cancelled |
+| `loan` | The borrower asks for a term of a century, and repays at once | The lender's 206 for the timer is held that long | The author's, likewise |
+
+The oracle that ends is the closest call, since the manual did not say that the imported file's `ends never` binds nothing.
+
+`emoney`, `lease`, `circle` and `hotel` stood up. Repeated calls in a block, false assets, foreign homes, ended counterparties, frozen coins in a service, rounding, upgradable stand-ins for re-entry, and upgrades that skip their notice all failed.
+The third trial's rule held: `agency` could not be deployed on a hotel that ends.
+On the devnet, acting as a living service's estate failed. A payment, two collections, two redemptions of the same coins and a freeze were raced. They fell into three cuts, two in each, and all paid rightly.
+
+The manual now says that a freeze stops no clock, that a pool which never ends must `collect`, and what a service that ends can import. No fresh tester has tried those words.
