@@ -124,13 +124,15 @@ public final class ReceiptText {
         + row("emitter", emitter == null ? "unknown" : "deployment " + emitter.deployment());
   }
 
+  /** It leaves out what contracts held already, which the rows below it may pay out. */
   private static String describe(Charge charge) {
-    return String.join(
-        ", ",
-        count(charge.spent()) + " spent",
-        count(charge.held()) + " held",
-        count(charge.returned()) + " returned",
-        count(charge.paid()) + " paid to others");
+    return "of the %s that it put up: %s spent, %s held, %s returned, %s passed on"
+        .formatted(
+            count(charge.spent() + charge.held() + charge.returned() + charge.paid()),
+            count(charge.spent()),
+            count(charge.held()),
+            count(charge.returned()),
+            count(charge.paid()));
   }
 
   /** What has changed hands has one row, though both purses may have an item for it. */

@@ -33,6 +33,7 @@ final class ScenarioCommand implements Action {
   String only = "";
 
   private final List<Map<String, @Nullable Object>> failures = new ArrayList<>();
+  private final Map<String, String> firstTestByError = new HashMap<>();
   private int passed;
 
   @Override
@@ -112,6 +113,15 @@ final class ScenarioCommand implements Action {
                 + ":\n"
                 + String.join("\n", steps).indent(2);
     console.say("FAILED " + title(file, test));
-    console.say((place + why + after).indent(2).stripTrailing());
+    console.say(
+        (place + toldOnce(found.unmet(), title(file, test)) + after).indent(2).stripTrailing());
+  }
+
+  /** An error of several lines, such as a compiler's, stops every test that meets it. */
+  private String toldOnce(Unmet unmet, String title) {
+    String why = unmet.why();
+    String first =
+        unmet.isOutcome() || !why.contains("\n") ? null : firstTestByError.putIfAbsent(why, title);
+    return first == null ? why : "the same error as in " + first;
   }
 }

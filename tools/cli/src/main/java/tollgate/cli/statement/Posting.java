@@ -5,32 +5,32 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.codec.TextForm;
 import tollgate.protocol.Item;
+import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.schema.Json;
 
 /**
  * What one receipt did to one purse.
  *
- * @param contract the first name that its deployment imported, published or heard from, or empty.
- *     Null if that is not known
+ * @param contracts see {@link Contracts}. Null if they are not known
  */
 record Posting(
-    Hash id, long height, long timeMs, String status, @Nullable String contract, List<Item> items) {
+    Hash id,
+    long height,
+    long timeMs,
+    String status,
+    @Nullable List<Name> contracts,
+    List<Item> items) {
   private static final Item.Kind[] KINDS = Item.Kind.values();
 
-  /** A follow-up lists none of its deployment's names, so those come from the {@code origin}. */
-  static Posting of(Receipt receipt, Receipt origin, Hash purse) {
+  static Posting of(Receipt receipt, Contracts contracts, Hash purse) {
     return new Posting(
         receipt.id(),
         receipt.height(),
         receipt.timeMs(),
         Json.word(receipt.status()),
-        origin.effects().names().stream()
-            .findFirst()
-            .map(it -> TextForm.ADDRESS.format(it.publisher()) + "/" + it.label())
-            .orElse(origin.status() == Receipt.Status.FOLLOW_UP ? null : ""),
+        contracts.of(receipt).orElse(null),
         receipt.items().stream().filter(it -> it.purse().equals(purse)).toList());
   }
 
@@ -40,7 +40,7 @@ record Posting(
         in.nat(),
         in.nat(),
         in.text(in.remaining()),
-        in.bool() ? in.text(in.remaining()) : null,
+        in.bool() ? in.list(in.remaining(), Name::decode) : null,
         in.list(
             in.remaining(),
             _ ->
@@ -53,9 +53,9 @@ record Posting(
   }
 
   void encode(Encoder out) {
-    out.hash(id).nat(height).nat(timeMs).text(status).bool(contract != null);
-    if (contract != null) {
-      out.text(contract);
+    out.hash(id).nat(height).nat(timeMs).text(status).bool(contracts != null);
+    if (contracts != null) {
+      out.list(contracts, Name::encode);
     }
     out.nat(items.size());
     for (Item item : items) {

@@ -33,6 +33,7 @@ final class Postings implements Closeable {
   }
 
   private final Client client;
+  private final Contracts contracts;
   private final Hash purse;
   private final FileChannel file;
   private final List<Page> oldestFirst = new ArrayList<>();
@@ -41,6 +42,7 @@ final class Postings implements Closeable {
 
   Postings(Client client, Hash purse) throws IOException {
     this.client = client;
+    this.contracts = new Contracts(client);
     this.purse = purse;
     this.file =
         FileChannel.open(
@@ -105,27 +107,11 @@ final class Postings implements Closeable {
     file.close();
   }
 
-  /** The receipt that a follow-up follows, unless that is pruned. */
-  private Receipt originOf(Receipt receipt) {
-    if (receipt.status() != Receipt.Status.FOLLOW_UP) {
-      return receipt;
-    }
-    try {
-      return client.receipt(receipt.id(), 0).join().receipt();
-    } catch (CompletionException e) {
-      if (ApiException.problemOf(e).needsArchive()) {
-        return receipt;
-      }
-      throw e;
-    }
-  }
-
   private Page write(List<Receipt> receipts) throws IOException {
     List<Posting> postings =
         receipts.stream()
             .gather(
-                Gatherers.mapConcurrent(
-                    LOOK_UPS_AT_ONCE, it -> Posting.of(it, originOf(it), purse)))
+                Gatherers.mapConcurrent(LOOK_UPS_AT_ONCE, it -> Posting.of(it, contracts, purse)))
             .toList();
     postings.forEach(posting -> posting.items().forEach(item -> assets.add(item.asset())));
     byte[] bytes = new Encoder().list(postings, Posting::encode).toArray();

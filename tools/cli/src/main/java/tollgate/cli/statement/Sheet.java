@@ -2,8 +2,10 @@ package tollgate.cli.statement;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
@@ -12,6 +14,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.protocol.Item;
 import tollgate.protocol.Movements;
+import tollgate.protocol.Name;
 import tollgate.schema.Json;
 
 /**
@@ -30,9 +33,9 @@ final class Sheet {
 
   /**
    * Where the separator is a semicolon or a tab, one would begin a cell. And a file in ASCII reads
-   * the same in every code page.
+   * the same in every code page. A bar parts the names in a cell.
    */
-  private static final Pattern UNSAFE = Pattern.compile("[^ -~]|[;\\\\]");
+  private static final Pattern UNSAFE = Pattern.compile("[^ -~]|[;|\\\\]");
 
   private final CSVPrinter printer;
   private final Function<Hash, String> nameOf;
@@ -43,7 +46,7 @@ final class Sheet {
   }
 
   void item(Posting posting, Item item, long balance) throws IOException {
-    String contract = posting.contract();
+    List<Name> contracts = posting.contracts();
     Hash other = item.counterparty();
     printer.printRecord(
         Instant.ofEpochMilli(posting.timeMs()),
@@ -56,8 +59,8 @@ final class Sheet {
         item.amount(),
         balance,
         other == null ? null : TextForm.ADDRESS.format(other),
-        contract == null ? null : escaped(contract),
-        contract == null ? "the receipt that names its contract is pruned" : null);
+        contracts == null ? null : listed(contracts),
+        contracts == null ? "the receipt or program that names its contract is pruned" : null);
   }
 
   /** A row that moves nothing. */
@@ -74,6 +77,12 @@ final class Sheet {
   /** The token's is all zeros, which would become a number. */
   private static @Nullable Hash id(Hash asset) {
     return asset.equals(Movements.TOKEN) ? null : asset;
+  }
+
+  private static String listed(List<Name> names) {
+    return names.stream()
+        .map(it -> TextForm.ADDRESS.format(it.publisher()) + "/" + escaped(it.label()))
+        .collect(Collectors.joining(" | "));
   }
 
   private static String escaped(String text) {

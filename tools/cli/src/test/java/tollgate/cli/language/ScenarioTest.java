@@ -360,6 +360,27 @@ class ScenarioTest {
     return call.json().get("failures").list(it -> it).getFirst();
   }
 
+  @Test
+  void anErrorThatStopsSeveralTestsIsToldOnce() throws IOException {
+    Files.writeString(folder.resolve("bad.rho"), "service \"bad\" ends never { method }");
+    String tests =
+        """
+        party sam
+        test "one"
+        sam: deploy "bad.rho"
+        test "two"
+        sam: deploy "bad.rho"
+        test "three"
+        expect 1 == 2
+        test "four"
+        expect 1 == 2
+        """;
+    assertThat(Call.of("scenario", Files.writeString(folder.resolve("it.scenario"), tests)).out())
+        .containsOnlyOnce("error:")
+        .containsPattern("it.scenario:5: .*\n +the same error as in .*it.scenario: one\n")
+        .containsSubsequence("expected 2", "expected 2", "0 passed, 4 failed");
+  }
+
   private Call run(String text) throws IOException {
     return Call.of("scenario", Files.writeString(folder.resolve("it.scenario"), text), "--json");
   }

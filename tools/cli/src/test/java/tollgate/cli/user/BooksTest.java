@@ -159,6 +159,62 @@ class BooksTest {
   }
 
   @Test
+  void aServiceIsBookedToItselfAndNotToWhatItImports() throws IOException {
+    for (String label : List.of("rates", "news")) {
+      deploy(17, label, "service \"" + label + "\" ends never { method ask() { emit(1) } }");
+    }
+    String imports =
+        """
+        import service rates from "rates.rho"
+        import service news from "news.rho"
+        """;
+    deploy(
+        17,
+        "cover",
+        imports
+            + """
+            purse p
+            service "cover" ends never upgradable<2> by p after 86_400_000 {
+              on start { rates.ask(); news.ask(); lapse(draw(p, 70)) at now() }
+              private method lapse(pay: Stack) { refund(pay) }
+              method ask() { news.ask() }
+            }""");
+    send("call dev:17 cover ask --from dev:17");
+    send("upgrade dev:17 cover cover.rho --from dev:17");
+    deploy(17, "both", imports + "purse p\natomic as p { rates.ask(); news.ask() }");
+
+    assertThat(contractsOf(17, network))
+        .containsExactly(
+            "executed rates",
+            "executed news",
+            "executed cover",
+            "follow-up cover",
+            "executed cover",
+            "executed cover",
+            "executed rates | news");
+  }
+
+  @Test
+  void aPlainProgramIsBookedToWhatItPublishesOrToNothingOnceItIsForgotten() throws IOException {
+    deploy(18, "bell", "new bell in { publish bell | contract bell(@n: Nat) = { emit(n) } }");
+    deploy(
+        18,
+        "door",
+        "import bell\nnew door in { publish door | bell!(1) | contract door(@n: Nat) = { Nil } }");
+    assertThat(contractsOf(18, network)).containsExactly("executed bell", "executed door");
+
+    StandIns.Reply gone =
+        StandIns.Reply.of(new Problem(ErrorCode.UNKNOWN, Problem.MAYBE_PRUNED, "gone"));
+    try (StandIns standIns =
+        new StandIns(
+            network, (_, path) -> Optional.of(gone).filter(_ -> path.contains("/programs/")))) {
+      assertThat(contractsOf(18, standIns.network))
+          .containsExactly(
+              "executed bell", "executed the receipt or program that names its contract is pruned");
+    }
+  }
+
+  @Test
   void anIssuersStatementHasItsMintsAndReconcilesWithTheGenesis() throws IOException {
     JsonValue issued = issue(15, 61).json();
     String recent = " --min-height " + issued.get("height").nat();
@@ -318,6 +374,24 @@ class BooksTest {
 
   private static List<CSVRecord> rowsOf(String text) throws IOException {
     return CSVParser.parse(text, CSVFormat.RFC4180.builder().setHeader().get()).getRecords();
+  }
+
+  private static void deploy(int user, String name, String source) throws IOException {
+    Files.writeString(folder.resolve(name + ".rho"), source);
+    send("deploy " + name + ".rho --key dev:" + user);
+  }
+
+  /** The status, contract and note of each receipt in a user's statement. */
+  private static List<String> contractsOf(int user, NetworkFile asked) throws IOException {
+    long height = send("transfer 1 --to dev:14 --json").json().get("height").nat();
+    Path file = Files.writeString(folder.resolve("asked.json"), asked.toText());
+    Call call =
+        Call.of(
+            "statement", "dev:" + user, "--network", file, "--min-height", height, "--timeout=600");
+    return rowsOf(call.out().replace(address(user) + "/", "")).stream()
+        .filter(it -> it.get("kind").equals("fuel"))
+        .map(it -> it.get("status") + " " + it.get("contract") + it.get("note"))
+        .toList();
   }
 
   private static Call issue(int user, long amount) throws IOException {
