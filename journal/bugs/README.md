@@ -322,6 +322,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
+| [Near the limit, a deployment that had been turned away twice waited 9 s](retries-follow-one-route.md) | none | [`SubmitTest.whatWasRefusedRoomThriceGoesToAnyValidator`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), and its like in [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
 | [A `return` still sent a row's stack to the wrong party](return-drops-a-taken-stack.md) | none | [`MovesTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [`run` failed on any call that sent on a plain name](run-fails-on-a-sent-message.md) | none | [`SentMessagesTest`](../../tools/cli/src/test/java/tollgate/cli/language/SentMessagesTest.java) |

@@ -63,7 +63,7 @@ export class Itinerary {
 
   /** @param prefersFollowers whether the answer proves itself. Otherwise they come last */
   constructor(
-    private readonly peers: readonly Peer[],
+    private peers: readonly Peer[],
     private readonly prefersFollowers = true,
   ) {}
 
@@ -89,6 +89,12 @@ export class Itinerary {
 
   release(peer: Peer): void {
     this.#inUse.delete(peer);
+  }
+
+  /** From now on, the preferred ones are no likelier than the others. */
+  scatter(): void {
+    const first = Math.floor(Math.random() * this.peers.length);
+    this.peers = [...this.peers.slice(first), ...this.peers.slice(0, first)];
   }
 
   /** Validators fail by the region, so after one is silent its neighbours are a poor bet. */
@@ -138,6 +144,7 @@ class Carrier<T> {
   #lastProblem: ApiError | undefined;
   #hedgeMs: number;
   #setbacks = 0;
+  #busyAnswers = 0;
   #hasCopiedEarly = false;
   #isWatched = false;
   #isLate = false;
@@ -194,7 +201,11 @@ class Carrier<T> {
     if (problem.code !== "unreachable" || (this.#lastProblem ?? problem).code === "unreachable") {
       this.#lastProblem = problem;
     }
-    if (problem.reason === "busy") this.job.waits?.trySpendCopy();
+    if (problem.reason === "busy") {
+      this.job.waits?.trySpendCopy();
+      // Each door keeps a little room for retries, which many that come by one route soon use up.
+      if (++this.#busyAnswers === QUICK_RETRIES) this.#itinerary.scatter();
+    }
     const verdict = this.job.onProblem(problem, attempt.peer);
     if (verdict === "retry") {
       this.#after(pauseMs(this.#setbacks++), () => this.tryNext());

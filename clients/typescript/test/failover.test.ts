@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { carry, type Job } from "../src/failover.js";
 import { Peer } from "../src/peer.js";
+import { ApiError } from "../src/problem.js";
 import { Waits } from "../src/waits.js";
 import { stoppedClock } from "./clock.js";
 import { at } from "./vectors.js";
@@ -92,4 +93,20 @@ test("when everything is overdue, early copies stop with their budget", (t) => {
   for (let i = 0; i < 1_000; i++) submit(true);
   runUntil(1_190);
   assert.equal(asked.length, 1_200);
+});
+
+test("after three busy validators, any may be next", async (t) => {
+  t.mock.method(Math, "random", () => 0.7);
+  const peers = Array.from(
+    { length: 10 },
+    () => new Peer({ api: "", region: "near", voteKey: new Uint8Array() }),
+  );
+  const busy = new ApiError("not-admitted", "no room", "busy");
+  const job: Job<number> = {
+    ask: (peer) =>
+      peers.indexOf(peer) < 3 ? Promise.reject(busy) : Promise.resolve(peers.indexOf(peer)),
+    onProblem: () => "retry",
+    onTimeout: () => -1,
+  };
+  assert.equal(await carry(job, peers, { hedgeMs: 600_000, patienceMs: 600_000 }), 7);
 });

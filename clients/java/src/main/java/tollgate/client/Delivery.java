@@ -197,6 +197,10 @@ final class Delivery implements Dispatch.Job {
     boolean isRationed = NO_ROOM.contains(problem.reason());
     // What others are about to call never joins the backlog.
     refusalsOfRoom += isRationed && !dispatch.publishes(deployment) ? 1 : 0;
+    // Each door keeps a little room for retries, which many that come by one route soon use up.
+    if (refusalsOfRoom >= QUICK_RETRIES) {
+      itinerary.scatter();
+    }
     // A window that is open by our clock will soon be so by a ledger's that lags.
     boolean isRebuff =
         REBUFFS.contains(problem.reason())

@@ -18,6 +18,7 @@ final class Itinerary {
   private final BitSet inUse = new BitSet();
 
   private boolean wantsArchive;
+  private boolean isScattered;
   private Set<String> doubtedRegions = Set.of();
 
   Itinerary(List<Peer> peers, List<Integer> preference, List<Integer> only) {
@@ -38,7 +39,8 @@ final class Itinerary {
   Optional<Peer> peek() {
     Peer best = null;
     int bestRank = Integer.MAX_VALUE;
-    for (int i = 0; i < preference.size() + peers.size() && bestRank > 0; i++) {
+    int first = isScattered ? preference.size() : 0;
+    for (int i = first; i < preference.size() + peers.size() && bestRank > 0; i++) {
       Peer peer = peers.get(i < preference.size() ? preference.get(i) : (start + i) % peers.size());
       boolean isBarred = !only.isEmpty() && !only.contains(peer.index());
       int rank = isBarred || inUse.get(peer.index()) ? Integer.MAX_VALUE : rank(peer);
@@ -58,6 +60,11 @@ final class Itinerary {
   void doubtRegionOf(Peer peer) {
     doubtedRegions = new HashSet<>(doubtedRegions);
     doubtedRegions.add(peer.region());
+  }
+
+  /** From now on, the preferred ones are no likelier than the others. */
+  void scatter() {
+    isScattered = true;
   }
 
   /** From now on, those that are known to keep old history come first. */

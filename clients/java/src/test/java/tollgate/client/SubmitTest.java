@@ -171,6 +171,20 @@ class SubmitTest {
   }
 
   @Test
+  void whatWasRefusedRoomThriceGoesToAnyValidator() {
+    Problem busy = new Problem(ErrorCode.NOT_ADMITTED, "busy", "no room");
+    try (MockNetwork large = new MockNetwork(10);
+        Client sender = large.open(PATIENT)) {
+      for (int validator = 0; validator < 3; validator++) {
+        large.get(validator).onSubmit = _ -> Optional.of(i -> new Answer.Rejected(i, busy));
+      }
+      var results = Stream.generate(() -> sender.submit(deployment(), IN_ORDER)).limit(60).toList();
+      assertThat(results.stream().map(it -> it.join().validator()).distinct())
+          .hasSizeGreaterThan(1);
+    }
+  }
+
+  @Test
   void whatPublishesIsNeverMarkedAsARetry() {
     Problem busy = new Problem(ErrorCode.NOT_ADMITTED, "busy", "no room");
     AtomicInteger tries = new AtomicInteger();
