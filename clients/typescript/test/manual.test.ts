@@ -31,7 +31,7 @@ async function deployAndBind(service: string, ...options: string[]): Promise<voi
 
 test("books.ts finds its dollars in the feed", async () => {
   await deployAndBind("bank");
-  assert.equal(await compileAndRun("books"), "payment 90n\n");
+  assert.equal(await compileAndRun("books"), "mint 90n\npayment -90n\npayment 90n\n");
 });
 
 test("buy.ts buys, reads, is sponsored and follows", async () => {
