@@ -34,3 +34,48 @@ The witness and all eight audits of those two loads were clean. After the power 
 **5,000 services a second is past the limit of one core at 300**, though four validators carry 8,000. Two short runs, which were not audited, had medians of 830 to 1,020 and p99s of 7 s and more.
 A validator used about 0.67 of its core, of which links and votes took 0.19. The machines' tunnels and stolen time took most of the rest, and a fifth of the machines had under 10% idle.
 The slow deployments had been turned away twice. The 9 s that most of them waited fit the pauses between tries at the load's 13 preferred validators, but we did not confirm that.
+
+## The release candidate, on one core
+
+Commit `c85f6f3f` ran on such machines, with plain contracts. Hosts stole 3% of the median machine's time, and 34% of the worst one's. It cost 145 core-hours. [Performance](../docs/performance.md) has the targets' rows. All eight audits were clean.
+
+| Ten quiet minutes | us-east | us-west | europe | asia | All |
+|---|---|---|---|---|---|
+| p50, p99 | 389, 448 | 389, 513 | 389, 459 | 474, 523 | 397, 510 |
+| The worst second's p99 | 575 | 1,005 | 808 | 876 | 791 |
+
+Five of the 600 seconds were over 700, all within 43 s. A validator used 0.25 to 0.43 of its core, and the median one 0.31.
+
+| Then, in one load of 400 s | The longest silence | The worst second's p99 | Until its victims served |
+|---|---|---|---|
+| Two floods of 15 s, of which over 99% was sent | | 1,123, and 749 | |
+| 99 are killed for 25 s | 1,109 | 852, and 1,249 in the second before their start | |
+| They return | | 1,204 | 13 to 104 s, and 27 for the median one |
+| 99 are paused for 8 s | **9,907** | 10,857 | 8 s |
+| Asia's 75 are cut off for 12 s | 1,078 | 1,720 | 26 s |
+| 24 are wiped | 1,167 | 1,550 | 17 to 37 s, and up to 149 s for old receipts |
+| A change of committee | 883 | 1,675 | |
+| A power cut everywhere, for 4 s | 27 s | 5,439 went unserved | 73 s until the last was ready |
+
+**The witness found no loss and no wrong answer in 338,308 deployments, but its verdict was "not clean".** Five validators, on two machines whose hosts stole 12 and 15%, were still out a minute after their start, which breaks `serves-again`.
+The pause came at that moment, so 104 were out and the network stalled until it ended. The witness took that for a fault within the limit, and counted it against `progress-resumes` and `waits-recover`.
+Those whose logs we read fetched changed keys again and again, and fell behind each time. That is [a known issue](bugs/slow-return.md).
+
+## The release candidate, on two cores
+
+It ran on 152 machines of 4 cores, with services at 10,000 a second. The three runs followed each other on one network, and cost 192 core-hours.
+
+| Run | p50, p99 | Unserved | Audits |
+|---|---|---|---|
+| 120 s, after a first minute that rose to the rate | 812, 27,358 | 9,533 | Clean |
+| 120 s, warm | 696, 2,609 | 0 | Three clean, and one unfinished |
+| 95 s, with the experiment below | 668, 3,996 with its ramp | 0 | None |
+
+Warm, the median validator used 1.07 of its two cores. One of three profiles had the tree at 0.12, deployments' signatures and links at 0.11 each, votes and contracts at 0.09 each, and the collector and decoding at 0.08 each.
+
+- **The usual second is already near the target.** Its median was 600 to 700, and its p99 850 to 1,050. By the median validator's means, the door took 35, its lane 35, ordering 455, the run 49 and certifying 153. 96 validators had a median of 450.
+- **Any slower spell passed the doors' limit, and then waits jumped to 9 s.** That was [the clients' route for retries](bugs/retries-follow-one-route.md).
+- **In the cold run, changes of leader made it worse.** Three times a validator objected that the leader left it out. Twice the next leaders were then skipped as late, which took up to 4 s. We did not find whether the objector or the leader was the slow one.
+- **A failed idea: let the loop go first.** We gave the checking, running and saving threads nice 10 in every other 15 s. The medians were 669, 664 and 665 with it, and 779, 638 and 771 without. That is within the hosts' own swings, so it was not built.
+
+One more run asks what the mended route gains, which rate passes, and whether services survive a power cut at a high rate.
