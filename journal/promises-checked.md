@@ -1,0 +1,85 @@
+# The promises of 0.6.0, checked from outside
+
+A model that wrote none of Tollgate listed what its brief and its manual promise, recorded clients while real processes were harmed, and held the records to that list.
+
+**No run showed a loss, a wrong receipt or balance, or a halt within the fault limit. The bounds on time were not shown to hold:** three of the four runs on the release candidate broke one, and so were "not clean".
+All ran on 18 shared cores with a load average of 100 to 490. That may be the cause, but no run on free cores was made to show it. No run was repeated, and each had a new seed.
+
+## What checked each promise
+
+Names in code are checks of [the witness](../tools/witness/README.md). "Customers" are [a recording client](#the-customers) written for this check.
+
+| Promise | Checked by |
+|---|---|
+| An accepted deployment never runs dry, no purse goes negative, no tokens appear, and tokens spent are steps taken | `never-runs-dry`, `no-overdraft`, `supply-conserved`, `balances-match`, `spent-is-reductions`, the audit |
+| Joint overdrafts are refused before they run | `refused-before-running`, the audit |
+| Only owners spend, as signed and once, and deposits come back | `only-owners-spend`, `paid-as-signed`, `judged-once`, `deposits-come-back` |
+| What a quorum has certified survives | `certified`, `signed-by-a-quorum`, `saved`, the audit |
+| One history gives one state | `no-fork`, `no-alarm`, `no-drift`, `tollgate replay` |
+| A minority finalizes nothing, old state does not pass for current, and who returns catches up first | `minority-finalizes-nothing`, `nothing-old-as-current`, `silent-until-caught-up` |
+| `expired` and `invalid` are true, and time goes forward | `expired-is-true`, `errors-are-true`, `time-goes-forward`, `nothing-from-the-future`, customers |
+| Values, emitters and long runs are as certified | `values-are-as-sent`, `emitters-are-real`, `runs-are-linked` |
+| A short receipt is the one that a quorum certifies | `saved`, customers |
+| A call is all or nothing, and a service that ends keeps nothing | `calls-are-atomic`, `services-pay-rightly`, `services-end-empty`, `services-work-together` |
+| Assets move rightly, and a freeze holds from the next cut | `assets-move-rightly`, customers |
+| A supply, an account, a balance, a cell or a view is that of its height, and `minHeight` holds | Customers |
+| A timer fires once, and not early | Customers |
+| An upgrade takes effect after its notice and keeps the state. Posting again restarts the notice, and a withdrawal ends it | Customers |
+| Histories, streams and feeds give every receipt once, in order | `pages-leave-nothing-out`, `gaps-are-filled`, customers |
+| Items add up to each balance, and a statement reconciles | Customers |
+| Both clients follow the committee by themselves, busy or idle | Customers |
+| A follower's sources can only delay it | `tools/witness/run followers` |
+| Two archives refill each other, and can be replayed from the genesis | `tollgate replay` from each, after one lost its disk or got an old one |
+| The count of validators that are out, and its alerts | Prometheus with the shipped rules, read against the faults |
+| Receipts resume in 5 s, waits are then under 2 s, and who returns serves in 60 s | `progress-resumes`, `waits-recover`, `serves-again` |
+
+**Not checked here:** the cost of merges and proofs, floods, a full ledger, pruning, wrong clocks, twins, recovery from disaster, a switch of rules, browsers, the promises about plain Rholang's pools and deadlines,
+and that only an issuer can mint. Only three of the simulator's lies were told. Only [the runs on 300 validators](#300-validators) dropped unsynced writes.
+
+## The customers
+
+One Node.js process and one Java process each held four or five of the shipped clients: as they come, for short receipts, for followers only, and one that was idle until the end. All kept the first network file.
+They called one upgradable service, which counts calls and issues, pays, freezes, burns and parks an asset under a timer. A third of the calls had a window of 1.5 s. The command posted and withdrew upgrades throughout.
+
+A script rebuilt every count, balance, freeze and version of the code from what was sent, in the feed's order, and compared each answer with that. Feeds from validators and from followers had to be alike.
+The witness watched the same network. These scripts were for this check alone, and are not kept.
+
+## The runs
+
+Each had 50,000 purses and the four regions' delays. `a549d0a6` came before the last fixes, and `c85f6f3f` is the release candidate. No check of safety was broken in any.
+
+| Commit, seed | Validators, load a second | Faults | Deployments | Bounds on time that broke |
+|---|---|---|---|---|
+| `a549d0a6`, 80117 | 8, services at 150 | 17 of the witness's rounds | 162,974 | Silences of 3.0 and 2.2 s, and p99s of 2.3 and 2.8 s, about handovers |
+| `a549d0a6`, 80211 | 4, plain at 60, customers | Nine handovers that replaced every founder; followers killed, paused and restored | About 10,000 of the customers' | It [ended early](bugs/witness-blackout-came-early.md), so the witness read no history, and counted that blackout as a silence |
+| `a549d0a6`, 80331 | 4 and 2 followers, plain at 100 | All 11 rounds for followers | 31,543 | None |
+| `a549d0a6`, 80457 | 4, services at 60, customers | A blackout at a handover, archives wiped and restored, a pause of 150 s, a stall of 60 s | 32,002 | None |
+| `a549d0a6`, 80563 | 4, plain at 60, customers | Clients paused while three of four were replaced; three more changes | 14,536 | None. The audit refused the record of a load that had been stopped |
+| `c85f6f3f`, 81019 | 8, services at 150 | All 31 rounds, and then too many old and lost disks, where it halted as it should | 215,469 | Four p99s of 41, at 2.2 to 2.6 s |
+| `c85f6f3f`, 81243 | 4, plain at 60, customers, a clean audit | Kill, pause, cut-off, wipe, old disk, five handovers, a blackout at one, archives wiped and restored | 50,441 | A silence of 2.8 s, and three p99s of 16, at 2.8 to 3.8 s |
+| `c85f6f3f`, 81377 | 4 and 2 followers, services at 100 | All 11 rounds for followers | 36,328 | One p99 of 16, at 2.1 s |
+| `c85f6f3f`, 81491 | 13, plain at 50 | Four killed with the leaders, cut off, wiped, and dead at a handover | 8,390 | None |
+
+On the release candidate the customers checked 5,914 receipts, 7,781 reads of state, 45,922 items of streams, 15 upgrades, and three statements of 9,467 movements.
+
+## What it found
+
+- [A paused validator was not counted as out](bugs/paused-validator-not-counted.md). Fixed.
+- [The alert that no vote is to spare began again when the leader changed](bugs/alert-forgets-at-each-term.md). Fixed, and tested with `promtool` alone: no later outage was long enough to fire it.
+- [The witness took a dropped connection for a handover](bugs/witness-blackout-came-early.md). Fixed.
+
+These break no promise, and were left:
+
+- **A TypeScript stream of a busy subject can fall far behind.** With about 15 receipts a second, four streams in one starved process were up to 123 s late, while its feed and Java's streams were mostly within 2 s.
+  A page of 50 took 2 s or more. The likely cause is that only neighbouring heights share a pairing.
+- **A client that asks only followers never learns that a deployment has expired.** It gets `unknown` after 30 s, each time. The manual says so. The customers' script first demanded a known fate there, and was changed to demand that such a deployment never ran.
+- **A validator that has just started counts as in for about 2 s,** between its link and the first poll.
+- **`committee submit` gives up within seconds if no validator answers as it starts,** whatever its `--timeout`.
+
+## 300 validators
+
+For [the release candidate's run on one core each](300-validators.md), the tester read the witness's report, the eight audits and the logs. The record was too large to fetch, so it was not judged again.
+
+All checks of safety that a plain load can test held over 338,308 deployments and a power cut, and the audits were clean. The three bounds on time broke.
+The logs bear out that the stall of 9.9 s was past the fault limit: five were still out when 99 more were paused. Three of those began to vote during the stall, but validator 71 did not, and all 201 were needed.
+That the five were out for over a minute is [a missed promise](bugs/slow-return.md). That run had no services or assets.
