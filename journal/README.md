@@ -141,6 +141,7 @@
 - [Release 0.6.0 on 300 real validators](300-validators.md)
 - [Small disks at a high rate](small-disks.md)
 - [Streams that share a connection](shared-connections.md)
+- [The promises of 0.6.0, checked from outside](promises-checked.md)
 
 ## Designs that have been replaced
 
