@@ -23,6 +23,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | none | none, for the reason below |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
+| [If a program imports one name twice, a statement can name a contract that only emitted](statement-also-names-an-emitter.md) | none | [`BooksTest.aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
@@ -370,6 +371,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A large state uses up the process's file descriptors](state-log-uses-up-descriptors.md) | none; a lead from reading | [`StateLogTest`](../../network/validator/src/test/java/tollgate/validator/snapshot/StateLogTest.java) |
 | [A kept name that is made late is listed as empty if only an upgrade sends on it](state-misses-late-kept-name.md) | `web/state-misses-late-kept-name` | [`ContentsTest.soIsOneThatIsMadeAfterAReceive`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [A kept name is listed as empty if only an upgrade sends on it](state-misses-upgrades-channel.md) | `clients6/state-misses-upgrades-channel` | [`ContentsTest.aKeptNameIsKnownThoughOnlyAnUpgradeSendsOnIt`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
+| [A statement's running balance went negative within a receipt](statement-dips-below-nothing.md) | none | [`BooksTest.aBalanceDoesNotGoBelowNothingWithinAReceipt`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [A statement booked a deployment to the service that it imported](statement-names-the-import.md) | none | [`BooksTest`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java), [`ReceiptTextTest`](../../tools/cli/src/test/java/tollgate/cli/ReceiptTextTest.java) |
 | [A statement left out contracts and mints, and lumped fuel with money](statement-omits-the-contract.md) | none | [`BooksTest`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java), [`ItemsTest`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [`devnet down` and `host stop` can return while the data folder is still locked](stop-returns-too-soon.md) | none; a test that failed once | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |

@@ -11,7 +11,7 @@ A receipt has one list of names: imports, then publications, then emitters. The 
 Now the statement reads from the receipt's program how many are imports, and takes the first publication, or else every import.
 If no one keeps the program, the cell is empty and the note says so. Marking the parts in the receipt would have served only rules 6.
 
-One case is left, known from reading the code. A receipt with events lists each name once. So if a program is given one name for two of its imports,
-and a contract that it does not import emits in the same run, the count runs on into that contract's name.
+A receipt with events lists each name once. So if a program was given one name for two of its imports, and a third contract emitted, the count ran on past its publication to the emitter.
+The statement now goes back from there to the label that the program publishes. [What is left](statement-also-names-an-emitter.md) is open.
 
 A printed receipt also said "0 paid to others" above payments made from held money. The charge counts only what that deployment put up, and its line now says so.

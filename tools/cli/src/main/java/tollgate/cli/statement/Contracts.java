@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.NonNull;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.codec.Hash;
 import tollgate.codec.Recent;
+import tollgate.kernel.Header;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
@@ -21,18 +23,35 @@ import tollgate.protocol.Receipt;
 final class Contracts {
   private static final int PROGRAMS_MAX = 1 << 12;
 
-  private record Counts(int imports, int publications) {
+  /** What a program says of its receipts' names, and which labels it can publish first. */
+  private record Shape(int imports, int publications, Predicate<String> isFirstLabel) {
+    static Shape of(Header header) {
+      if (header.publications().isEmpty()) {
+        return new Shape(header.imports().size(), 0, _ -> false);
+      }
+      Header.Publication first = header.publications().getFirst();
+      String label = first.label();
+      boolean isWhole = first.suffixParameter() == Header.Publication.NO_SUFFIX;
+      return new Shape(
+          header.imports().size(),
+          header.publications().size(),
+          it -> isWhole ? it.equals(label) : it.startsWith(label));
+    }
+
     List<Name> pick(List<Name> names) {
-      // A receipt with events lists only once what was imported twice.
+      // The imports may end sooner: a receipt with events lists only once what was imported twice.
       int end = Math.clamp(names.size() - (long) publications, 0, imports);
       return publications > 0
-          ? List.of(names.get(end))
+          ? names.subList(0, end + 1).reversed().stream()
+              .filter(it -> isFirstLabel.test(it.label()))
+              .limit(1)
+              .toList()
           : names.stream().limit(end).distinct().toList();
     }
   }
 
   private final Client client;
-  private final Recent<Hash, CompletableFuture<Counts>> programs = new Recent<>(PROGRAMS_MAX);
+  private final Recent<Hash, CompletableFuture<Shape>> programs = new Recent<>(PROGRAMS_MAX);
 
   Contracts(Client client) {
     this.client = client;
@@ -55,7 +74,7 @@ final class Contracts {
       return Optional.of(names.stream().limit(1).toList());
     }
     Hash program = receipt.program();
-    return unlessPruned(programs.getOrAdd(program, () -> countsOf(program)))
+    return unlessPruned(programs.getOrAdd(program, () -> shapeOf(program)))
         .map(it -> it.pick(names));
   }
 
@@ -66,11 +85,8 @@ final class Contracts {
         && receipt.movements().debits().isEmpty();
   }
 
-  private CompletableFuture<Counts> countsOf(Hash program) {
-    return client
-        .program(program)
-        .thenApply(it -> it.program().header())
-        .thenApply(it -> new Counts(it.imports().size(), it.publications().size()));
+  private CompletableFuture<Shape> shapeOf(Hash program) {
+    return client.program(program).thenApply(it -> Shape.of(it.program().header()));
   }
 
   private static <T extends @NonNull Object> Optional<T> unlessPruned(CompletableFuture<T> answer) {

@@ -1,5 +1,6 @@
 package tollgate.cli.statement;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
@@ -14,6 +15,7 @@ import tollgate.schema.Json;
  * What one receipt did to one purse.
  *
  * @param contracts see {@link Contracts}. Null if they are not known
+ * @param items those that add come first, so a running balance never dips below both of its ends
  */
 record Posting(
     Hash id,
@@ -31,7 +33,10 @@ record Posting(
         receipt.timeMs(),
         Json.word(receipt.status()),
         contracts.of(receipt).orElse(null),
-        receipt.items().stream().filter(it -> it.purse().equals(purse)).toList());
+        receipt.items().stream()
+            .filter(it -> it.purse().equals(purse))
+            .sorted(Comparator.comparing(it -> it.amount() < 0))
+            .toList());
   }
 
   static Posting decode(Decoder in) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.cli.statement.Anchor;
 import tollgate.cli.statement.Statement;
@@ -215,6 +216,94 @@ class BooksTest {
   }
 
   @Test
+  void whatImportsOneNameTwiceIsBookedToWhatItPublishes() throws IOException {
+    deploy(
+        19,
+        "top",
+        importsOfOneRelay(19) + "service \"top\" ends never { on start { a.ask(); b.ask() } }");
+    assertThat(contractsOf(19, network)).last().isEqualTo("executed top");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/statement-also-names-an-emitter.md",
+      withExceptions = AssertionError.class)
+  void aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter() throws IOException {
+    deploy(20, "twice", importsOfOneRelay(20) + "purse p\natomic as p { a.ask(); b.ask() }");
+    assertThat(contractsOf(20, network)).last().isEqualTo("executed relay");
+  }
+
+  @Test
+  void whatComesHomeAtAServicesEndIsBookedToThatService() throws IOException {
+    deploy(21, "oracle", "service \"oracle\" ends never { method ask() { emit(1) } }");
+    deploy(
+        21,
+        "policy",
+        """
+        import service oracle from "oracle.rho"
+        purse p
+        service "policy" ends by 4_000_000_000_000 to p {
+          table kept: Address -> Stack
+          on start { oracle.ask(); kept.put(p, draw(p, 1000)) }
+          method close() { endAt(now()) }
+        }""");
+    send("call dev:21 policy close");
+
+    List<String> rows = List.of();
+    while (rows.size() < 2) {
+      rows =
+          statementOf(21, network).stream()
+              .filter(it -> it.get("kind").matches("hold|release"))
+              .map(it -> it.get("status") + " " + it.get("amount") + " " + it.get("contract"))
+              .toList();
+    }
+    assertThat(rows).containsExactly("executed -1000 policy", "follow-up 1000 policy");
+  }
+
+  @Test
+  void aSentMessageIsBookedToWhereItWent() throws IOException {
+    deploy(22, "log", "new log in { publish log | contract log(@n: Nat) = { emit(n) } }");
+    deploy(
+        22,
+        "tray",
+        "import log\nnew tray in { publish tray | contract tray(@n: Nat) = { log!(n) } }");
+    deploy(22, "post", "import tray\nservice \"post\" ends never { method mail() { tray!(1) } }");
+    send("call dev:22 post mail --from dev:22");
+
+    assertThat(contractsOf(22, network))
+        .containsExactly(
+            "executed log", "executed tray", "executed post", "executed post", "executed tray");
+  }
+
+  @Test
+  void aBalanceDoesNotGoBelowNothingWithinAReceipt() throws IOException {
+    deploy(
+        23,
+        "escrow",
+        """
+        service "escrow" ends never {
+          asset chip
+          table kept: Address -> Stack<chip>
+          method issue() { deposit(mint(chip, 50), caller()) }
+          method keep(pay: Stack<chip>) { kept.put(caller(), pay) }
+          method settle(to: Address) {
+            let all = kept.take(caller()) else ()
+            deposit(all.split(20) else (), to)
+            refund(all)
+          }
+        }""");
+    for (String call : List.of("issue", "keep --arg pay=50", "settle --arg to=dev:14")) {
+      send("call dev:23 escrow " + call + " --from dev:23");
+    }
+
+    assertThat(statementOf(23, network))
+        .filteredOn(it -> !it.get("asset").equals("token"))
+        .map(it -> it.get("kind") + " " + it.get("balance"))
+        .containsExactly(
+            "opening 0", "payment 50", "hold 0", "release 50", "payment 30", "closing 30");
+  }
+
+  @Test
   void anIssuersStatementHasItsMintsAndReconcilesWithTheGenesis() throws IOException {
     JsonValue issued = issue(15, 61).json();
     String recent = " --min-height " + issued.get("height").nat();
@@ -381,17 +470,37 @@ class BooksTest {
     send("deploy " + name + ".rho --key dev:" + user);
   }
 
+  /** Deploys a service that calls one that emits, and imports the first as both a and b. */
+  private static String importsOfOneRelay(int user) throws IOException {
+    deploy(user, "crier", "service \"crier\" ends never { method ask() { emit(1) } }");
+    deploy(
+        user,
+        "relay",
+        """
+        import service crier from "crier.rho"
+        service "relay" ends never { method ask() { crier.ask() } }""");
+    return """
+        import service a = "relay" from "relay.rho"
+        import service b = "relay" from "relay.rho"
+        """;
+  }
+
   /** The status, contract and note of each receipt in a user's statement. */
   private static List<String> contractsOf(int user, NetworkFile asked) throws IOException {
+    return statementOf(user, asked).stream()
+        .filter(it -> it.get("kind").equals("fuel"))
+        .map(it -> it.get("status") + " " + it.get("contract") + it.get("note"))
+        .toList();
+  }
+
+  /** Up to now, and with the user's own names cut down to their labels. */
+  private static List<CSVRecord> statementOf(int user, NetworkFile asked) throws IOException {
     long height = send("transfer 1 --to dev:14 --json").json().get("height").nat();
     Path file = Files.writeString(folder.resolve("asked.json"), asked.toText());
     Call call =
         Call.of(
             "statement", "dev:" + user, "--network", file, "--min-height", height, "--timeout=600");
-    return rowsOf(call.out().replace(address(user) + "/", "")).stream()
-        .filter(it -> it.get("kind").equals("fuel"))
-        .map(it -> it.get("status") + " " + it.get("contract") + it.get("note"))
-        .toList();
+    return rowsOf(call.out().replace(address(user) + "/", ""));
   }
 
   private static Call issue(int user, long amount) throws IOException {
