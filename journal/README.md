@@ -142,6 +142,7 @@
 - [Small disks at a high rate](small-disks.md)
 - [Streams that share a connection](shared-connections.md)
 - [The promises of 0.6.0, checked from outside](promises-checked.md)
+- [The soak](soak.md)
 
 ## Designs that have been replaced
 

@@ -72,9 +72,26 @@ A look-up decoded its cut, and then encoded it twice: for the tree, and to weigh
 That is its gain by itself. Most of the step between the first two rows is probably the machine's: the old build served 10,000 a second from one follower in a calm minute, and took 123 µs a read in a busy one.
 The limit is now the API's budget for reads, at about 11,000 a second for each follower.
 
-**40,000 streams on two followers were not reached, and cannot be under this limit on open files.** A stream follows one subject on one HTTP/1.1 connection, and no route carries several.
+**40,000 streams on two followers cannot each have a connection under this limit on open files.**
 With 20,000 files a follower takes 13,260 streams, and keeps the rest for other clients and its own files. Of 14,000 it held just so many, and its log asked for a limit of 76,047.
 The 26,000 belonged to two clients, one for each follower. A route that follows many subjects would let a gateway hold more, but not 40,000 separate users. It was not built.
+
+### On release 0.6.0
+
+`c85f6f3f`, with the same twelve cores and 2 million purses. The rest of the machine had a load of 90 to 140. Each row is one run of 20 s beside 833 plain deployments a second, with new seeds, and no audit found a violation.
+
+| Readers | Result at each follower | The load's p99, alone and beside |
+|---|---|---|
+| 40,000 streams on [40 connections](shared-connections.md) (`--streams 40000 --sharing 1000`) | p99 lag of 93 and 47 ms; none lost | 476, 463 |
+| Again | 47 and 138; none lost | 472, 482 |
+| Reads, with balances of 200,000 more purses from all over the ledger (`--spread 200000`) | 6,085 and 5,724 a second: **11,808**. All 236,641 held | 480, 515 |
+| Again | 6,300 and 6,551: **12,851**. All 257,611 held | 468, 458 |
+
+The first run's early part shared its cores with the end of another test. The streams came from two clients, as they would from two proxies.
+
+**Reads miss 20,000.** The 21,605 above read only purses that the load had just moved, in a tenth of the ledger. With 2 million purses, such reads gave 16,595 and 18,964 at `46afda96`, untrained.
+No thread was full: the bulk worker took 57% of a core and the API 38%. So the limit was how long each of 64 connections waited, 11 ms at the median, on cores that the generators shared.
+Where that wait arises was not found, and more connections were not tried.
 
 ## Slow readers
 
@@ -94,7 +111,12 @@ The same on a follower, with all processes on six reserved cores: a balance took
 
 A shelf of 20 million made-up receipts, 42 to a cut, took 3.2 GB with its indexes. With its files dropped from the page cache, 2,000 look-ups at random took 3 ms at the median, 26 at the p99 and 117 at most, and each proof was verified.
 That is the shelf alone, without HTTP, on the busy machine. Deflating each cut's receipts saved a third of a real devnet's at 100 a second. They are mostly hashes, so more would take a dictionary of purses and programs.
-Built again with the present look-up, and deflated to 1.3 GB, two such runs gave 1.4 and 1.7 ms at the median, 17 and 11 at the p99, and 119 and 62 at most. No running archive has held so many.
+Built again with the present look-up, and deflated to 1.3 GB, two such runs gave 1.4 and 1.7 ms at the median, 17 and 11 at the p99, and 119 and 62 at most.
+
+A real one then did. A lone validator with `archive` ran the services workload until it held 20,923,186 receipts, in 8.8 GiB with its state. It was filled at `46afda96`, not audited, and restarted at `c85f6f3f`.
+Twice, with its files dropped from the page cache, one client asked over HTTP for 1,500 ids drawn from the whole history, on a machine with a load of 90. They took 9 ms at the median, 32 and 34 at the p99, and 47 and 191 at most.
+Each receipt had the id and height that its sender had recorded, and a path to its checkpoint, whose signature was not checked. A follower's archive of that size was not tried.
+
 Only followers compress receipts, since 0.5.0 would take such a file for damage, and a validator may have to go back to it.
 
 A gap in an archive's cuts is filled with the feed's own pages, since a page proves itself to the committee of its height. A source that lacks a cut says where its own begin again, so two with a part each make a whole.

@@ -33,5 +33,6 @@ On one follower with 1 GiB, on a busy machine:
 | The same | The live heap went from 11 to 175 MB, so at most 4.3 KB a stream. Afterwards no connection's objects remained, and Netty's sampling leak detector reported nothing |
 | HAProxy 2.6, with 4,000 users | 50 connections, and every user got its heartbeat. Without `option http-no-delay` each first event took over 200 ms |
 | Node.js over TLS, with `apiProxies` set | The listed address was served, and another was refused |
+| A script that never read its socket | Its 1,000 streams were dropped within 30 s. When it sent pings or requests without end, it was no longer read, or was cut off. Metrics still came within 90 ms |
 
-[The lag](followers.md#readers) is measured with the other readers' figures. Not tried: a proxy that stops reading its whole socket, and a proxy on another machine.
+[The lag](followers.md#readers) is measured with the other readers' figures. A proxy on another machine was not tried.
