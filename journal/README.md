@@ -143,6 +143,7 @@
 - [Streams that share a connection](shared-connections.md)
 - [The promises of 0.6.0, checked from outside](promises-checked.md)
 - [The soak](soak.md)
+- [Upgrading to 0.6.0, tried from outside](upgrading-to-0.6.0.md)
 
 ## Designs that have been replaced
 
