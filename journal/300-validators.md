@@ -79,3 +79,25 @@ Warm, the median validator used 1.07 of its two cores. One of three profiles had
 - **A failed idea: let the loop go first.** We gave the checking, running and saving threads nice 10 in every other 15 s. The medians were 669, 664 and 665 with it, and 779, 638 and 771 without. That is within the hosts' own swings, so it was not built.
 
 One more run asks what the mended route gains, which rate passes, and whether services survive a power cut at a high rate.
+
+## The last run, on two cores
+
+Commit `826e894c` differs in the clients' route, and not in the validators' path. Its 152 machines were slower: hosts stole 4% of the median one's time, 16% or more of a tenth's, and up to 55%. It cost 217 core-hours.
+
+| Services, in this order | p50, p99 | The worst region's p99 | Unserved |
+|---|---|---|---|
+| 7,500 a second for 120 s, after a first minute that left 2,262 unserved | 779, 4,640 | 8,286 | 9 |
+| 10,000 for 120 s | 838, 3,639 | 9,405 | 17 |
+| 5,000 for 120 s, beside the eight audits of those two | 585, 1,230 | 1,286 | 0 |
+| 3,000 for 25 s and then the peak, with a power cut everywhere in the 40th second | No receipt for 20.5 s | 24,027 | 0 |
+
+All sixteen audits were clean. Those of the first three rows could not ask 2 to 8 validators, which had fallen behind. The power cut's asked all 300.
+The witness gave no verdict, since it begins only when all are ready. The cut came 15 s later than we meant, so it did not meet the high rate.
+
+- **No rate passed on two cores.** We tried none under 5,000. That run's worst seconds came with a change of leader.
+- **The mended route seems to remove the jump, and not the miss.** Seconds with a median of 750 to 900 had often had a p99 near 9,000. Now nearly all had 1,000 to 1,700, except just after a slower spell. The machines differed, so this is no comparison in turn.
+- **Once the median passes 1 s, retries still wait for the spell to end,** by design. One of 20 s set the second row's p99.
+- **A cold network again lost leaders in a row:** six in 17 s, three by objections and three as late. [That is still open](bugs/waits-near-the-limit.md).
+
+**A wrong guess:** we expected the figure of 96 validators to hold at 300, since the CPU for a deployment does. But every stage's wait grew, with cores that were little over half busy.
+What we would try next is to stop a validator that is itself behind from objecting, to shorten the collector's pauses, which took 6% of the time, and to have clients leave a slow door before it refuses them.

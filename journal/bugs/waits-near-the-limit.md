@@ -11,6 +11,7 @@
 |---|---|---|
 | The peak, on 20 million purses and a million auctions (N27) | A p99 of 11 to 29 s for the first five minutes, and up to 1,012 deployments unserved | Not confirmed |
 | A burst past the limit (N38) | Waits take 8 s or more to recover, and calls to auctions that were shed wait 30 s | Retries, and calls that are bound to fail |
+| [300 validators](../300-validators.md) at 7,500 a second or more, in their first minutes | Up to six leaders lost in 17 s, and thousands unserved | Objections end terms, and the next leaders are late. Why they object is not confirmed |
 | The whole mix, or a ledger that is filling (N39) | About 2,000 unserved in a run, before the later changes to admission | Not confirmed |
 
 **N27 was tried again, and did not show.** Four validators on 8 cores of a busy machine got 20 million purses and a million open auctions and escrows, and then the peak with half its bids on old auctions. In the first 90 s the worst second's p99 was 446 ms, and none went unserved.
@@ -22,4 +23,4 @@ A door also remembers what it has shed, so [`OverloadTest`](../../network/valida
 On four real validators, 3 s after 40 s of 40,000 a second, waits were 386 ms at the median and 501 at the p99, against a usual 363 and 456. That is one run. See [surges](../surges.md).
 
 **What is left of it.** Retries may fill the network after a short overload, so that a burst is served whole. In the model, 3 s after five times the limit, the next 5 s should have a p99 under 540 ms.
-After 5 s of it they have 546, and after 10 s, which is the test, 599. After 20 and 60 s they have 491 and 496. N27 and N39 have no test, since they have no known cause and did not show again.
+After 5 s of it they have 546, and after 10 s, which is the test, 599. After 20 and 60 s they have 491 and 496. N27 and N39 have no test, since they have no known cause and did not show again. Nor have the lost leaders, which only real machines have shown.
