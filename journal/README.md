@@ -144,6 +144,7 @@
 - [The promises of 0.6.0, checked from outside](promises-checked.md)
 - [The soak](soak.md)
 - [Upgrading to 0.6.0, tried from outside](upgrading-to-0.6.0.md)
+- [The one-machine figures of 0.6.0](figures-of-0.6.0.md)
 
 ## Designs that have been replaced
 
