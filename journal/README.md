@@ -145,6 +145,7 @@
 - [The soak](soak.md)
 - [Upgrading to 0.6.0, tried from outside](upgrading-to-0.6.0.md)
 - [The one-machine figures of 0.6.0](figures-of-0.6.0.md)
+- [Figures from before release 0.6.0](figures-before-0.6.0.md)
 
 ## Designs that have been replaced
 

@@ -4,7 +4,7 @@
 - Status: open
 - Found by: a model developer, on [four validators of six cores](../six-cores.md)
 - Test: none, for the reason below
-- Meanwhile: stay under 20,000 a second
+- Meanwhile: stay under 30,000 a second
 
 **Seen.** They have carried 30,000 a second, but only 26,620 when offered 38,000. Of three later runs at 34,000, two kept up, and one with a late generator carried 24,885.
 
