@@ -2,8 +2,9 @@
 
 A model that wrote none of Tollgate listed what its brief and its manual promise, recorded clients while real processes were harmed, and held the records to that list.
 
-**No run showed a loss, a wrong receipt or balance, or a halt within the fault limit. The bounds on time were not shown to hold:** three of the four runs on the release candidate broke one, and so were "not clean".
-All ran on 18 shared cores with a load average of 100 to 490. That may be the cause, but no run on free cores was made to show it. No run was repeated, and each had a new seed.
+**No run showed a loss, a wrong receipt or balance, or a halt within the fault limit. The bounds on time broke on starved cores:** three of the four runs on the release candidate broke one, and so were "not clean".
+All ran on 18 shared cores with a load average of 100 to 490. No run was repeated, and each had a new seed.
+[After the last fixes](#after-the-last-fixes), they broke in two of four runs on starved cores, and held in two shorter runs with more cores.
 
 ## What checked each promise
 
@@ -83,3 +84,37 @@ For [the release candidate's run on one core each](300-validators.md), the teste
 All checks of safety that a plain load can test held over 338,308 deployments and a power cut, and the audits were clean. The three bounds on time broke.
 The logs bear out that the stall of 9.9 s was past the fault limit: five were still out when 99 more were paused. Three of those began to vote during the stall, but validator 71 did not, and all 201 were needed.
 That the five were out for over a minute is [a missed promise](bugs/slow-return.md). That run had no services or assets.
+
+## After the last fixes
+
+Another model that wrote none of Tollgate repeated the check on `57b9d7fc`, with new seeds, 50,000 purses, the four regions' delays and 1 GiB for each validator. These are all of its runs.
+**No check of safety broke, and every network came back from every fault.**
+
+The first four ran at once on 14 cores, which they kept wholly busy. The last two had 8 and 14 cores, partly shared, and were started before the first two had been judged. The load average is that of all 32 cores, with other work on the rest.
+
+| Seed | Validators, load a second | Rounds | Deployments | Load average | Result |
+|---|---|---|---|---|---|
+| 90113 | 8, services at 300 | `kill-leaders`, `pause`, `minority`, `wipe`, `rollback-with-mark`, `tear`, `blackout`, `handover`, `handover-missed`, `handover-blackout`, `join`, `leave` | 226,557 | 129 to 206 | **Not clean.** 12 of 40 checks of silence broke, at up to 3.7 s, and 10 of 18 p99s, at up to 5.3 s |
+| 90227 | 8, plain at 300 | `kill`, `pause-leaders`, `cut-off-leaders`, `split`, `corrupt`, `kill-recovering`, `rollback`, `blackout-and-wipe`, `handover-cut-off`, `handover-rollback`, `handover-blackout`, `rejoin` | 216,206 | 128 to 202 | **Not clean.** 5 of 42 checks of silence broke, at up to 5.3 s, and 7 of 15 p99s, at up to 5.4 s |
+| 90341 | 4 and 2 followers, services at 50 | All 11 for followers | 17,804 | 113 to 222 | Clean |
+| 90457 | 4 and 2 archives, plain at 40, customers | Kill, a founder replaced, cut-off, an archive wiped, old disk, a blackout at a handover, pause | 27,357 | 132 to 205 | No check broke, but **not clean:** the tester's load ended 5 s before the pause, so its p99 was not checked |
+| 90571 | 8, services at 300 | `kill-leaders`, `pause`, `minority`, `wipe`, `blackout`, `handover` | 52,230 | 73 to 94 | Clean. Within the limit, the longest silence was 0.9 s and the worst p99 1.1 s |
+| 90683 | 8, plain at 300 | `kill`, `pause-leaders`, `cut-off-leaders`, `rollback`, `blackout-and-wipe`, `handover` | 45,453 | 73 to 94 | Clean. Within the limit, the longest silence was 1.2 s and the worst p99 0.6 s |
+
+So starvation is the likely cause of the broken bounds. But `tear`, `corrupt`, `kill-recovering`, `rollback-with-mark`, `handover-missed` and `handover-cut-off` broke one too, and were not run with more cores.
+The first two runs left 7,283 and 11,855 of the load unserved. All of those were due in, or just before, the stall of a blackout or a split.
+
+The customers checked 4,593 receipts, 6,546 reads of state, 35,014 items of streams and 8 upgrades, and met no error. Three statements of 7,039 movements, one from the validators and one from each archive, matched the feed.
+Their running balances added up and never fell below nothing, and every movement named its service. The audit was clean, and both archives replayed from the genesis.
+No run was aimed at the clients' new failover from full doors, or at a statement of a program that imports one name twice.
+
+### Two changed fault tests
+
+The same tester was their second reader.
+
+- **`watch_committee` in the witness (`1a8d0784`) is stricter.** A failed request no longer sets off the blackout, and no limit or check changed. Its test fails if either half of the fix is taken out.
+  As before, the blackout also comes if `committee submit` returns first.
+- **`tools/handover-mixed` (`c85f6f3f`) keeps every assertion, and is a little looser.** It was read, and not run. It now also demands that all four become ready.
+  It no longer demands that they return with no operator, which is right: the runbook asks for `resume` there. But it does not check that a validator had cause to wait.
+  It would also resume one in the later restarts, when the absent member has been removed and a wait for it would be a bug.
+  Its kills now follow the first validator to see the epoch end, and not each one's own sight of it. As before, it only prints who had moved on, so a pass does not show that the kills fell within the handover.
