@@ -113,3 +113,14 @@ BFT-SMaRt is set up as in [the earlier races](peers.md), and measured over the l
 Tollgate's generator was late in its first two runs. An hour earlier, with its clients on two cores of their own, BFT-SMaRt did better: 3,196 at a p99 of 178 with 200 clients, and 3,796 at 710 with 400 and batches.
 With 800, 1,200 (batches) and 2,000 clients it gave 2,906, 2,973 and 3,258, all at a p99 over 1.5 s.
 So services carry **2.8 times** as much in turn, and **1.8 times** its best run. By the one audited run, that is 2.4 and 1.6. The aim of three is missed. Plain contracts were not raced.
+
+## The two missing figures
+
+Both ran once more, side by side on a fourth machine whose memory no one had touched. Their audits were clean.
+
+| Run | Seed | Seen |
+|---|---|---|
+| Full size, plain, 833 in 1 GiB, for 120 s | 1011126889 | Ready in 68 s. 397 / **2,532**, with none unserved, in at most 962 MiB. The first seconds' p99s were 5,749, 5,163, 4,091, 3,845, 1,712 and 924, and from the ninth at most 517 |
+| Services at 40,000 for 60 s, beside that network's fill | 759867870 | It carried **5,312** a second. The next seconds' p99s were never, 692, 583 and 514, against 447 before |
+
+The first try's slow start or hang did not come again, and is not explained.

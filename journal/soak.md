@@ -18,7 +18,7 @@ All twelve audits were clean, no node halted, and all pruned, from minute 20 on.
 
 **The end was disturbed, so the tool reported a failure.** The generator's three cores also ran the audits from minute 9, and [an archive's fill](followers.md#archives) from minute 18, which got full priority at minute 28.
 From minute 31 another test shared two validators' cores. In the last leg work stood in the generator's own queues for 8.3 s at the median, while the validators' queues stayed short.
-The median wait was back near 500 ms in the last 30 s. So the cause was probably the starved generator, and not the network's age. Only an undisturbed run would show that.
+The median wait was back near 500 ms in the last 30 s. So the cause was probably the starved generator, and not the network's age. [The repeat](#the-repeat) bears that out.
 
 The least and the most of any validator, sampled every 10 s, in MiB:
 
@@ -34,3 +34,8 @@ From minute 18 to 36 the follower took 896 to 1,235 MiB of memory, and at most 4
 
 - The heap's floor seemed to rise by 6 MiB a minute for the first quarter of an hour, and then stopped. Two full collections, forced on one validator, left 350 MiB at minute 18 and 345 at minute 33. Each paused it for 0.45 s.
 - History's catalogs had not levelled off: their floor was 102, 116 and 119 MiB in the last three rows, and they ended at 143, with 254 at the peak. Sixteen minutes of pruning is less than one turn of the history.
+
+## The repeat
+
+The same commit ran again with new seeds, and the tool passed. None went unserved, all twelve audits were clean, and all five nodes pruned. The legs' p99s were 566 to 1,019 ms, though another test shared its cores for the first quarter of an hour.
+A validator's resident memory peaked at 1,960 MiB, and was 958 to 1,577 from minute 24 on. Its disk then stayed between 2,982 and 3,702 MiB. The catalogs again grew a little, and ended near 150.
