@@ -4,9 +4,10 @@ package tollgate.machine.edition;
 public enum Edition {
   RULES_4(4),
   RULES_5(5),
-  RULES_6(6);
+  RULES_6(6),
+  RULES_7(7);
 
-  public static final Edition NEWEST = RULES_6;
+  public static final Edition NEWEST = RULES_7;
 
   private final int version;
 

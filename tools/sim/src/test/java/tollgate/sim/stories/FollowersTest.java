@@ -97,7 +97,7 @@ class FollowersTest {
     old.members().forEach(old::awaitReady);
     old.payFor(5);
 
-    assertThat(follower.validator().status().rules().inForce()).isEqualTo(6);
+    assertThat(follower.validator().status().rules().inForce()).isEqualTo(7);
     old.assertHasAllSaved(follower);
   }
 
