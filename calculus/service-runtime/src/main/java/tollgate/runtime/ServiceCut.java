@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -184,6 +185,10 @@ public final class ServiceCut {
   public void abandon() {
     services.records.discard();
     services.holdings.discard();
+  }
+
+  boolean has(Gate gate) {
+    return services.edition.has(gate);
   }
 
   /** It aborts the call if the service has ended. */

@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.edition.Edition;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,6 +51,7 @@ public final class Services {
     }
   }
 
+  final Edition edition;
   final Tariff tariff;
   final Records records;
   final Catalog catalog;
@@ -59,7 +61,8 @@ public final class Services {
   private final RecordSource source;
 
   /** Goes on from some records, or from none, and reads them as it needs them. */
-  public Services(Tariff tariff, RecordSource source) {
+  public Services(Edition edition, Tariff tariff, RecordSource source) {
+    this.edition = edition;
     this.tariff = tariff;
     this.source = source;
     this.records = new Records(source);

@@ -116,7 +116,7 @@ record Books(
             machineRecords(store),
             Machine.CACHE_BYTES);
     delayed.restore(store.records(RecordKind.DELAYED), machine);
-    Services services = new Services(rules.tariff(), serviceRecords(store));
+    Services services = new Services(rules.edition(), rules.tariff(), serviceRecords(store));
     return new Books(
         rules, store, machine, services, commons.judged(), delayed, carried, commons.programs());
   }

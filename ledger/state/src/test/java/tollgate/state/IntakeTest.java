@@ -29,7 +29,7 @@ import tollgate.runtime.Services;
 
 class IntakeTest {
   private static final Services SERVICES =
-      new Services(Tariff.DEVELOPMENT, RecordSource.of(Map.of()));
+      new Services(Edition.NEWEST, Tariff.DEVELOPMENT, RecordSource.of(Map.of()));
   private final Exchange exchange = new Exchange(Budget.DEFAULT);
 
   @Test

@@ -1,5 +1,6 @@
 package tollgate.soundness.services;
 
+import tollgate.machine.edition.Edition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -64,7 +65,7 @@ final class Market {
 
   private final Map<Hash, byte[]> records = new TreeMap<>();
   private final Map<Holder, Long> assetsByResults = new HashMap<>();
-  private Services services = new Services(TARIFF, RecordSource.of(records));
+  private Services services = new Services(Edition.NEWEST, TARIFF, RecordSource.of(records));
   private long reductions;
   private long purseDeposits;
   private int deployments;
@@ -133,7 +134,7 @@ final class Market {
 
   /** Forgets all that is cached. */
   void restart() {
-    services = new Services(TARIFF, RecordSource.of(records));
+    services = new Services(Edition.NEWEST, TARIFF, RecordSource.of(records));
   }
 
   boolean has(Hash service) {
