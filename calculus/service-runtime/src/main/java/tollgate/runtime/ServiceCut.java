@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -22,6 +21,7 @@ import tollgate.kernel.service.Prices;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Cost;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Weight;

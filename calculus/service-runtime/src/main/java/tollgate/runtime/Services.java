@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Edition;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Census;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Holding;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Directory;
 import tollgate.machine.state.RecordSource;

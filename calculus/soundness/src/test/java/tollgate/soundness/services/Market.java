@@ -1,6 +1,5 @@
 package tollgate.soundness.services;
 
-import tollgate.machine.edition.Edition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.AssetAccount;
 import tollgate.machine.Census;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.RecordSource;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.DirectCall;
