@@ -17,7 +17,7 @@ import tollgate.machine.state.Migration;
 import tollgate.machine.state.RecordSource;
 
 /**
- * Replays what the machines of releases 0.4.0 and 0.5.0 ran in their own tests, under the rules
+ * Replays what the machines of releases from 0.4.0 on ran in their own tests, under the rules
  * that each cut had there. A failure means that a change needs a gate. {@code
  * -Dtollgate.tapes=FOLDER} replays others than those committed.
  */

@@ -111,12 +111,13 @@ record ReleasedHistory(
 
   private static Rules rules(String[] words) {
     int[] n = Stream.of(words).skip(1).limit(8).mapToInt(Integer::parseInt).toArray();
+    int cutCores = words.length > 10 ? Integer.parseInt(words[10]) : 1;
     return !words[0].matches("rules[4-9]")
         ? new Rules3(new Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6], n[7]), 0)
         : new GatedRules(
             Edition.valueOf(words[0].replace("rules", "RULES_")),
             new tollgate.machine.Budget(n[0], n[1], n[2], n[3], n[4], n[5], n[6]),
-            new Tariff(n[7], Long.parseLong(words[9])));
+            new Tariff(n[7], Long.parseLong(words[9]), cutCores));
   }
 
   private static CheckedCut.Entry entry(byte[] bytes) {

@@ -25,10 +25,10 @@ final class Tape {
 
   private int rules;
 
-  Tape(int rules, Budget budget, Tariff tariff, List<Amount> balances) {
+  Tape(int rules, Budget budget, Tariff tariff, int cutCores, List<Amount> balances) {
     this.rules = rules;
     append(
-        "rules%d %d %d %d %d %d %d %d %d %d\n"
+        "rules%d %d %d %d %d %d %d %d %d %d %d\n"
             .formatted(
                 rules,
                 budget.sliceWorkMin(),
@@ -39,7 +39,7 @@ final class Tape {
                 budget.carriedMax(),
                 budget.refillMs(),
                 tariff.tokensPerUnit(),
-                tariff.capacityBytes()));
+                tariff.capacityBytes(), cutCores));
     balances.forEach(each -> append("purse %s %d\n".formatted(each.purse(), each.tokens())));
   }
 
