@@ -17,9 +17,9 @@ import tollgate.machine.state.Migration;
 import tollgate.machine.state.RecordSource;
 
 /**
- * Replays what the machines of releases from 0.4.0 on ran in their own tests, under the rules
- * that each cut had there. A failure means that a change needs a gate. {@code
- * -Dtollgate.tapes=FOLDER} replays others than those committed.
+ * Replays what the machines of releases from 0.4.0 on ran in their own tests, under the rules that
+ * each cut had there. A failure means that a change needs a gate. {@code -Dtollgate.tapes=FOLDER}
+ * replays others than those committed.
  */
 class ReleasedRunsTest {
   private static final int CUTS_BETWEEN_RESTARTS = 5;

@@ -39,7 +39,8 @@ final class Tape {
                 budget.carriedMax(),
                 budget.refillMs(),
                 tariff.tokensPerUnit(),
-                tariff.capacityBytes(), cutCores));
+                tariff.capacityBytes(),
+                cutCores));
     balances.forEach(each -> append("purse %s %d\n".formatted(each.purse(), each.tokens())));
   }
 
