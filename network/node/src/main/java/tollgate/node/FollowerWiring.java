@@ -28,7 +28,8 @@ final class FollowerWiring implements Wiring {
     this.parts = parts;
     NodeConfig.Follow follow = parts.files().follow();
     links = new SourceLinks(parts.loop(), SourceLinks.apisFor(follow, parts.files().network()));
-    following = new Following(links.apis().size(), links, follow.everyCut());
+    boolean hasLeft = parts.files().hasHadSeat();
+    following = new Following(links.apis().size(), links, follow.everyCut(), hasLeft);
   }
 
   @Override

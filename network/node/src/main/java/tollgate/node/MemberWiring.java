@@ -50,8 +50,9 @@ final class MemberWiring implements Wiring {
   private final Optional<Detour> detour;
   private final Network outermost;
   private final LaunchToken launch;
-  private final boolean isCopy;
+
   private final boolean isPresumedCurrent;
+  private boolean isCopy;
   private boolean hasVoted;
 
   MemberWiring(Parts parts, KeptLinks kept, Interposer interposer, Tuning tuning)
@@ -87,8 +88,12 @@ final class MemberWiring implements Wiring {
         new Host(
             timers, detour.isPresent() ? detour.get() : links, data.disk(), new SecureRandom());
     outermost = interposer.around(host, files, committee, tuning);
-    isCopy = data.copyWatch().isCopy();
     isPresumedCurrent = launch.exists();
+  }
+
+  @Override
+  public void inspectDisk() throws IOException {
+    isCopy = data.copyWatch().isCopy();
   }
 
   @Override

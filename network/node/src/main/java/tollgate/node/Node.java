@@ -87,7 +87,7 @@ final class Node {
     NetworkFile network = files.network();
     data = files.openData();
 
-    Retention retention = RetentionMark.settle(config);
+    Retention retention = RetentionMark.retentionOf(config);
     GenesisSource genesis =
         Validator.hasSnapshot(data.disk())
             ? FirstBalances.readLater(config.network(), network.funding())
@@ -98,6 +98,7 @@ final class Node {
             .orElseGet(
                 () -> Founding.usualTariff(genesis.reader().get(), Tariff.CAPACITY_BYTES_DEFAULT));
     Rulebook rulebook = files.rulebook(tariff);
+    files.checkIsPastOldRules(data);
     Committee committee = network.newCommittee();
     loop = new ThreadLoop(halt);
 
@@ -119,6 +120,10 @@ final class Node {
     validator = new Validator(host(), wiring.post(), genesis, settings);
     LOG.log(Level.INFO, describeEpoch());
     api = listenForClients(files, wiring);
+    // Nothing refuses the start from here on, and nothing above has changed a used folder.
+    data.takeOver();
+    RetentionMark.write(config);
+    wiring.inspectDisk();
     loop.after(
         0,
         () -> {
@@ -167,6 +172,7 @@ final class Node {
     timers.close();
     try {
       wire(later, committee);
+      wiring.inspectDisk();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

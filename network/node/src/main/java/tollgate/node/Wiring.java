@@ -1,5 +1,6 @@
 package tollgate.node;
 
+import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import tollgate.crypto.Committee;
@@ -39,4 +40,7 @@ interface Wiring {
 
   /** On the loop: lets no more frames in, and keeps the links that a later committee needs. */
   void leaveFor(Committee later);
+
+  /** Comes before the start, and may leave marks in the data folder. */
+  default void inspectDisk() throws IOException {}
 }

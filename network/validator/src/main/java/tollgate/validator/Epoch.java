@@ -51,6 +51,7 @@ final class Epoch implements Feeder.Origin {
       Keeper keeper,
       KeptCuts cuts,
       PastCuts pastCuts,
+      CutAge cutAge,
       Lane lane,
       Freshness freshness,
       ServedCertificates served,
@@ -100,7 +101,7 @@ final class Epoch implements Feeder.Origin {
             lasting.genesis().reader(),
             lasting.patient());
     succession = new Succession(host, committee, post.handovers(), new Incumbent());
-    lasting.cuts().onEpochBegun(/* isFollower= */ post instanceof Post.Follower);
+    lasting.cuts().onEpochBegun(post.handovers(), /* isFollower= */ post instanceof Post.Follower);
     role =
         switch (post) {
           case Post.Member member -> asVoter(member.signer());
@@ -159,7 +160,10 @@ final class Epoch implements Feeder.Origin {
 
   @Override
   public LongSupplier keptAbove(long height) {
-    return lasting.cuts().keptAbove(height, prunedHeight + 1);
+    // An earlier run may have pruned more than this one has.
+    long pruned =
+        height <= prunedHeight ? prunedHeight : lasting.keeper().snapshots.prunableHeight();
+    return lasting.cuts().keptAbove(height, pruned + 1);
   }
 
   @Override
@@ -215,9 +219,11 @@ final class Epoch implements Feeder.Origin {
 
   void tick() {
     settleIfSaved();
-    prunePastCuts();
+    long aged = lasting.cutAge().agedHeight(lasting.executor().executedHeight());
+    long spareHeight = lasting.keeper().history.ration().isShort() ? Long.MAX_VALUE : aged;
+    prunePastCuts(spareHeight);
     lasting.cuts().tick();
-    long prunable = lasting.keeper().snapshots.prunableHeight();
+    long prunable = Math.min(spareHeight, lasting.keeper().snapshots.prunableHeight());
     if (ordering().isStarted() && prunable > prunedHeight) {
       prunedHeight = prunable;
       ordering().pruneBelow(prunedHeight);
@@ -225,11 +231,12 @@ final class Epoch implements Feeder.Origin {
   }
 
   /** They stay as long as any cuts do, since an archive that was away can get them nowhere else. */
-  private void prunePastCuts() {
+  private void prunePastCuts(long spareHeight) {
     long keptFromMs =
         lasting.executor().executedTimeMs() - 2 * lasting.settings().snapshotIntervalMs();
     Committee first = committee;
-    while (!first.isFounding() && first.start().timeMs() > keptFromMs) {
+    while (!first.isFounding()
+        && (first.start().timeMs() > keptFromMs || first.start().height() > spareHeight)) {
       first = first.at(first.start().height());
     }
     if (hasClearedEarlier && first.start().height() > firstKeptHeight) {
@@ -302,6 +309,7 @@ final class Epoch implements Feeder.Origin {
       Executor executor = lasting.executor();
       return recovery.isLoading()
           || lasting.keeper().writer.isWriting()
+          || (ordering() instanceof Feed feed && feed.insistsOnNextCut() && !executor.hasEnded())
           || (executor.ledger().isPresent()
               && executor.finalHeight() > executor.executedHeight()
               && !executor.hasEnded());

@@ -74,6 +74,7 @@ final class Keeper {
   /** Trades with those of a later epoch from now on. */
   void moveTo(Peers others) {
     peers = others;
+    history.trust(others.committee());
     history.ration().shareAmong(others.census().size());
     backfill.moveTo(others);
     snapshots.moveTo(others);

@@ -166,8 +166,10 @@ public final class Validator implements Network.Receiver {
             executor,
             certifier,
             keeper,
-            new KeptCuts(host, settings.retention().isArchive(), executor::executedHeight),
+            new KeptCuts(
+                host, settings.retention().isArchive(), keeper.history, executor::executedHeight),
             new PastCuts(host.disk()),
+            new CutAge(loop, settings.snapshotIntervalMs()),
             lane,
             freshness,
             served,
@@ -294,9 +296,12 @@ public final class Validator implements Network.Receiver {
     }
   }
 
-  /** Makes history durable. Stopping without this is safe too, and only costs a longer replay. */
+  /**
+   * Makes history and kept cuts durable. Stopping without this is safe too, and only costs a longer
+   * replay.
+   */
   public void stop(Runnable done) {
-    keeper.history.sync(done);
+    lasting.cuts().sync(() -> keeper.history.sync(done));
   }
 
   @Override
@@ -454,7 +459,8 @@ public final class Validator implements Network.Receiver {
         executor.ledger().flatMap(Ledger::storageUse),
         epoch.forkWatch.contradicted(),
         ordering() instanceof Feed feed ? feed.sourceStates() : List.of(),
-        lasting.cuts().gaps());
+        lasting.cuts().gaps(),
+        lasting.cuts().isSeeking());
   }
 
   public Metrics metrics() {
@@ -501,9 +507,11 @@ public final class Validator implements Network.Receiver {
     readiness.tick();
   }
 
-  /** Whether it has left with this epoch or a later one. Either way it stays in this one. */
+  /** Whether it has left the committee, and cannot count on catching up. */
   private boolean isRetired() {
-    return epoch.hasLeft() || (isOutOfNewest && epoch.succession.handover().isPresent());
+    return epoch.post instanceof Post.Follower own
+        ? own.following().hasLeft() && phase().whyClosed().isPresent()
+        : epoch.hasLeft() || (isOutOfNewest && epoch.succession.handover().isPresent());
   }
 
   private long executedTimeMs() {

@@ -28,6 +28,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param falseShortCertificate one that a peer has shown, and a full certificate contradicts
  * @param sources a follower's, in their order
  * @param cutGaps the heights whose cuts a following archive lacks
+ * @param isSeekingCuts whether it may lack some that it can yet get
  */
 public record ValidatorStatus(
     int index,
@@ -46,7 +47,8 @@ public record ValidatorStatus(
     Optional<StorageUse> storage,
     Optional<Votes> falseShortCertificate,
     List<SourceState> sources,
-    List<Gap> cutGaps) {
+    List<Gap> cutGaps,
+    boolean isSeekingCuts) {
   /** The index of one who is no member. */
   public static final int FOLLOWER = -1;
 
@@ -62,7 +64,7 @@ public record ValidatorStatus(
    * What operators are told. They take others out once it is ready, so it must be sound by then.
    */
   public Phase forOperators(Phase serving) {
-    return serving == Phase.READY && !isStateChecked ? Phase.FILLING : serving;
+    return serving == Phase.READY && (!isStateChecked || isSeekingCuts) ? Phase.FILLING : serving;
   }
 
   /** The certified height, or 0. */

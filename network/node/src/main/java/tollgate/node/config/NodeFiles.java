@@ -20,6 +20,7 @@ import tollgate.schema.Tenure;
 import tollgate.state.Rulebook;
 import tollgate.validator.Validator;
 import tollgate.validator.ValidatorStatus;
+import tollgate.validator.snapshot.WholeCopies;
 
 /**
  * A config with the files that it names, read and checked against each other.
@@ -103,9 +104,27 @@ public record NodeFiles(
     return index == ValidatorStatus.FOLLOWER;
   }
 
+  public boolean hasHadSeat() {
+    return Tenure.of(key.identity(), network).isPresent();
+  }
+
   /** Refuses a network whose rules this release does not have. */
   public Rulebook rulebook(Tariff tariff) {
     return Rulebooks.of(network.firstRules(), tariff, System.currentTimeMillis());
+  }
+
+  /** Refuses a folder of release 0.3.0 from which cuts of rules 1 or 2 would have to run again. */
+  public void checkIsPastOldRules(DataFolder data) {
+    long fromMs = network.firstRules().reachedRules3Ms().orElse(0L);
+    if (data.hasFirstLayout()
+        && !DataFolder.isUnused(config.data())
+        && !Validator.hasSnapshot(data.disk())
+        && WholeCopies.newestTimeMs(data.disk()) < fromMs) {
+      throw new SetupException(
+          "old-rules",
+          config.data()
+              + " has no snapshot from after rules3FromMs, and this release does not have the rules before. With release 0.3.0, make a payment, let it run for two minutes more, and then upgrade.");
+    }
   }
 
   public VoteMark voteMark() {

@@ -44,8 +44,14 @@ public final class RetentionMark {
     return !Files.exists(data.resolve(ARCHIVE)) && !Files.exists(data.resolve(PRUNED));
   }
 
-  /** Marks the folder, which the caller has locked, and returns how much history to keep. */
-  public static Retention settle(NodeConfig config) {
+  /** Marks the folder, which the caller has locked, once nothing can refuse the start. */
+  public static void write(NodeConfig config) {
+    String decided = keepsAll(config) ? ARCHIVE : PRUNED;
+    mark(config.data(), isUndecided(config) ? UNDECIDED : decided);
+  }
+
+  /** How much history to keep. It changes nothing, and may refuse. */
+  public static Retention retentionOf(NodeConfig config) {
     boolean keepsAll = keepsAll(config);
     if (keepsAll && !config.retention().isArchive()) {
       LOG.log(
@@ -56,7 +62,7 @@ public final class RetentionMark {
     if (isUndecided(config)) {
       return keepUndecided(config);
     }
-    mark(config.data(), keepsAll ? ARCHIVE : PRUNED);
+
     return keepsAll ? Retention.ARCHIVE : config.retention();
   }
 
@@ -74,7 +80,7 @@ public final class RetentionMark {
         Level.WARNING,
         "%s is from before 0.5.0 and may be an archive's, so nothing is pruned, and it will grow. Set `archive` in the config, or else `pruneArchive`"
             .formatted(config.data()));
-    mark(config.data(), UNDECIDED);
+
     // One that has pruned must not fetch it all back, as an archive would.
     return DataFolder.hasFirstVolume(config.data())
         ? Retention.ARCHIVE

@@ -20,7 +20,7 @@ final class Rulebooks {
       throw new SetupException(
           "old-rules",
           ("this network runs rules 1 or 2, which this release does not have. With release 0.3.0, "
-                  + "%s, let it run for five minutes past that time, and then upgrade.")
+                  + "%s, make a payment after that time, let it run for two minutes more, and then upgrade.")
               .formatted(
                   fromMs == Long.MAX_VALUE
                       ? "set rules3FromMs in every network file"

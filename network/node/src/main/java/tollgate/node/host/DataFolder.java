@@ -47,7 +47,8 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /**
-   * Locks the folder, making an empty one if there is none. This formats nothing.
+   * Locks the folder, making an empty one if there is none. This formats nothing, and leaves an
+   * earlier release's folder open to that release.
    *
    * @param network the fingerprint of the network file
    */
@@ -94,6 +95,25 @@ public final class DataFolder implements AutoCloseable {
   public static boolean hasFirstVolume(Path path) {
     return new FileDisk(path.resolve("store"))
         .names().stream().anyMatch(name -> name.matches("history-v[0-9]+-0+([^0-9].*)?"));
+  }
+
+  /** Whether no release after 0.5.0 has run on it. */
+  public boolean hasFirstLayout() {
+    return !firstLayoutsStamps().isEmpty();
+  }
+
+  /** Shuts releases up to 0.5.0 out. Call it after the last refusal, and before the first write. */
+  public void takeOver() {
+    Disk top = new FileDisk(path);
+    for (String stamp : firstLayoutsStamps()) {
+      top.rename(stamp, stamp.replaceFirst(FIRST_LAYOUT_VERSION, LAYOUT_VERSION));
+      top.syncNames();
+    }
+  }
+
+  private List<String> firstLayoutsStamps() {
+    return new FileDisk(path)
+        .names().stream().filter(it -> it.startsWith(STAMP_PREFIX + FIRST_LAYOUT_VERSION)).toList();
   }
 
   public Disk disk() {
@@ -144,12 +164,9 @@ public final class DataFolder implements AutoCloseable {
                 .formatted(path, difference(stamp, network), stamp));
       }
     }
-    if (!stamps.contains(ours)) {
+    if (stamps.isEmpty()) {
       top.open(ours).close();
       top.syncNames();
-    }
-    if (stamps.contains(former)) {
-      top.delete(former);
     }
   }
 

@@ -82,6 +82,9 @@ class RetentionMarkTest {
         "{'format': 'tollgate-node', 'version': 1, 'network': 'n', 'key': 'k', 'data': '.'%s}"
             .formatted(settings)
             .replace('\'', '"');
-    return RetentionMark.settle(NodeConfig.read(Files.writeString(data.resolve("c.json"), text)));
+    NodeConfig config = NodeConfig.read(Files.writeString(data.resolve("c.json"), text));
+    Retention retention = RetentionMark.retentionOf(config);
+    RetentionMark.write(config);
+    return retention;
   }
 }

@@ -42,6 +42,8 @@ class DataFolderTest {
     Files.createFile(Files.createDirectory(folder.resolve("store")).resolve("votes-v1-0"));
     try (DataFolder opened = DataFolder.open(folder, Hash.ZERO, KEY)) {
       assertThat(opened.disk().names()).containsExactly("votes-v1-0");
+      assertThat(folder.resolve("owner-v1" + owner)).exists();
+      opened.takeOver();
     }
     assertThat(new FileDisk(folder).names()).containsExactly("lock", "owner-v2" + owner, "store");
   }

@@ -2,18 +2,22 @@ package tollgate.validator.feed;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
+import tollgate.consensus.Cut;
 import tollgate.consensus.WholeCut;
 import tollgate.host.Disk;
 import tollgate.host.Network;
 import tollgate.validator.files.Deflation;
 import tollgate.validator.files.FileNames;
 import tollgate.validator.files.FramedFile;
+import tollgate.validator.files.Salvage;
 
 /**
  * The cuts of consecutive heights from the one in its name, in deflated chunks. It is sealed with
@@ -22,6 +26,11 @@ import tollgate.validator.files.FramedFile;
 final class CutFile implements AutoCloseable {
   static final FileNames NAMES = new FileNames("feed", 1);
   static final int CHUNK_CUTS_MAX = 1024;
+
+  /** A chunk ends with the cut that passes this. */
+  static final int CHUNK_BYTES = 256 << 10;
+
+  private static final int CHUNK_BYTES_MAX = CHUNK_BYTES + Network.FRAME_BYTES_MAX;
   private static final int CHUNKS_MAX = 512;
   private static final long FULL_BYTES = 32 << 20;
 
@@ -79,10 +88,9 @@ final class CutFile implements AutoCloseable {
     } catch (MalformedException _) {
       // The rest is torn, or is a directory.
     }
-    long tornAt = offset;
     boolean hasMore =
-        offsetsIn(torn.file).stream()
-            .anyMatch(it -> it > tornAt && chunkAt(torn.file, it).isPresent());
+        Salvage.framesOf(torn.file, offset, new TreeSet<>(), CHUNK_BYTES_MAX).stream()
+            .anyMatch(it -> chunkAt(torn.file, it.offset()).isPresent());
     if (precious && (hasMore || torn.file.hasFailedRead())) {
       torn.close();
       return false;
@@ -96,14 +104,27 @@ final class CutFile implements AutoCloseable {
     return true;
   }
 
-  /** Offers each whole chunk of a damaged file. Returns whether all were whole, and were taken. */
-  static boolean rescue(Disk disk, String name, Predicate<Chunk> take) {
+  /**
+   * Offers each whole chunk of a damaged file. Returns whether all were whole, and were taken.
+   *
+   * @param isCertified for those that lie past damage
+   */
+  static boolean rescue(Disk disk, String name, Predicate<Cut> isCertified, Predicate<Chunk> take) {
     try (FramedFile file = FramedFile.replaceable(disk, name)) {
-      boolean isAllTaken = true;
-      for (long offset : offsetsIn(file)) {
-        isAllTaken &= chunkAt(file, offset).filter(take).isPresent();
+      NavigableSet<Long> listed = offsetsIn(file);
+      Set<Long> left = new TreeSet<>(listed);
+      long takenUntil = 0;
+      for (Salvage.Frame frame : Salvage.framesOf(file, 0, listed, CHUNK_BYTES_MAX)) {
+        Optional<Chunk> chunk =
+            chunkAt(file, frame.offset())
+                .map(it -> frame.isSure() ? it : certifiedPartOf(it, isCertified));
+        if (chunk.filter(take).isPresent() && frame.isSure()) {
+          left.remove(frame.offset());
+          takenUntil = frame.offset() == takenUntil ? file.endOf(takenUntil) : takenUntil;
+        }
       }
-      return isAllTaken && !file.hasFailedRead();
+      return (listed.isEmpty() ? takenUntil == file.size() : left.isEmpty())
+          && !file.hasFailedRead();
     }
   }
 
@@ -155,13 +176,33 @@ final class CutFile implements AutoCloseable {
     return new Chunk(fromHeight, cutsAt(file, offset));
   }
 
-  /** By the directory, or else by the frames' lengths: never by bytes that users chose. */
-  private static List<Long> offsetsIn(FramedFile file) {
+  /** By the directory, if it has a whole one. */
+  private static NavigableSet<Long> offsetsIn(FramedFile file) {
     try {
-      return placesIn(file).stream().map(Place::offset).toList();
+      return new TreeSet<>(placesIn(file).stream().map(Place::offset).toList());
     } catch (MalformedException _) {
-      return Stream.iterate(0L, it -> it < file.size(), file::endOf).toList();
+      return new TreeSet<>();
     }
+  }
+
+  /** Its first cuts, as far as each is certified or is the parent of one that is. */
+  private static Chunk certifiedPartOf(Chunk chunk, Predicate<Cut> isCertified) {
+    int count = chunk.cuts().size();
+    Cut.Link wanted = null;
+    try {
+      for (int i = count - 1; i >= 0; i--) {
+        Cut cut = WholeCut.fromBytes(chunk.cuts().get(i)).cut();
+        if (cut.height() == chunk.fromHeight() + i
+            && (cut.link().equals(wanted) || isCertified.test(cut))) {
+          wanted = cut.parent();
+        } else {
+          count = i;
+        }
+      }
+    } catch (MalformedException _) {
+      count = 0;
+    }
+    return new Chunk(chunk.fromHeight(), chunk.cuts().subList(0, count));
   }
 
   /** A whole one, at the height that its first cut names. */

@@ -13,9 +13,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.zip.Deflater;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
+import tollgate.consensus.Cut;
 import tollgate.consensus.WholeCut;
 import tollgate.host.Disk;
 import tollgate.validator.feed.CutFile.Chunk;
@@ -31,7 +33,6 @@ import tollgate.validator.history.Gap;
  */
 final class CutLog {
   private static final System.Logger LOG = System.getLogger(CutLog.class.getName());
-  private static final int CHUNK_BYTES = 256 << 10;
 
   /** Years of files are looked at a few at a time, so that a start does not wait for them. */
   private static final int SURVEY_FILES = 64;
@@ -51,12 +52,22 @@ final class CutLog {
 
   private long newestFirstHeight;
   private Chunk lastRead = new Chunk(0, List.of());
+  private long finds;
   private boolean isOpen;
 
-  CutLog(Disk disk, boolean isArchive) {
+  /**
+   * What an archive lacks.
+   *
+   * @param gaps those that are known so far, rising
+   * @param finds how often a gap has been found or has grown
+   * @param isSurveyed whether every file has been looked at
+   */
+  record Lacks(List<Gap> gaps, long finds, boolean isSurveyed) {}
+
+  CutLog(Disk disk, boolean isArchive, Predicate<Cut> isCertified) {
     this.disk = disk;
     this.isArchive = isArchive;
-    this.damaged = new DamagedFiles(disk);
+    this.damaged = new DamagedFiles(disk, isCertified);
   }
 
   static boolean isOn(Disk disk) {
@@ -73,8 +84,14 @@ final class CutLog {
     cuts.stream().skip(top.endHeight() - fromHeight).forEach(top::add);
   }
 
-  /** Adds those of the cuts that lie in gaps, and returns whether all did. */
-  boolean fill(Chunk chunk) {
+  /** Durably adds those of the cuts that lie in gaps, since their source may then be wiped. */
+  void fill(Chunk chunk) {
+    take(chunk);
+    filling.sync();
+  }
+
+  /** Returns whether all of the cuts lay in gaps. */
+  private boolean take(Chunk chunk) {
     int taken = 0;
     for (long height = chunk.fromHeight(); height < chunk.endHeight(); height++) {
       Map.Entry<Long, Gap> below = gaps.floorEntry(height);
@@ -94,19 +111,26 @@ final class CutLog {
     return taken == chunk.cuts().size();
   }
 
-  /** Those that are known so far, rising. Each call looks at some more files. */
-  List<Gap> gaps() {
+  Lacks lacks() {
+    return new Lacks(List.copyOf(gaps.values()), finds, surveyedHeight >= newestFirstHeight);
+  }
+
+  /** Looks at some more files, for gaps and for what fills them. */
+  void survey() {
     open();
     for (int i = 0; i < SURVEY_FILES && surveyedHeight < newestFirstHeight; i++) {
       long from = surveyedHeight;
       long end = firstHeights.contains(from) ? endOf(from) : from;
       surveyedHeight = Math.min(keptAbove(from), newestFirstHeight);
       noteGap(end, surveyedHeight - 1);
+      if (end > surveyedHeight) {
+        // Files of two runs overlap, and the later may be the shorter.
+        turnIntoGap(from);
+      }
     }
     if (!gaps.isEmpty()) {
-      damaged.step(this::fill, filling::seal);
+      damaged.step(this::take, filling::seal);
     }
-    return List.copyOf(gaps.values());
   }
 
   /** Of its files. */
@@ -124,6 +148,7 @@ final class CutLog {
 
   void sync() {
     top.sync();
+    filling.sync();
   }
 
   /** See {@link tollgate.consensus.Ordering#readCuts}. */
@@ -158,8 +183,10 @@ final class CutLog {
     if (!isOpen) {
       isOpen = true;
       damaged.open();
+      List<Long> sealed = CutFile.NAMES.sealed(disk);
       for (long first : CutFile.NAMES.unsealed(disk)) {
-        if (!CutFile.salvage(disk, first, isArchive)) {
+        // A restore may lay two copies of a file together, and sealing one would replace the other.
+        if ((isArchive && sealed.contains(first)) || !CutFile.salvage(disk, first, isArchive)) {
           setAside(CutFile.NAMES.of(first) + FramedFile.UNSEALED);
         }
       }
@@ -171,6 +198,7 @@ final class CutLog {
 
   private void noteGap(long fromHeight, long toHeight) {
     if (isArchive && keepGap(fromHeight, toHeight)) {
+      finds++;
       damaged.onNewGap();
       LOG.log(
           WARNING,
@@ -261,7 +289,8 @@ final class CutLog {
     void add(byte[] cut) {
       unwritten.cuts().add(cut);
       unwrittenBytes += cut.length;
-      if (unwrittenBytes >= CHUNK_BYTES || unwritten.cuts().size() == CutFile.CHUNK_CUTS_MAX) {
+      if (unwrittenBytes >= CutFile.CHUNK_BYTES
+          || unwritten.cuts().size() == CutFile.CHUNK_CUTS_MAX) {
         flush();
       }
     }

@@ -3,6 +3,7 @@ package tollgate.validator.feed;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import tollgate.consensus.Cut;
 import tollgate.host.Disk;
 import tollgate.validator.feed.CutFile.Chunk;
 import tollgate.validator.files.FileNames;
@@ -18,12 +19,14 @@ final class DamagedFiles {
   private static final int REST_STEPS_MAX = 1 << 14;
 
   private final Disk disk;
+  private final Predicate<Cut> isCertified;
   private final NavigableSet<Long> numbers = new TreeSet<>();
   private long lastRead;
   private int restSteps = 1;
   private int restStepsLeft;
 
-  DamagedFiles(Disk disk) {
+  DamagedFiles(Disk disk, Predicate<Cut> isCertified) {
+    this.isCertified = isCertified;
     this.disk = disk;
   }
 
@@ -61,7 +64,7 @@ final class DamagedFiles {
       restSteps = Math.min(2 * restSteps, REST_STEPS_MAX);
     } else {
       lastRead = next;
-      boolean isAllTaken = CutFile.rescue(disk, NAMES.of(next), take);
+      boolean isAllTaken = CutFile.rescue(disk, NAMES.of(next), isCertified, take);
       save.run();
       if (isAllTaken) {
         numbers.remove(next);

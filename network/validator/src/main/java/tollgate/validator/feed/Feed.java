@@ -76,6 +76,7 @@ public final class Feed implements Ordering {
   private @Nullable Long missedMicros;
 
   private long servedMicros;
+  private long deliveredMicros;
   private boolean isChecking;
   private boolean isReady;
   private boolean isStopped;
@@ -106,6 +107,7 @@ public final class Feed implements Ordering {
   @Override
   public void jumpTo(Anchor anchor) {
     tip = anchor;
+    deliveredMicros = loop.nowMicros();
     missedMicros = null;
     servedMicros = loop.nowMicros();
   }
@@ -173,6 +175,13 @@ public final class Feed implements Ordering {
   @Override
   public Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
     return kept.read(fromHeight, toHeight);
+  }
+
+  /** Whether this is an archive's, which has not yet looked long enough for its next cut. */
+  public boolean insistsOnNextCut() {
+    return kept.isArchive()
+        && isStarted()
+        && loop.nowMicros() - deliveredMicros < ARCHIVE_SEARCH_MICROS;
   }
 
   /** Those that are worth a request, the preferred first. */
@@ -327,6 +336,7 @@ public final class Feed implements Ordering {
   private void deliver(CheckedPage checked) {
     FeedPage page = checked.page();
     kept.append(page);
+    deliveredMicros = loop.nowMicros();
     missedMicros = null;
     for (WholeCut cut : checked.cuts()) {
       if (cut.cut().height() > tipHeight()) {

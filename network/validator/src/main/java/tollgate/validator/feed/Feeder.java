@@ -24,6 +24,7 @@ import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.history.History;
+import tollgate.validator.history.Span;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.metrics.Metrics;
 import tollgate.validator.pace.TokenBucket;
@@ -230,14 +231,35 @@ public final class Feeder {
       return;
     }
     history.ask(
-        lookups -> lookups.checkpoint(from + cuts.size() - 1),
+        lookups -> lookups.highestCheckpoint(from, from + cuts.size() - 1),
         answer ->
             reply.accept(
                 answer instanceof Answer.Given<Optional<CertifiedCheckpoint>>(var found)
-                        && found.isPresent()
-                        && !lacksHandover(request, cuts.getLast(), found.get().checkpoint())
-                    ? frameOf(request, cuts, found.get())
+                    ? found
+                        .map(it -> provedPartOf(request, cuts, it))
+                        .orElseGet(() -> unproved(request))
                     : FeedPage.empty(from).toFrame()));
+  }
+
+  private byte[] provedPartOf(FeedRequest request, List<byte[]> cuts, CertifiedCheckpoint proof) {
+    List<byte[]> part =
+        cuts.subList(0, (int) (proof.checkpoint().height() - request.fromHeight() + 1));
+    return lacksHandover(request, part.getLast(), proof.checkpoint())
+        ? FeedPage.empty(request.fromHeight()).toFrame()
+        : frameOf(request, part, proof);
+  }
+
+  /** Cuts whose checkpoints are lacking are of no use, until a page can end above those. */
+  private byte[] unproved(FeedRequest request) {
+    long from = request.fromHeight();
+    return history.coverage().spans().stream()
+        .map(Span::low)
+        .filter(low -> low > from)
+        .findFirst()
+        .map(low -> Math.max(from + 1, low - FeedPage.CUTS_MAX))
+        .map(next -> FeedPage.gone(from, next, newestAbove(request, from - 1)))
+        .orElse(FeedPage.empty(from))
+        .toFrame();
   }
 
   /**

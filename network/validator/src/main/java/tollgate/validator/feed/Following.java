@@ -10,8 +10,9 @@ import tollgate.validator.answer.Unavailable;
  *
  * @param sources how many there are
  * @param isAuditor whether it runs every cut from the genesis, and waits rather than skip one
+ * @param hasLeft whether it was a member once, so that members may come to it for history
  */
-public record Following(int sources, Upstream upstream, boolean isAuditor) {
+public record Following(int sources, Upstream upstream, boolean isAuditor, boolean hasLeft) {
   /** The doors of the sources. */
   public interface Upstream {
     /**

@@ -36,6 +36,8 @@ final class GapFiller {
   private final long[] askedBelow;
 
   private final long[] restedMicros;
+  private Holders holders;
+  private long finds;
   private @Nullable Asked asked;
   private int turn;
   private long lookMicros = Long.MIN_VALUE;
@@ -53,6 +55,7 @@ final class GapFiller {
     this.sources = sources;
     this.kept = kept;
     this.onLie = onLie;
+    this.holders = new Holders(loop, sources.count());
     this.askedBelow = new long[sources.count()];
     this.restedMicros = new long[sources.count()];
     Arrays.fill(restedMicros, Long.MIN_VALUE);
@@ -80,6 +83,7 @@ final class GapFiller {
       return false;
     }
     asked = null;
+    holders.onAnswer(source, !page.cuts().isEmpty());
     boolean isServing = page.isFull() && loop.nowMicros() - request.atMicros() < PROMPT_MICROS;
     turn = isServing ? source : source + 1;
     if (page.isGone()) {
@@ -100,6 +104,7 @@ final class GapFiller {
     } catch (MalformedException lie) {
       return () -> {
         isBusy = false;
+        holders.onDenial(source);
         onLie.accept(source, lie);
       };
     }
@@ -108,9 +113,15 @@ final class GapFiller {
   private void goOn() {
     isBusy = false;
     lookMicros = loop.nowMicros() + LOOK_MICROS;
+    if (finds != kept.finds()) {
+      finds = kept.finds();
+      holders = new Holders(loop, sources.count());
+      Arrays.fill(askedBelow, 0);
+    }
     if (!kept.gaps().isEmpty()) {
       nextSource().ifPresent(this::ask);
     }
+    kept.setGivenUp(!holders.isAnyAwaited());
   }
 
   private Optional<Integer> nextSource() {
@@ -124,6 +135,7 @@ final class GapFiller {
     Gap gap = kept.gaps().stream().filter(it -> it.toHeight() >= below).findFirst().orElse(null);
     if (gap == null) {
       askedBelow[source] = 0;
+      holders.onDenial(source);
       rest(source);
       return;
     }

@@ -5,11 +5,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import tollgate.consensus.Cut;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.WholeCut;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.protocol.Handover;
 import tollgate.validator.history.Gap;
+import tollgate.validator.history.History;
 
 /**
  * The loop's way to the log of cuts, through all epochs. A follower's feed fills it. An archive
@@ -27,21 +30,24 @@ public final class KeptCuts {
   /** A voter's final cuts wait until they have run, since those past an epoch's last never do. */
   private final Queue<FinalCut> unrun = new ArrayDeque<>();
 
-  private List<Gap> gaps = List.of();
+  private volatile List<Handover> handovers = List.of();
+  private CutLog.Lacks lacks = new CutLog.Lacks(List.of(), 0, /* isSurveyed= */ false);
+  private long findsGivenUp;
   private long lookMicros = Long.MIN_VALUE;
   private boolean keepsAll;
   private boolean isFed;
 
-  public KeptCuts(Host host, boolean isArchive, LongSupplier executedHeight) {
+  public KeptCuts(Host host, boolean isArchive, History history, LongSupplier executedHeight) {
     this.loop = host.loop();
     this.isArchive = isArchive;
     this.executedHeight = executedHeight;
-    this.log = new CutLog(host.disk(), isArchive);
+    this.log = new CutLog(host.disk(), isArchive, cut -> isCertified(cut, history));
     this.scrub = new CutScrub(log);
     this.keepsAll = isArchive && CutLog.isOn(host.disk());
   }
 
-  public void onEpochBegun(boolean isFollower) {
+  public void onEpochBegun(List<Handover> earlier, boolean isFollower) {
+    handovers = earlier;
     logWhatHasRun();
     unrun.clear();
     isFed = isFollower;
@@ -59,7 +65,12 @@ public final class KeptCuts {
     long now = loop.nowMicros();
     if (keepsAll && now >= lookMicros) {
       lookMicros = Long.MAX_VALUE;
-      look(() -> scrub.step(now), () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
+      change(
+          () -> {
+            scrub.step(now);
+            log.survey();
+          },
+          () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
     }
   }
 
@@ -75,7 +86,23 @@ public final class KeptCuts {
 
   /** The heights whose cuts an archive lacks. */
   public List<Gap> gaps() {
-    return gaps;
+    return lacks.gaps();
+  }
+
+  /** Whether an archive may lack cuts that it can yet get. */
+  public boolean isSeeking() {
+    return keepsAll
+        && (!lacks.isSurveyed() || (isFed && !gaps().isEmpty() && findsGivenUp < finds()));
+  }
+
+  /** It rises with each new gap. */
+  long finds() {
+    return lacks.finds();
+  }
+
+  /** Says whether no source is likely to fill the gaps that are known now. */
+  void setGivenUp(boolean isGivenUp) {
+    findsGivenUp = isGivenUp ? finds() : 0;
   }
 
   /** As {@link tollgate.consensus.Ordering#readCuts}. */
@@ -93,17 +120,23 @@ public final class KeptCuts {
   }
 
   void append(FeedPage page) {
-    loop.work(Loop.Worker.BULK, () -> log.append(page.fromHeight(), page.cuts()), () -> {});
+    change(() -> log.append(page.fromHeight(), page.cuts()), () -> {});
   }
 
   void fill(FeedPage page, Runnable done) {
-    look(() -> log.fill(new CutFile.Chunk(page.fromHeight(), page.cuts())), done);
+    change(() -> log.fill(new CutFile.Chunk(page.fromHeight(), page.cuts())), done);
   }
 
   void pruneBelow(long height) {
     if (!isArchive) {
       loop.work(Loop.Worker.BULK, () -> log.pruneBelow(height), () -> {});
     }
+  }
+
+  /** For the bulk worker. An epoch's last checkpoint names a seal, and its handover the cut. */
+  private boolean isCertified(Cut cut, History history) {
+    return history.cutHashAt(cut.height()).filter(cut.hash()::equals).isPresent()
+        || handovers.stream().anyMatch(it -> it.cutHash().equals(cut.hash()));
   }
 
   private boolean isInUse() {
@@ -121,15 +154,15 @@ public final class KeptCuts {
   }
 
   /** Learns what gaps are left after a job. */
-  private void look(Runnable job, Runnable done) {
+  private void change(Runnable job, Runnable done) {
     loop.work(
         Loop.Worker.BULK,
         () -> {
           job.run();
-          return log.gaps();
+          return log.lacks();
         },
         left -> {
-          gaps = left;
+          lacks = left;
           done.run();
         });
   }

@@ -125,7 +125,7 @@ public final class FramedFile implements AutoCloseable {
     file.close();
   }
 
-  private byte[] bytesAt(long offset, int length) {
+  byte[] bytesAt(long offset, int length) {
     try {
       return file.read(offset, length);
     } catch (UncheckedIOException failure) {

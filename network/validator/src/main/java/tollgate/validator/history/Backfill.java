@@ -113,12 +113,15 @@ public final class Backfill {
     this.history = history;
     this.metrics = metrics;
     this.patience = new Patience(host, history);
+    this.peers = peers;
     moveTo(peers);
   }
 
   /** Asks others from now on. They have denied nothing, and no answer of the former counts. */
   public void moveTo(Peers others) {
+    patience.onEpochBegun(/* hasJoined= */ others.isMember() && !peers.isMember());
     peers = others;
+    givenUp.removeIf(patience::needsAll);
     fetcher = new Fetcher<>(loop, others.census().size(), new Requests());
     prefetch = new Prefetch(loop, others);
     denialsByTop.clear();

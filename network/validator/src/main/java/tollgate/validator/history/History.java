@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
 import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Loop;
@@ -72,6 +73,20 @@ public final class History {
   /** Has receipts stored deflated, which releases before 0.6.0 would take for damage. */
   public void compress() {
     shelf.compress();
+  }
+
+  /** Says whose certificates prove what is found in a damaged file. */
+  public void trust(Committee committee) {
+    shelf.trust(committee);
+  }
+
+  /**
+   * For the bulk worker: the hash by which a height's checkpoint names its cut, if that is kept.
+   */
+  public Optional<Hash> cutHashAt(long height) {
+    return shelf.holds(height)
+        ? attempt(() -> shelf.read(height, false).checkpoint().cutHash())
+        : Optional.empty();
   }
 
   public void open() {

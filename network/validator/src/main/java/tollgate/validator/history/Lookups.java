@@ -86,12 +86,37 @@ public final class Lookups {
 
   /** A checkpoint, with its descendants up to the first that has a certificate. */
   public Optional<CertifiedCheckpoint> checkpoint(long height) {
+    return chainFrom(height, /* bridges= */ false);
+  }
+
+  private Optional<CertifiedCheckpoint> chainFrom(long height, boolean bridges) {
     List<Checkpoint> chain = new ArrayList<>();
-    for (long at = height; shelf.holds(at) && chain.size() < CertifiedCheckpoint.CHAIN_MAX; at++) {
+    for (long at = height; chain.size() < CertifiedCheckpoint.CHAIN_MAX; at++) {
+      if (!shelf.holds(at)) {
+        if (!bridges || !shelf.holds(at + 1)) {
+          break;
+        }
+        chain.add(shelf.read(at + 1, false).previous());
+        continue;
+      }
       CutRecord head = shelf.read(at, false);
       chain.add(head.checkpoint());
       if (head.votes() != null) {
         return Optional.of(new CertifiedCheckpoint(chain, head.votes()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * The proof of the highest height in a range that has one. A lone lost height does not break a
+   * chain here, since the record above repeats its checkpoint.
+   */
+  public Optional<CertifiedCheckpoint> highestCheckpoint(long fromHeight, long toHeight) {
+    for (long height = toHeight; height >= fromHeight; height--) {
+      Optional<CertifiedCheckpoint> found = chainFrom(height, /* bridges= */ true);
+      if (found.isPresent()) {
+        return found;
       }
     }
     return Optional.empty();

@@ -39,7 +39,11 @@ final class Notes {
   void removeIf(Predicate<String> test) {
     for (String word : List.copyOf(words())) {
       if (test.test(word) && words().remove(word)) {
-        onBulk(() -> disk.delete(prefix + word));
+        onBulk(
+            () -> {
+              disk.delete(prefix + word);
+              disk.syncNames();
+            });
       }
     }
   }

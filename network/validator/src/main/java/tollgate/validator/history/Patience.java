@@ -40,6 +40,14 @@ final class Patience {
     this.forgone = new Notes(host, FORGONE);
   }
 
+  /** A follower has heard only its sources, so what it gave up is open again once it has joined. */
+  void onEpochBegun(boolean hasJoined) {
+    waitEndMicros = Long.MAX_VALUE;
+    if (hasJoined) {
+      forgone.removeIf(_ -> true);
+    }
+  }
+
   /** Whether every member must deny a height. An archive waits for everyone once. */
   boolean needsAll(long height) {
     return isArchive() && !forgone.anyMatch(range -> holds(range, height));

@@ -13,10 +13,13 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
+import tollgate.crypto.Committee;
+import tollgate.crypto.Votes;
 import tollgate.host.Disk;
 import tollgate.validator.files.FramedFile;
 
@@ -42,6 +45,7 @@ final class Shelf {
   private int losses;
 
   private volatile boolean packs;
+  private volatile Predicate<Votes> isCertificate = _ -> false;
   private volatile boolean isDiskShort;
 
   Shelf(Disk disk, Retention retention, long salt) {
@@ -176,6 +180,11 @@ final class Shelf {
     }
   }
 
+  /** Says whose certificates prove what is found in a damaged file. Any thread may call this. */
+  void trust(Committee committee) {
+    isCertificate = votes -> committee.certify(votes).isPresent();
+  }
+
   /** Any thread may call this. */
   void compress() {
     packs = true;
@@ -280,6 +289,8 @@ final class Shelf {
     List<Volume> runs = new ArrayList<>();
     Wreck.Condition condition =
         wreck.forEachRecord(
+            coverage.spans().stream().map(Span::below).toList(),
+            isCertificate,
             record -> {
               if (!holds(record.height())) {
                 if (runs.isEmpty() || !runs.getLast().span().touches(record.height())) {

@@ -23,6 +23,7 @@ import tollgate.protocol.Topics;
 import tollgate.validator.files.Deflation;
 import tollgate.validator.files.FileNames;
 import tollgate.validator.files.FramedFile;
+import tollgate.validator.files.Salvage;
 
 /**
  * One file of consecutive heights, which grows at either end until it is sealed.
@@ -60,7 +61,7 @@ final class Volume {
   /**
    * Starts a volume, or takes up an unsealed one, less its torn tail.
    *
-   * @throws MalformedException if more than one height may lie beyond the tear. The file is then
+   * @throws MalformedException if a whole height may lie beyond the tear. The file is then
    *     unchanged
    */
   static Volume openUnsealed(Disk disk, long serial, long salt) {
@@ -78,8 +79,8 @@ final class Volume {
         end = next;
       }
     } catch (MalformedException torn) {
-      if (file.endOf(file.endOf(end)) < file.size()
-          || file.size() - end > FramedFile.UNSYNCED_BYTES_MAX
+      if (file.size() - end > FramedFile.UNSYNCED_BYTES_MAX
+          || hasRecordPast(file, end)
           || file.hasFailedRead()) {
         file.close();
         throw torn;
@@ -87,6 +88,11 @@ final class Volume {
       file.truncate(end);
     }
     return volume;
+  }
+
+  private static boolean hasRecordPast(FramedFile file, long tear) {
+    return Salvage.framesOf(file, tear, new TreeSet<>(), Wreck.HEAD_BYTES_MAX).stream()
+        .anyMatch(frame -> Wreck.recordAt(file, frame.offset()).isPresent());
   }
 
   static CutRecord recordAt(FramedFile file, long offset) {

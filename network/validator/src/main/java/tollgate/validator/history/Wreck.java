@@ -1,15 +1,21 @@
 package tollgate.validator.history;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.crypto.Votes;
 import tollgate.host.Disk;
 import tollgate.validator.files.FramedFile;
+import tollgate.validator.files.Salvage;
 
 /**
  * The file of a volume that cannot stay on the shelf. Each height has checksums of its own, and may
@@ -20,6 +26,12 @@ import tollgate.validator.files.FramedFile;
 record Wreck(Disk disk, String name, NavigableSet<Long> offsets) {
   private static final String DAMAGED = "damaged-";
   private static final String UNREAD = "unread-";
+
+  /** More than two checkpoints and a certificate take. */
+  static final int HEAD_BYTES_MAX = 4096;
+
+  /** Past so many, only some that are not sure are checked and kept, as in a backfill. */
+  private static final int CERTIFICATES_ALL_KEPT = 512;
 
   Wreck(Disk disk, String name) {
     this(disk, name, new TreeSet<>());
@@ -40,15 +52,19 @@ record Wreck(Disk disk, String name, NavigableSet<Long> offsets) {
     UNREAD
   }
 
-  /** Shows the whole records, rising. */
-  Condition forEachRecord(Consumer<CutRecord> saver) {
+  /**
+   * Shows the whole records, rising.
+   *
+   * @param certified the checkpoints' hashes that are known already
+   */
+  Condition forEachRecord(
+      List<Hash> certified, Predicate<Votes> isCertificate, Consumer<CutRecord> saver) {
     try (FramedFile file = FramedFile.replaceable(disk, name)) {
-      NavigableMap<Long, Long> offsetsByHeight = new TreeMap<>();
-      for (long next = 0; next < file.size() - FramedFile.HEADER_BYTES; next = after(file, next)) {
-        long offset = next;
-        recordAt(file, offset).ifPresent(record -> offsetsByHeight.put(record.height(), offset));
+      for (Found found : proved(foundIn(file), certified, isCertificate)) {
+        recordAt(file, found.frame().offset())
+            .map(record -> record.withVotes(found.head().votes()))
+            .ifPresent(saver);
       }
-      offsetsByHeight.values().forEach(offset -> recordAt(file, offset).ifPresent(saver));
       if (file.hasFailedRead()) {
         return Condition.UNREAD;
       }
@@ -79,13 +95,60 @@ record Wreck(Disk disk, String name, NavigableSet<Long> offsets) {
     return wanted;
   }
 
-  /** It never searches the bytes for a frame, since users choose what is in receipts. */
-  private long after(FramedFile file, long offset) {
-    Long indexed = offsets.higher(offset);
-    return indexed == null ? file.endOf(offset) : Math.min(indexed, file.endOf(offset));
+  /** A record without its receipts, and where it lies. */
+  private record Found(Salvage.Frame frame, CutRecord head) {}
+
+  /** Falling. */
+  private List<Found> foundIn(FramedFile file) {
+    List<Found> found = new ArrayList<>();
+    for (Salvage.Frame frame : Salvage.framesOf(file, 0, offsets, HEAD_BYTES_MAX)) {
+      recordAt(file, frame.offset())
+          .filter(record -> frame.isSure() || isConsistent(record))
+          .ifPresent(record -> found.add(new Found(frame, record.withReceipts(List.of()))));
+    }
+    found.sort(Comparator.comparingLong(it -> -it.head().height()));
+    return found;
   }
 
-  private static Optional<CutRecord> recordAt(FramedFile file, long offset) {
+  /** Those that are sure, or that a chain of hashes ties to one or to a certificate, rising. */
+  private static List<Found> proved(
+      List<Found> falling, List<Hash> certified, Predicate<Votes> isCertificate) {
+    Set<Hash> wanted = new HashSet<>(certified);
+    List<Found> proved = new ArrayList<>();
+    long lastCertified = Long.MAX_VALUE;
+    int checked = 0;
+    for (Found found : falling) {
+      CutRecord head = found.head();
+      if (!found.frame().isSure()) {
+        boolean isWanted = wanted.contains(head.checkpoint().hash());
+        boolean isDue =
+            !isWanted
+                || checked < CERTIFICATES_ALL_KEPT
+                || lastCertified - head.height() >= Backfill.HEIGHTS_PER_CERTIFICATE;
+        Votes votes = head.votes();
+        if (isDue
+            && votes != null
+            && votes.ballot().equals(head.checkpoint().ballot())
+            && isCertificate.test(votes)) {
+          lastCertified = head.height();
+          checked++;
+        } else if (isWanted) {
+          head = head.withVotes(null);
+        } else {
+          continue;
+        }
+      }
+      wanted.add(head.checkpoint().parent());
+      proved.add(new Found(found.frame(), head));
+    }
+    return proved.reversed();
+  }
+
+  private static boolean isConsistent(CutRecord record) {
+    return History.attempt(() -> record.matches(record.checkpoint().hash())).orElse(false);
+  }
+
+  static Optional<CutRecord> recordAt(FramedFile file, long offset) {
     try {
       return Optional.of(Volume.recordAt(file, offset));
     } catch (MalformedException damagedOrNoHead) {

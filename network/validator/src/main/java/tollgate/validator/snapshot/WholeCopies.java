@@ -14,7 +14,7 @@ import tollgate.state.store.Storage;
 import tollgate.validator.files.FramedFile;
 
 /** The snapshot files of release 0.3.0: a head and all chunks as frames, then their offsets. */
-final class WholeCopies {
+public final class WholeCopies {
   private static final System.Logger LOG = System.getLogger(WholeCopies.class.getName());
 
   private WholeCopies() {}
@@ -23,9 +23,8 @@ final class WholeCopies {
   static Optional<Snapshot> convertNewest(Disk disk, Committee committee, Storage storage) {
     for (String name : names(disk).reversed()) {
       try (FramedFile file = new FramedFile(disk, name)) {
-        List<Long> offsets =
-            Decoder.whole(file.directory(), in -> in.list(in.remaining(), Decoder::nat));
-        Head head = Decoder.whole(file.read(offsets.getFirst()), Head::decode);
+        List<Long> offsets = offsetsIn(file);
+        Head head = headOf(file);
         Restorer restorer = head.beginRestoring(committee, storage, null, null);
         for (int chunk = 0; chunk < restorer.chunkCount(); chunk++) {
           restorer.add(chunk, file.read(offsets.get(1 + chunk)));
@@ -37,6 +36,26 @@ final class WholeCopies {
       }
     }
     return Optional.empty();
+  }
+
+  /** The cut time of the newest one that can be opened, or 0. It changes nothing. */
+  public static long newestTimeMs(Disk disk) {
+    for (String name : names(disk).reversed()) {
+      try (FramedFile file = new FramedFile(disk, name)) {
+        return headOf(file).certified().checkpoint().timeMs();
+      } catch (MalformedException _) {
+        // A conversion would pass over it too.
+      }
+    }
+    return 0;
+  }
+
+  private static Head headOf(FramedFile file) {
+    return Decoder.whole(file.read(offsetsIn(file).getFirst()), Head::decode);
+  }
+
+  private static List<Long> offsetsIn(FramedFile file) {
+    return Decoder.whole(file.directory(), in -> in.list(in.remaining(), Decoder::nat));
   }
 
   static List<String> names(Disk disk) {

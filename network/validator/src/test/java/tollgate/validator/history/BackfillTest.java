@@ -47,6 +47,26 @@ class BackfillTest {
   private boolean leaverFailsHandshake;
 
   @Test
+  void whatAFollowerGaveUpIsAwaitedFromLeaversOnceItJoins() {
+    joinAll(records, 90, 90);
+    Host host = new Host(loops.getFirst(), links.networkOf(0), disks.getFirst(), world.random());
+    runUntilDone(3);
+    Backfill own = backfills.getFirst();
+    own.moveTo(Peers.ofFollower(host, Records.COMMITTEE, 2));
+
+    own.moveTo(new Peers(host, Records.COMMITTEE, 0));
+    inherit((_, _) -> Optional.empty());
+    assertThat(own.isDone()).isFalse();
+    runSeconds(60);
+    assertThat(own.isDone()).isFalse();
+
+    restartMemberZero();
+    inherit((_, _) -> Optional.empty());
+    runSeconds(60);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+  }
+
+  @Test
   void aRecordLargerThanAFrameArrivesInSlices() {
     Effects huge =
         new Effects(List.of("x".repeat(5 << 20)), List.of(), List.of(), List.of(), List.of());

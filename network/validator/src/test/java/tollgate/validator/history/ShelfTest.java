@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.host.Disk;
@@ -21,6 +23,7 @@ import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
 import tollgate.protocol.Window;
+import tollgate.validator.files.FramedFile;
 
 class ShelfTest {
   private static final int TOP = 300;
@@ -299,6 +302,48 @@ class ShelfTest {
         .matches(gap -> gap.fromHeight() == gap.toHeight());
   }
 
+  @Test
+  void aZeroedSectorThatIsFoundAtAStartCostsOnlyTheHeightsInIt() {
+    all.subList(0, 61).forEach(open(disk, Retention.ARCHIVE)::add);
+    String name = Volume.NAMES.of(0) + ".open";
+    for (int offset = 0; offset < disk.open(name).size(); offset += 512) {
+      Shelf shelf = open(withZeros(name, offset, 512), Retention.ARCHIVE);
+
+      assertThat(all.stream().filter(it -> shelf.holds(it.height())))
+          .as("offset " + offset)
+          .hasSizeGreaterThanOrEqualTo(58)
+          .allMatch(it -> shelf.read(it.height(), true).equals(it));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordThatAUserHasWrittenIntoAReceiptIsNeverTaken(boolean copiesCheckpoint) {
+    Records other = Records.upTo(2);
+    other.add(List.of());
+    CutRecord real = all.get(3);
+    CutRecord forged =
+        copiesCheckpoint ? real.withReceipts(List.of()) : other.all.get(3).withVotes(real.votes());
+    String name = Volume.NAMES.of(0) + ".open";
+    FramedFile file = new FramedFile(disk, name);
+    for (CutRecord record : List.of(all.get(2), forged, all.get(4), all.get(5), all.get(6))) {
+      file.append(Encoder.bytesOf(record::encodeHead));
+      file.append(Encoder.bytesOf(record::encodeReceipts));
+    }
+
+    Shelf shelf = open(withZeros(name, 0, 8), Retention.ARCHIVE);
+
+    assertThat(all.stream().filter(it -> shelf.holds(it.height()))).isEqualTo(all.subList(4, 7));
+  }
+
+  private MemoryDisk withZeros(String name, int offset, int length) {
+    byte[] bytes = disk.open(name).read(0, (int) disk.open(name).size());
+    Arrays.fill(bytes, offset, Math.min(bytes.length, offset + length), (byte) 0);
+    MemoryDisk damaged = new MemoryDisk();
+    damaged.open(name).append(bytes);
+    return damaged;
+  }
+
   /** Each run numbers its volumes from 0. Either's may be the one that is sealed. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -357,6 +402,7 @@ class ShelfTest {
 
   private static Shelf open(MemoryDisk on, Retention retention) {
     Shelf shelf = new Shelf(on, retention, on.sizeBytes());
+    shelf.trust(Records.COMMITTEE);
     shelf.open();
     return shelf;
   }

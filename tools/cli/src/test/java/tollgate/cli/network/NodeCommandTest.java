@@ -5,16 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.cli.Call;
 import tollgate.cli.Main;
 import tollgate.client.http.Transport;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
 
 /** One validator in a process of its own, set up as an operator would. */
 @Timeout(180)
@@ -40,6 +47,46 @@ class NodeCommandTest {
       node.destroyForcibly().waitFor();
     }
     assertThat(temporary).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"has no rules 3", "has no snapshot under them", "cannot listen"})
+  void aRefusedStartLeavesAnEarlierReleasesFolderAsItWas(String trouble) throws Exception {
+    int port = FoundingCommandsTest.freePortPair();
+    Path config = found("localhost:" + port, "http://localhost:" + (port + 1));
+    Path network = config.resolveSibling("network.json");
+    if (trouble.startsWith("has no")) {
+      String rules = trouble.endsWith("3") ? "\"rules2FromMs\": 0" : "\"rules3FromMs\": 1";
+      Files.writeString(
+          network, Files.readString(network).replaceFirst("\"firstRules\" *: *\\d+", rules));
+    }
+    NodeFiles files = NodeFiles.read(NodeConfig.read(config));
+    Path data = files.config().data();
+    try (Stream<Path> all = Files.list(data)) {
+      Files.move(
+          all.filter(it -> it.toString().contains("owner-v2")).findAny().orElseThrow(),
+          data.resolve("owner-v1-" + files.network().fingerprint() + "-" + files.key().identity()));
+    }
+    List<String> before = listing(data);
+
+    try (ServerSocket _ = new ServerSocket(port + 1)) {
+      assertThat(start(config).waitFor()).isOne();
+    }
+
+    assertThat(listing(data)).isEqualTo(before);
+    assertThat(dir.resolve("log"))
+        .content()
+        .contains(trouble.startsWith("has no") ? "0.3.0" : "in use");
+  }
+
+  private static List<String> listing(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile)
+          .map(Path::toFile)
+          .map(it -> it + " " + it.length() + " " + it.lastModified())
+          .sorted()
+          .toList();
+    }
   }
 
   private Path found(String peer, String api) throws IOException {

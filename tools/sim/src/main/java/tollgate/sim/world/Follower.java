@@ -157,7 +157,7 @@ public final class Follower implements Machine {
         new Validator(
             new Host(loop, links, disk, cluster.world().random().split()),
             cluster.committee(),
-            new Following(sources.size(), links, isAuditor),
+            new Following(sources.size(), links, isAuditor, /* hasLeft= */ false),
             GenesisSource.of(cluster.genesis()),
             settings);
     validator.subscribe(

@@ -449,9 +449,10 @@ final class EpochRig {
     private Post post() {
       Committee ours = committees.get(epoch);
       List<Handover> earlier = List.copyOf(handovers.subList(0, epoch));
+      boolean hasLeft = committees.subList(0, epoch).stream().anyMatch(this::sitsIn);
       return sitsIn(ours)
           ? new Post.Member(ours, earlier, FakeSignatures.signer(key))
-          : new Post.Follower(ours, earlier, new Following(2, (_, _, _) -> {}, false));
+          : new Post.Follower(ours, earlier, new Following(2, (_, _, _) -> {}, false, hasLeft));
     }
 
     private Network sources() {

@@ -9,8 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.consensus.WholeCut;
 import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.answer.Answer;
 import tollgate.validator.feed.FeedPage;
 import tollgate.validator.feed.FeedRequest;
+import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.Gap;
 import tollgate.validator.history.Retention;
 import tollgate.validator.peers.Guest;
@@ -21,6 +23,24 @@ class VotingArchiveTest {
   private final EpochRig rig =
       new EpochRig(382, 4, 5, Rig.SETTINGS.withRetention(Retention.ARCHIVE));
   private final Machine archive = rig.at(4);
+
+  @Test
+  void oneThatHasLeftShowsItsHistoryAfterARestartThoughNoOneFeedsIt() {
+    rig.leaversFollow = true;
+    archive.follow();
+    changeTo(1, 0, 1, 2, 4);
+    Machine leaver = rig.at(3);
+    rig.await("it has moved on for good", () -> leaver.recordedEpoch() == 1);
+    rig.machines.forEach(Machine::losePower);
+    leaver.start();
+    rig.world.runFor(SECOND);
+
+    List<Answer<List<CutRecord>>> answers = new ArrayList<>();
+    leaver.validator().receipts().cuts(1, 1, answers::add);
+    rig.world.runFor(SECOND);
+
+    assertThat(answers).singleElement().isInstanceOf(Answer.Given.class);
+  }
 
   @Test
   void anArchiveKeepsEveryCutAsItJoinsLosesPowerAndLeaves() {

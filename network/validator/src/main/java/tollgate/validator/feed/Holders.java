@@ -1,0 +1,44 @@
+package tollgate.validator.feed;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import tollgate.host.Loop;
+
+/** Which sources may have cuts that an archive lacks. It is not called ready while any may. */
+final class Holders {
+  /** For one that has said nothing since the gap was found. */
+  private static final long ABSENT_WAIT_MICROS = 30_000_000;
+
+  /** For one that has, from its first answer or its latest cuts. */
+  private static final long PRESENT_WAIT_MICROS = 600_000_000;
+
+  private final Loop loop;
+  private final long[] untilMicros;
+  private final BitSet heard = new BitSet();
+  private final BitSet denied = new BitSet();
+
+  Holders(Loop loop, int count) {
+    this.loop = loop;
+    this.untilMicros = new long[count];
+    Arrays.fill(untilMicros, loop.nowMicros() + ABSENT_WAIT_MICROS);
+  }
+
+  void onAnswer(int source, boolean hasCuts) {
+    if (hasCuts || !heard.get(source)) {
+      untilMicros[source] = loop.nowMicros() + PRESENT_WAIT_MICROS;
+      denied.clear(source);
+    }
+    heard.set(source);
+  }
+
+  /** It has been asked for every gap, or has lied. */
+  void onDenial(int source) {
+    denied.set(source);
+  }
+
+  boolean isAnyAwaited() {
+    return IntStream.range(0, untilMicros.length)
+        .anyMatch(it -> !denied.get(it) && loop.nowMicros() < untilMicros[it]);
+  }
+}

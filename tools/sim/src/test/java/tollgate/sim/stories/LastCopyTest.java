@@ -1,0 +1,211 @@
+package tollgate.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.sim.world.Cluster.SECOND;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.host.Disk;
+import tollgate.sim.world.Follower;
+import tollgate.validator.Phase;
+import tollgate.validator.Settings;
+import tollgate.validator.ValidatorStatus;
+import tollgate.validator.feed.FeedPage;
+import tollgate.validator.history.Gap;
+import tollgate.validator.history.Retention;
+
+/** An archive has what the validators have pruned, and must not lose it or be let go too soon. */
+class LastCopyTest {
+  private static final Settings ARCHIVE = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
+  private static final int SECTOR_BYTES = 512;
+  private static final String CUTS = "feed-v1-0000000000000001.open";
+  private static final String RECEIPTS = "history-v1-0000000000000000.open";
+
+  private final Rig rig = new Rig(491);
+  private final Follower archive =
+      new Follower(rig.cluster, 7, rig.cluster.members(), ARCHIVE, false);
+
+  @Test
+  void aLostLengthCostsOnlyItsOwnCuts() {
+    rig.payFor(20);
+    long top = status(archive).height();
+    stop(archive);
+    rewrite(CUTS, bytes -> Arrays.fill(bytes, 0, SECTOR_BYTES, (byte) 0));
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).singleElement().matches(it -> it.toHeight() < top / 4);
+  }
+
+  @Test
+  void anOlderCopyOfAFileOfCutsDoesNotReplaceIt() {
+    rig.payFor(3);
+    byte[] older = contentOf(CUTS);
+    rig.payFor(5);
+    restart(archive);
+    rig.payFor(15);
+    stop(archive);
+    write(CUTS, older);
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).isEmpty();
+  }
+
+  @Test
+  void aStopSavesEveryCutThatWasShown() {
+    rig.payFor(2);
+    rig.world.runFor(10 * SECOND);
+    long shown = status(archive).height();
+    stop(archive);
+    rig.payFor(15);
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).isNotEmpty().allMatch(it -> it.fromHeight() > shown);
+  }
+
+  @Test
+  void timeInWhichTheValidatorsWereDownDoesNotAgeTheirCuts() {
+    rig.payFor(10);
+    archive.losePower();
+    rig.payFor(1);
+    rig.members().forEach(rig::kill);
+    long interval = 1000 * Rig.SETTINGS.snapshotIntervalMs();
+    rig.world.runFor(30 * interval - rig.world.nowMicros() % interval - 3 * SECOND / 2);
+    rig.members().forEach(rig::start);
+    rig.payFor(3);
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).isEmpty();
+  }
+
+  @Test
+  void cutsThatFillPartOfAGapOutliveAPowerCut() {
+    rig.payFor(3);
+    stop(archive);
+    Follower heir = lateHeir();
+    rig.members().forEach(it -> archive.setConduct(it, _ -> Optional.empty()));
+    archive.restart();
+    rig.world.runFor(15 * SECOND);
+    List<Gap> left = status(heir).cutGaps();
+    assertThat(left).singleElement().matches(it -> it.fromHeight() > 1);
+    archive.wipe();
+
+    restart(heir);
+
+    assertThat(status(heir).cutGaps()).isEqualTo(left);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anArchiveIsReadyOnceItHasItsCutsOrTheirHolderStaysAway(boolean returns) {
+    rig.payFor(3);
+    stop(archive);
+    Follower heir = lateHeir();
+    rig.world.runFor(5 * SECOND);
+    assertThat(shownPhase(heir)).isEqualTo(Phase.FILLING);
+
+    if (returns) {
+      archive.restart();
+    }
+    rig.await("it is called ready", () -> shownPhase(heir) == Phase.READY);
+
+    assertThat(status(heir).cutGaps().getFirst().fromHeight() > 1).isEqualTo(returns);
+  }
+
+  @Test
+  void aLostReceiptAtAPagesEndStopsNoReplay() {
+    loseReceipts(64, 64);
+
+    Follower auditor = new Follower(rig.cluster, 9, List.of(archive), Rig.SETTINGS, true);
+
+    rig.await("it passes that height", () -> status(auditor).height() > 100);
+  }
+
+  @Test
+  void theCutsAboveManyLostReceiptsAreStillFetched() {
+    loseReceipts(40, 140);
+    Follower heir = lateHeir();
+
+    rig.world.runFor(30 * SECOND);
+
+    assertThat(status(heir).cutGaps()).allMatch(it -> it.fromHeight() > 32 && it.toHeight() < 140);
+  }
+
+  /** No source gives them back. */
+  private void loseReceipts(int fromHeight, int toHeight) {
+    rig.payFor(20);
+    stop(archive);
+    rewrite(
+        RECEIPTS,
+        bytes -> {
+          int offset = 0;
+          for (int frame = 0; frame <= 2 * toHeight; frame++) {
+            bytes[offset + 4] ^= (byte) (frame >= 2 * fromHeight ? 1 : 0);
+            offset += 8 + ByteBuffer.wrap(bytes).getInt(offset);
+          }
+        });
+    rig.members()
+        .forEach(
+            it -> archive.setConduct(it, frame -> Optional.of(frame).filter(FeedPage::isFrame)));
+    archive.restart();
+    rig.world.runFor(3 * SECOND);
+    assertThat(status(archive).history().gaps()).isNotEmpty();
+  }
+
+  private Follower lateHeir() {
+    rig.payFor(15);
+    Follower heir = new Follower(rig.cluster, 8, List.of(rig.member(0), archive), ARCHIVE, false);
+    rig.await("the new archive serves", heir::isReady);
+    return heir;
+  }
+
+  private void stop(Follower follower) {
+    rig.<Boolean>result(done -> follower.validator().stop(() -> done.accept(true)));
+    follower.losePower();
+  }
+
+  private void restart(Follower follower) {
+    follower.losePower();
+    follower.restart();
+    rig.await("it serves", follower::isReady);
+    rig.world.runFor(3 * SECOND);
+  }
+
+  private void rewrite(String name, Consumer<byte[]> change) {
+    byte[] bytes = contentOf(name);
+    change.accept(bytes);
+    write(name, bytes);
+  }
+
+  private void write(String name, byte[] bytes) {
+    try (Disk.File file = archive.disk().open(name)) {
+      file.truncate(0);
+      file.append(bytes);
+      file.sync();
+    }
+    archive.disk().syncNames();
+  }
+
+  private byte[] contentOf(String name) {
+    try (Disk.File file = archive.disk().open(name)) {
+      return file.read(0, (int) file.size());
+    }
+  }
+
+  private static ValidatorStatus status(Follower follower) {
+    return follower.validator().status();
+  }
+
+  private static Phase shownPhase(Follower follower) {
+    return status(follower).forOperators(follower.validator().phase());
+  }
+}
