@@ -63,8 +63,7 @@ class LastCopyTest {
     rig.payFor(2);
     rig.world.runFor(10 * SECOND);
     long shown = status(archive).height();
-    stop(archive);
-    rig.payFor(15);
+    stop(archive); outliveTheValidatorsCuts();
 
     restart(archive);
 
@@ -73,18 +72,21 @@ class LastCopyTest {
 
   @Test
   void timeInWhichTheValidatorsWereDownDoesNotAgeTheirCuts() {
-    rig.payFor(10);
-    archive.losePower();
-    rig.payFor(1);
-    rig.members().forEach(rig::kill);
-    long interval = 1000 * Rig.SETTINGS.snapshotIntervalMs();
-    rig.world.runFor(30 * interval - rig.world.nowMicros() % interval - 3 * SECOND / 2);
-    rig.members().forEach(rig::start);
-    rig.payFor(3);
+    Rig usual = new Rig(492, 4, Settings.STANDARD);
+Follower away = new Follower(usual.cluster, 7, usual.cluster.members(), Settings.STANDARD.withRetention(Retention.ARCHIVE), false);
+usual.payFor(5);
+away.losePower();
+usual.payFor(1);
+usual.members().forEach(usual::kill);
+usual.world.runFor(290 * SECOND - usual.world.nowMicros() % (60 * SECOND));
+usual.members().forEach(usual::start);
+usual.payFor(20);
 
-    restart(archive);
+away.restart();
+usual.await("it serves", away::isReady);
+usual.world.runFor(SECOND);
 
-    assertThat(status(archive).cutGaps()).isEmpty();
+assertThat(status(away).cutGaps()).isEmpty();
   }
 
   @Test
@@ -92,7 +94,7 @@ class LastCopyTest {
     rig.payFor(3);
     stop(archive);
     Follower heir = lateHeir();
-    rig.members().forEach(it -> archive.setConduct(it, _ -> Optional.empty()));
+    rig.members().forEach(it -> archive.setConduct(it, _ -> Optional.empty())); 
     archive.restart();
     rig.world.runFor(15 * SECOND);
     List<Gap> left = status(heir).cutGaps();
@@ -161,8 +163,10 @@ class LastCopyTest {
     assertThat(status(archive).history().gaps()).isNotEmpty();
   }
 
-  private Follower lateHeir() {
-    rig.payFor(15);
+  /** A restart empties their memory of the cuts that they last fed. */
+private void outliveTheValidatorsCuts() { rig.members().forEach(rig::start); rig.payFor(20); }
+
+private Follower lateHeir() { outliveTheValidatorsCuts();
     Follower heir = new Follower(rig.cluster, 8, List.of(rig.member(0), archive), ARCHIVE, false);
     rig.await("the new archive serves", heir::isReady);
     return heir;
