@@ -242,10 +242,10 @@ class ShelfTest {
 
       Shelf reopened = open(torn, ROOMY);
       List<CutRecord> kept = all.stream().filter(it -> reopened.holds(it.height())).toList();
-assertThat(kept).as("seed " + seed).containsAll(all.subList(0, synced));
-assertThat(kept).allMatch(it -> reopened.read(it.height(), true).equals(it));
-List<CutRecord> shown = new Lookups(reopened).cuts(0, TOP);
-assertThat(shown).isEqualTo(all.subList(0, shown.size()));
+      assertThat(kept).as("seed " + seed).containsAll(all.subList(0, synced));
+      assertThat(kept).allMatch(it -> reopened.read(it.height(), true).equals(it));
+      List<CutRecord> shown = new Lookups(reopened).cuts(0, TOP);
+      assertThat(shown).isEqualTo(all.subList(0, shown.size()));
       all.forEach(reopened::add);
       assertThat(new Lookups(reopened).cuts(0, TOP + 1)).isEqualTo(all);
     }

@@ -63,7 +63,8 @@ class LastCopyTest {
     rig.payFor(2);
     rig.world.runFor(10 * SECOND);
     long shown = status(archive).height();
-    stop(archive); outliveTheValidatorsCuts();
+    stop(archive);
+    outliveTheValidatorsCuts();
 
     restart(archive);
 
@@ -73,20 +74,26 @@ class LastCopyTest {
   @Test
   void timeInWhichTheValidatorsWereDownDoesNotAgeTheirCuts() {
     Rig usual = new Rig(492, 4, Settings.STANDARD);
-Follower away = new Follower(usual.cluster, 7, usual.cluster.members(), Settings.STANDARD.withRetention(Retention.ARCHIVE), false);
-usual.payFor(5);
-away.losePower();
-usual.payFor(1);
-usual.members().forEach(usual::kill);
-usual.world.runFor(290 * SECOND - usual.world.nowMicros() % (60 * SECOND));
-usual.members().forEach(usual::start);
-usual.payFor(20);
+    Follower away =
+        new Follower(
+            usual.cluster,
+            7,
+            usual.cluster.members(),
+            Settings.STANDARD.withRetention(Retention.ARCHIVE),
+            false);
+    usual.payFor(5);
+    away.losePower();
+    usual.payFor(1);
+    usual.members().forEach(usual::kill);
+    usual.world.runFor(290 * SECOND - usual.world.nowMicros() % (60 * SECOND));
+    usual.members().forEach(usual::start);
+    usual.payFor(20);
 
-away.restart();
-usual.await("it serves", away::isReady);
-usual.world.runFor(SECOND);
+    away.restart();
+    usual.await("it serves", away::isReady);
+    usual.world.runFor(SECOND);
 
-assertThat(status(away).cutGaps()).isEmpty();
+    assertThat(status(away).cutGaps()).isEmpty();
   }
 
   @Test
@@ -94,7 +101,7 @@ assertThat(status(away).cutGaps()).isEmpty();
     rig.payFor(3);
     stop(archive);
     Follower heir = lateHeir();
-    rig.members().forEach(it -> archive.setConduct(it, _ -> Optional.empty())); 
+    rig.members().forEach(it -> archive.setConduct(it, _ -> Optional.empty()));
     archive.restart();
     rig.world.runFor(15 * SECOND);
     List<Gap> left = status(heir).cutGaps();
@@ -164,9 +171,13 @@ assertThat(status(away).cutGaps()).isEmpty();
   }
 
   /** A restart empties their memory of the cuts that they last fed. */
-private void outliveTheValidatorsCuts() { rig.members().forEach(rig::start); rig.payFor(20); }
+  private void outliveTheValidatorsCuts() {
+    rig.members().forEach(rig::start);
+    rig.payFor(20);
+  }
 
-private Follower lateHeir() { outliveTheValidatorsCuts();
+  private Follower lateHeir() {
+    outliveTheValidatorsCuts();
     Follower heir = new Follower(rig.cluster, 8, List.of(rig.member(0), archive), ARCHIVE, false);
     rig.await("the new archive serves", heir::isReady);
     return heir;
