@@ -37,6 +37,7 @@ final class Agreement {
   private final Pacemaker pacemaker;
   private final Attendance attendance;
   private final Proposer proposer;
+  private final Backpressure backpressure;
   private List<Ballot> votesToResend = List.of();
 
   private boolean wasVoting;
@@ -70,6 +71,7 @@ final class Agreement {
     pacemaker = new Pacemaker(context, order, this::isUnwilling);
     attendance = new Attendance(context, certificates);
     proposer = new Proposer(context, order, voter, lanes.picker(), attendance);
+    backpressure = new Backpressure(context, order, application);
     pacemaker.onView(certificates.currentView());
   }
 
@@ -233,6 +235,7 @@ final class Agreement {
   }
 
   void onTick() {
+    backpressure.onTick();
     if (context.terms().leadsSoon(context.self(), certificates.currentView())
         && placement.shouldOthersLead()) {
       pacemaker.giveNotice(placement::isWellPlaced);
@@ -286,6 +289,11 @@ final class Agreement {
     boolean isFit = lanes.fitness().isFit();
     if (isFit || pacemaker.isWaitingForVotes()) {
       voter.voteToFinalize(recovery.firstVotableView());
+    }
+    if (backpressure.isOn()) {
+      // The leader waits for us, or as we do.
+      pacemaker.restart();
+      return;
     }
     boolean isNeglected =
         leader() != context.self()
