@@ -44,6 +44,12 @@ public record Leg(Kind kind, Hash asset, Hash purse, Hash payee, long amount) {
     return order != 0 ? order : a.payee.compareTo(b.payee);
   }
 
+  /** Whether one leg can stand for both. */
+  public boolean addsUpWith(Leg other) {
+    long sum = amount + other.amount;
+    return compareParties(this, other) == 0 && ((amount ^ sum) & (other.amount ^ sum)) >= 0;
+  }
+
   public Leg plus(long more) {
     return new Leg(kind, asset, purse, payee, amount + more);
   }

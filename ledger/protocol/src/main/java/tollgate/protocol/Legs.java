@@ -3,6 +3,7 @@ package tollgate.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -11,10 +12,13 @@ import tollgate.kernel.Leg;
 
 /** Which {@link Leg}s a receipt stores, and which it leaves to be read from its sums. */
 public final class Legs {
-  /** Past so many, and some for each purse that moved, payments to and from others are left out. */
+  /** Past so many, and some for each purse that moved, all other parties count as one. */
   private static final int LEGS_MAX = 64;
 
   private static final int MORE_FOR_EACH_PURSE = 4;
+
+  /** Who those then are. No one has its key. */
+  private static final Hash SEVERAL = Hash.ZERO;
 
   /** What can befall the same money any number of times in one cut. */
   private static final Set<Leg.Kind> REPEATABLE =
@@ -28,31 +32,64 @@ public final class Legs {
    * transfer's do.
    */
   public static Receipt addTo(Receipt receipt, List<Leg> ofWork) {
-    Movements sums = receipt.movements();
-    HashIndex purses = sums.purses();
-    List<Hash> assets = MovementNotes.idsOf(sums.assets());
-    List<Leg> legs = new ArrayList<>(ofWork.size());
-    if (sums.legs() != null) {
-      legs.addAll(sums.legs());
+    HashIndex purses = receipt.movements().purses();
+    List<Leg> legs = concerning(receipt, purses, OwnMoney.unmask(ofWork));
+    addUp(withStored(legs, receipt));
+    if (areTooMany(legs, purses)) {
+      legs.replaceAll(leg -> unnamed(leg, purses));
+      addUp(legs);
     }
+    return storing(legs, receipt);
+  }
+
+  /** The same under rules 6, which take a payment's last home at its word, and leave legs out. */
+  public static Receipt addSomeTo(Receipt receipt, List<Leg> ofWork) {
+    HashIndex purses = receipt.movements().purses();
+    List<Leg> legs = concerning(receipt, purses, ofWork);
     long turnover = 0;
+    for (Leg leg : legs) {
+      turnover += turnover < 0 ? 0 : Math.abs(leg.amount());
+    }
+    if (turnover < 0) {
+      legs.removeIf(leg -> REPEATABLE.contains(leg.kind()));
+    }
+    addUp(withStored(legs, receipt));
+    if (areTooMany(legs, purses)) {
+      legs.removeIf(leg -> !purses.has(leg.purse()) || !purses.has(leg.payee()));
+    }
+    return storing(legs, receipt);
+  }
+
+  private static List<Leg> concerning(Receipt receipt, HashIndex purses, List<Leg> ofWork) {
+    List<Hash> assets = MovementNotes.idsOf(receipt.movements().assets());
+    List<Leg> legs = new ArrayList<>(ofWork.size());
     for (Leg leg : ofWork) {
       if (assets.contains(leg.asset()) && (purses.has(leg.purse()) || purses.has(leg.payee()))) {
         legs.add(leg);
-        turnover += turnover < 0 ? 0 : Math.abs(leg.amount());
       }
     }
-    if (turnover < 0) {
-      // Only a loop that passes most of a supply to and fro overflows.
-      legs.removeIf(leg -> REPEATABLE.contains(leg.kind()));
-    }
-    addUp(legs);
-    if (legs.size() > LEGS_MAX + MORE_FOR_EACH_PURSE * purses.size()) {
-      legs.removeIf(leg -> !purses.has(leg.purse()) || !purses.has(leg.payee()));
-    }
-    return sums.assets().isEmpty() && legs.equals(impliedBy(receipt))
+    return legs;
+  }
+
+  private static List<Leg> withStored(List<Leg> legs, Receipt receipt) {
+    legs.addAll(Objects.requireNonNullElse(receipt.movements().legs(), List.of()));
+    return legs;
+  }
+
+  private static boolean areTooMany(List<Leg> legs, HashIndex purses) {
+    return legs.size() > LEGS_MAX + MORE_FOR_EACH_PURSE * purses.size();
+  }
+
+  private static Leg unnamed(Leg leg, HashIndex purses) {
+    Hash purse = purses.has(leg.purse()) ? leg.purse() : SEVERAL;
+    Hash payee = purses.has(leg.payee()) ? leg.payee() : SEVERAL;
+    return new Leg(leg.kind(), leg.asset(), purse, payee, leg.amount());
+  }
+
+  private static Receipt storing(List<Leg> legs, Receipt receipt) {
+    return receipt.movements().assets().isEmpty() && legs.equals(impliedBy(receipt))
         ? receipt
-        : receipt.with(sums.withLegs(legs), receipt.effects());
+        : receipt.with(receipt.movements().withLegs(legs), receipt.effects());
   }
 
   /**
@@ -98,12 +135,13 @@ public final class Legs {
     return legs;
   }
 
+  /** Legs whose sum would overflow stay apart. */
   private static void addUp(List<Leg> legs) {
     legs.sort(Leg::compareParties);
     int size = 0;
     for (int i = 0; i < legs.size(); i++) {
       Leg leg = legs.get(i);
-      if (size > 0 && Leg.compareParties(legs.get(size - 1), leg) == 0) {
+      if (size > 0 && legs.get(size - 1).addsUpWith(leg)) {
         legs.set(size - 1, legs.get(size - 1).plus(leg.amount()));
       } else {
         legs.set(size++, leg);

@@ -35,9 +35,15 @@ import tollgate.protocol.Surcharge;
 record Receipts(long height, long timeMs, DirectCalls direct) {
   private static final Gate ITEMISES = Gate.since(6);
 
+  /** No purse's own money is a payment to it, and no size turns one kind of item into another. */
+  private static final Gate TRUE_PAYMENTS = Gate.since(7);
+
   /** The receipt, which then also says what its sums were for. */
   static Receipt itemised(Receipt receipt, Progress progress, Books books) {
-    return books.has(ITEMISES) ? Legs.addTo(receipt, progress.legs()) : receipt;
+    if (books.has(TRUE_PAYMENTS)) {
+      return Legs.addTo(receipt, progress.legs());
+    }
+    return books.has(ITEMISES) ? Legs.addSomeTo(receipt, progress.legs()) : receipt;
   }
 
   /** It moves nothing, but for the deposit for an id that must be kept for long. */

@@ -138,6 +138,67 @@ class ItemsTest {
   }
 
   @Test
+  void norByWayOfOtherHomes() {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published box =
+        story.deploy(
+            "box",
+            """
+            ends never {
+              cell pot: Stack
+              method keep(s: Stack) { pot = s }
+              method mask(via: Address, to: Address) {
+                deposit(rehome(pot.split(30) else (), via), to)
+              }
+            }""");
+    story.call(1, "deposit(rehome(draw(wallet, 50), %s), wallet)".formatted(to(2)));
+    story.call(
+        1, "deposit(rehome(rehome(draw(wallet, 50), %s), %s), wallet)".formatted(to(2), to(3)));
+    story.call(1, "box.keep(draw(wallet, 30))", box);
+    Receipt unsigned = story.call(2, "box.mask(wallet, %s)".formatted(to(1)), box);
+
+    assertThat(lines(unsigned)).contains("w1 release 30");
+    assertThat(linesOf("w1")).noneMatch(it -> it.contains("payment"));
+    assertThat(lines(story.call(1, "deposit(rehome(draw(wallet, 9), %s), %s)".formatted(to(2), to(3)))))
+        .contains("w3 payment 9 w2");
+  }
+
+  @Test
+  void aPayoutFromManyHomesIsAPayment() {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published fund =
+        story.deploy(
+            "fund",
+            """
+            ends never {
+              table pledges: Address -> Stack
+              method back(s: Stack, home: Address) { pledges.put(home, rehome(s, home)) }
+              method cashIn(to: Address) {
+                for ((home, _) in pledges.rows(100)) { deposit(pledges.take(home) else (), to) }
+              }
+            }""");
+    for (int backer = 0; backer < 100; backer++) {
+      String home = TextForm.ADDRESS.format(Hash.ofText("backer " + backer));
+      story.call(1, "fund.back(draw(wallet, 10), \"%s\".toAddress())".formatted(home), fund);
+    }
+    story.call(2, "fund.cashIn(wallet)", fund);
+    assertThat(linesOf("w2")).containsExactly("w2 payment 1000 other");
+  }
+
+  @Test
+  void aMintOfMostOfASupplyIsAMint() {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published bank =
+        story.deploy(
+            "bank",
+            "ends never { asset coin; method issue(n: Nat): Stack<coin> { return mint(coin, n) } }");
+    story.call(1, "refund(bank.issue(3_000_000_000_000_000_000))", bank);
+    assertThat(linesOf("other"))
+        .containsExactly(
+            "other mint $3000000000000000000", "other payment $-3000000000000000000 w1");
+  }
+
+  @Test
   void fuelAndDepositsForTimersAreNoPartOfAHold() {
     timers();
     assertThat(linesOf("f")).noneMatch(it -> it.contains("hold") || it.contains("release"));

@@ -5,6 +5,7 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,10 +100,10 @@ class DearCutsTest {
   }
 
   private static void assertServes(Rig rig) {
-    int door = rig.members().filter(it -> rig.member(it).isUp()).findFirst().orElseThrow();
-    Payers payers = new Payers(rig, rig.members().filter(it -> it == door)).payFor(40);
+    int[] doors = rig.members().filter(it -> rig.member(it).isUp()).toArray();
+    Payers payers = new Payers(rig, IntStream.of(doors)).payFor(40);
 
-    var consensus = rig.at(door).status().consensus();
+    var consensus = rig.at(doors[0]).status().consensus();
     assertThat(consensus.finalHeight() - consensus.certifiedHeight()).isLessThan(16);
     assertThat(payers.waitsMs()).hasSizeGreaterThan(100).allMatch(ms -> ms < 30_000);
   }
