@@ -174,7 +174,7 @@ class ItemsTest {
               table pledges: Address -> Stack
               method back(s: Stack, home: Address) { pledges.put(home, rehome(s, home)) }
               method cashIn(to: Address) {
-                for ((home, _) in pledges.rows(100)) { deposit(pledges.take(home) else (), to) }
+                each (home, _) in pledges.rows(100) { deposit(pledges.take(home) else (), to) }
               }
             }""");
     for (int backer = 0; backer < 100; backer++) {
