@@ -1,9 +1,9 @@
 # Held money can change hands with no item in its owner's books
 
-- Ids: none
+- Ids: K12, `commands/K12-held-money-leaves-no-item`, `plain/timers-deposit-only-comes-back`, `plain/long-message-keeps-its-prepaid`
 - Status: open
 - Found by: a model tester, [writing ten contracts](../ten-contracts.md)
-- Test: [`ItemsTest.soIsItsRehoming`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java)
+- Test: [`ItemsTest.soIsItsRehoming`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), and two in [`BooksAddUpTest`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java)
 - Exposed: books that take holds less releases for what contracts still hold. Balances and `payment`s are right
 - Meanwhile: read what is held from `tollgate balance`
 

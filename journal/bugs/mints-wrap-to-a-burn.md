@@ -1,0 +1,12 @@
+# Timers that mint over 2^63 in one cut are said to have burnt
+
+- Ids: `kernel/receipt-calls-a-mint-a-burn`
+- Status: open
+- Found by: a model tester
+- Test: [`BooksAddUpTest.timersThatOnlyMintBurnNothing`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java)
+
+**Seen.** Three timers of one deployment minted 4 × 10^18 each, while another's burnt it. Their receipt said that they had burnt 6.4 × 10^18.
+
+**Cause.** `AssetFlows` adds a deployment's mints in a `long`, which wraps. The mint that cannot be shown must abort.
+
+No fix has been tried yet.
