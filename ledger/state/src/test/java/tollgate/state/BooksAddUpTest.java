@@ -31,12 +31,18 @@ class BooksAddUpTest {
               method sweep() { deposit(collect(), owner) }
             }""",
             shop);
-    Receipt receipt = exchange.cut(story.block(1, "refund(agent.buy(draw(wallet, 50)))", agent)).receipts().getFirst();
+    Receipt receipt =
+        exchange
+            .cut(story.block(1, "refund(agent.buy(draw(wallet, 50)))", agent))
+            .receipts()
+            .getFirst();
     assertThat(receipt.charge().held()).isEqualTo(exchange.ledger.held(Exchange.main(1).address()));
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/mints-wrap-to-a-burn.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/mints-wrap-to-a-burn.md",
+      withExceptions = AssertionError.class)
   void timersThatOnlyMintBurnNothing() {
     Published bank =
         story.deploy(
@@ -61,7 +67,9 @@ class BooksAddUpTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/deposit-comes-back-as-release.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/deposit-comes-back-as-release.md",
+      withExceptions = AssertionError.class)
   void manyDepositsThatOneRunFreesComeBackAsDeposits() {
     Published book =
         story.deployPlain(
@@ -74,14 +82,17 @@ class BooksAddUpTest {
               }
             }""");
     for (int id = 100; id >= 0; id--) {
-      exchange.cut(story.entry(id > 0 ? 1 : 0, "import book from \"book.rho\"\nbook!(" + id + ")", book));
+      exchange.cut(
+          story.entry(id > 0 ? 1 : 0, "import book from \"book.rho\"\nbook!(" + id + ")", book));
     }
     exchange.runOut();
     assertThat(sum(Item.Kind.DEPOSIT, Exchange.main(1).address())).isZero();
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/held-money-leaves-no-item.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/held-money-leaves-no-item.md",
+      withExceptions = AssertionError.class)
   void theDepositOfATimerPaidFromAHeldStackIsPutUpBeforeItComesBack() {
     Published bell =
         story.deploy(
@@ -98,7 +109,9 @@ class BooksAddUpTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/held-money-leaves-no-item.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/held-money-leaves-no-item.md",
+      withExceptions = AssertionError.class)
   void theFuelOfAMessageThatWaitedIsNoLongerPrepaid() {
     Published till =
         story.deployPlain(
@@ -117,7 +130,9 @@ class BooksAddUpTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/purse-keeps-its-own-deposit.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/purse-keeps-its-own-deposit.md",
+      withExceptions = AssertionError.class)
   void aPurseWhoseTokensAreAllHeldIsNotChargedForOpeningItself() {
     Published safe =
         story.deploy(

@@ -159,7 +159,9 @@ class ItemsTest {
 
     assertThat(lines(unsigned)).contains("w1 release 30");
     assertThat(linesOf("w1")).noneMatch(it -> it.contains("payment"));
-    assertThat(lines(story.call(1, "deposit(rehome(draw(wallet, 9), %s), %s)".formatted(to(2), to(3)))))
+    assertThat(
+            lines(
+                story.call(1, "deposit(rehome(draw(wallet, 9), %s), %s)".formatted(to(2), to(3)))))
         .contains("w3 payment 9 w2");
   }
 

@@ -88,7 +88,8 @@
  * tollgate.consensus.Pacemaker} says when to skip, and {@link tollgate.consensus.Placement} when to
  * decline to lead. {@link tollgate.consensus.Objections} let one victim end a term. One that is not
  * {@link tollgate.consensus.Fitness fit} has itself excused from duties, which no one can do for
- * another. When cores run short, the {@link tollgate.consensus.Pace} slows, and at last {@link tollgate.consensus.Backpressure} puts cuts off.
+ * another. When cores run short, the {@link tollgate.consensus.Pace} slows, and at last {@link
+ * tollgate.consensus.Backpressure} puts cuts off.
  *
  * <p>The voting rules hold whoever proposes, however often, and whenever a skip is cast. So the
  * order of leaders may change, an {@link tollgate.consensus.Election} may give a term to a
