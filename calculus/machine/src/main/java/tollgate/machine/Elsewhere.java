@@ -17,11 +17,11 @@ public interface Elsewhere {
 
   /** One view of one service, as this cut's calls have left it. */
   interface View {
-    /** The most ticks that running it takes. */
+    /** The ticks that it declares. */
     long ticks();
 
-    /** It may throw a {@link Fault}. In any case it reports the steps that it took. */
-    Data run(List<Data> arguments, LongConsumer steps);
+    /** It may throw a {@link Fault}. In any case it reports the steps that it took, and its ticks beyond those declared. */
+    Data run(List<Data> arguments, LongConsumer steps, LongConsumer moreTicks);
   }
 
   /**

@@ -15,13 +15,10 @@ import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.storage.Records;
 
-/** The services by id and by label, their shared programs, and those that have lately gone. */
+/** The services by id and by label, and those that have lately gone. */
 final class Catalog {
   /** For so long a call to a service that has gone is refused at once, and does not wait for it. */
   private static final long RETIRED_MEMORY_MS = 10 * 60 * 1000;
-
-  /** Of encoded bytes. Decoded, they take up to 36 times as much. */
-  private static final long PROGRAM_CACHE_BYTES = 1 << 20;
 
   /** A charter over this is weighed like a program of its own. */
   private static final int SMALL_CHARTER_BYTES = 2048;
@@ -32,16 +29,15 @@ final class Catalog {
   private record Decoded(Charter charter, OrderedMap state) {}
 
   private final Records records;
+  private final StoredPrograms programs;
   private final OrderedMap retirements;
 
   // Written so that the compiler keeps the loads that only warm the cache.
   @SuppressWarnings("UnusedVariable")
   private long loaded;
 
-  private final Recent<Hash, VerifiedProgram> programs =
-      new Recent<>(PROGRAM_CACHE_BYTES, program -> program.bytes().length);
-
-  Catalog(Records records) {
+  Catalog(Records records, StoredPrograms programs) {
+    this.programs = programs;
     this.records = records;
     this.retirements = new OrderedMap(records, Family.RETIREMENTS.key());
   }
@@ -71,15 +67,7 @@ final class Catalog {
       return null;
     }
     return new Deployed(
-        decoded.charter(), kept(decoded.charter().runningProgram()), decoded.state());
-  }
-
-  VerifiedProgram firstProgram(Deployed service) {
-    return kept(service.charter().program());
-  }
-
-  private VerifiedProgram kept(Hash program) {
-    return programs.getOrAdd(program, () -> load(program));
+        decoded.charter(), programs.get(decoded.charter().runningProgram()), decoded.state());
   }
 
   /** Overlaps the reads that calls of some services will need. */
@@ -101,15 +89,11 @@ final class Catalog {
     loaded = sum;
   }
 
-  @Nullable VerifiedProgram program(Hash hash) {
-    return records.get(Family.PROGRAM_USERS.key(hash)) == null ? null : kept(hash);
-  }
-
   Deployed add(Charter charter, VerifiedProgram program) {
     Deployed added = new Deployed(charter, program, stateOf(charter));
     records.put(Family.CHARTER.key(added.id()), charter.toBytes());
-    retain(program);
-    Listing listing = new Listing(added.id(), sizeOf(added));
+    programs.retain(program);
+    Listing listing = new Listing(added.id(), sizeOf(charter));
     records.put(Family.LABEL.key(charter.labelKey()), listing.toBytes());
     return added;
   }
@@ -119,29 +103,16 @@ final class Catalog {
     return add(service.charter().upgraded(next), program);
   }
 
-  /** Keeps a program for one more user. */
-  void retain(VerifiedProgram program) {
-    if (records.add(Family.PROGRAM_USERS.key(program.hash()), 1) == 1) {
-      records.put(Family.PROGRAM.key(program.hash()), program.bytes());
-    }
-  }
-
-  void release(Hash program) {
-    if (records.add(Family.PROGRAM_USERS.key(program), -1) == 0) {
-      records.remove(Family.PROGRAM.key(program));
-    }
-  }
-
   private void releaseUpgrade(Deployed service) {
     if (service.upgrade() != null) {
-      release(service.program().hash());
+      programs.release(service.program().hash());
     }
   }
 
   void remove(Deployed gone, long timeMs) {
     records.remove(Family.CHARTER.key(gone.id()));
     records.remove(Family.LABEL.key(gone.charter().labelKey()));
-    release(gone.charter().program());
+    programs.release(gone.charter().program());
     releaseUpgrade(gone);
     records.put(retiredKey(gone.id()), RETIRED);
     Encoder key = new Encoder().fixed64(timeMs + RETIRED_MEMORY_MS).hash(gone.id());
@@ -165,19 +136,21 @@ final class Catalog {
   }
 
   /** Services of the same programs have the same size, so a cut counts it once. */
-  private Directory.ProgramSize sizeOf(Deployed service) {
-    List<Deployed> all = new ArrayList<>(List.of(service));
-    service.charter().footprint().stream()
-        .map(this::find)
-        .filter(Objects::nonNull)
-        .forEach(all::add);
+  private Directory.ProgramSize sizeOf(Charter service) {
+    List<Hash> all = new ArrayList<>(service.footprint());
+    all.addFirst(service.bindings().id());
     long id = 0;
     int bytes = 0;
-    for (Deployed each : all) {
-      int excess = Math.max(0, each.charter().toBytes().length - SMALL_CHARTER_BYTES);
-      Hash part = excess == 0 ? each.program().hash() : each.id();
-      id = new Encoder().fixed64(id).hash(part).digest().w0();
-      bytes += each.program().bytes().length + excess;
+    for (Hash each : all) {
+      Decoded decoded = records.decoded(Family.CHARTER.key(each), Decoded.class, this::decode);
+      if (decoded != null) {
+        Charter charter = decoded.charter();
+        int length = Objects.requireNonNull(records.get(Family.CHARTER.key(each))).length;
+        int excess = Math.max(0, length - SMALL_CHARTER_BYTES);
+        Hash part = excess == 0 ? charter.runningProgram() : charter.bindings().id();
+        id = new Encoder().fixed64(id).hash(part).digest().w0();
+        bytes += programs.readSize(charter.runningProgram()) + excess;
+      }
     }
     return new Directory.ProgramSize(id, bytes);
   }
@@ -189,11 +162,6 @@ final class Catalog {
 
   private OrderedMap stateOf(Charter charter) {
     return new OrderedMap(records, Family.STATE.key(charter.bindings().id()));
-  }
-
-  private VerifiedProgram load(Hash program) {
-    return Checker.check(Objects.requireNonNull(records.get(Family.PROGRAM.key(program))))
-        .orThrow();
   }
 
   /** A pin may be any bytes. */

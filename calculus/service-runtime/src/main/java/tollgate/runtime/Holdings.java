@@ -111,7 +111,6 @@ final class Holdings {
     fresh = fresh.isEmpty() ? fresh : new Holds(0);
   }
 
-  /** Only a dry run asks before its cut is finished, so there are few fresh ones. */
   private void forEachChange(Hash purse, Consumer<Hold> action) {
     journal.forEachOf(purse, action);
     fresh.forEachOf(purse, action);

@@ -1,5 +1,9 @@
 package tollgate.runtime;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.RandomAccess;
@@ -14,6 +18,11 @@ final class Holds extends AbstractList<Hold> implements RandomAccess {
 
   private long[] words;
   private int size;
+
+  /** Where the first so many changes are. It is brought up to date when someone asks. */
+  private final Map<Hash, List<Integer>> byPurse = new HashMap<>();
+
+  private int indexed;
 
   Holds(int expectedSize) {
     words = new long[WORDS * expectedSize];
@@ -44,10 +53,9 @@ final class Holds extends AbstractList<Hold> implements RandomAccess {
   }
 
   void forEachOf(Hash purse, Consumer<Hold> action) {
-    for (int i = 0; i < size; i++) {
-      if (words[WORDS * i] == purse.w0() && get(i).purse().equals(purse)) {
-        action.accept(get(i));
-      }
+    for (; indexed < size; indexed++) {
+      byPurse.computeIfAbsent(Hash.read(words, WORDS * indexed), _ -> new ArrayList<>(2)).add(indexed);
     }
+    byPurse.getOrDefault(purse, List.of()).forEach(index -> action.accept(get(index)));
   }
 }

@@ -1,5 +1,7 @@
 package tollgate.runtime;
 
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -30,6 +32,9 @@ import tollgate.runtime.storage.Family;
 
 /** The services' part of one cut. */
 public final class ServiceCut {
+  /** Records and programs count their own work, so that no caller can forget to. */
+  private static final Gate METERS_STORAGE = Gate.since(7);
+
   /** So many retirements are forgotten in a cut, and one more for each thing that was due. */
   private static final int FORGOTTEN_MIN = 16;
 
@@ -72,6 +77,7 @@ public final class ServiceCut {
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
   private long ticks;
+  private long recordTicks;
   private long assetRecordTicks = ASSET_RECORD_TICKS;
 
   /** Whether some follow-up might have no room for what one more timer collects. */
@@ -93,6 +99,7 @@ public final class ServiceCut {
 
   /** Fires timers and ends services until none is due, or the cut has so many ticks. */
   public List<Result> runDue(long ticksMax) {
+    startMeter();
     List<Result> results = new ArrayList<>();
     for (Hash id = services.agenda.dueAt(timeMs);
         id != null && ticks() < ticksMax && !hasFullReceipt;
@@ -112,6 +119,7 @@ public final class ServiceCut {
 
   /** Runs a deployment to its end. */
   public Result run(DirectCall call) {
+    startMeter();
     return Launch.run(call, this);
   }
 
@@ -132,6 +140,7 @@ public final class ServiceCut {
   /** The work so far, with that of storing its results. */
   public long ticks() {
     return ticks
+ + recordTicks
         + (long) COLD_NODE_TICKS * coldNodes.size()
         + assetRecordTicks * assets.recordCount();
   }
@@ -178,6 +187,7 @@ public final class ServiceCut {
     List<Outcome.Change> ofJournal = services.holdings.finish();
     List<Outcome.Change> changes = services.records.flush();
     changes.addAll(ofJournal);
+    stopMeter();
     return changes;
   }
 
@@ -185,6 +195,7 @@ public final class ServiceCut {
   public void abandon() {
     services.records.discard();
     services.holdings.discard();
+    stopMeter();
   }
 
   boolean has(Gate gate) {
@@ -240,6 +251,36 @@ public final class ServiceCut {
   /** What earlier cuts paid to a service, unless this one has collected that. */
   long collectable(Hash address) {
     return collected.contains(address) ? 0 : world.balance(address);
+  }
+
+  /** Runs a view for plain code, and reports its ticks that no declared work covers. */
+  <T> T metered(Supplier<T> view, LongConsumer undeclared) {
+    startMeter();
+    try {
+      return view.get();
+    } finally {
+      stopMeter();
+      undeclared.accept(has(METERS_STORAGE) ? ticks() : 0);
+    }
+  }
+
+  /** What the merge reads before this has its own ration. */
+  private void startMeter() {
+    if (has(METERS_STORAGE)) {
+      services.records.startMeter(more -> recordTicks += more);
+      services.programs.meterWith(
+          program -> ticks += programs.add(program) ? services.programs.loadTicks(program) : 0);
+    }
+  }
+
+  private void stopMeter() {
+    services.records.stopMeter();
+    services.programs.meterWith(null);
+  }
+
+  /** The part of the work so far that went to large records. */
+  long recordTicks() {
+    return recordTicks;
   }
 
   void count(long moreTicks) {

@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.CutSize;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -54,6 +55,7 @@ public final class Services {
   final Edition edition;
   final Tariff tariff;
   final Records records;
+  final StoredPrograms programs;
   final Catalog catalog;
   final Agenda agenda;
   final Holdings holdings;
@@ -65,8 +67,9 @@ public final class Services {
     this.edition = edition;
     this.tariff = tariff;
     this.source = source;
-    this.records = new Records(source);
-    this.catalog = new Catalog(records);
+    this.records = new Records(edition, source);
+    this.programs = new StoredPrograms(records, CutSize.of(edition, tariff));
+    this.catalog = new Catalog(records, programs);
     this.agenda = new Agenda(records);
     this.assets = new AssetRecords(records);
     this.holdings = new Holdings(records, source);
@@ -140,7 +143,7 @@ public final class Services {
 
   /** What it was deployed with, which no upgrade changes. */
   public VerifiedProgram firstProgram(Deployed service) {
-    return catalog.firstProgram(service);
+    return programs.get(service.charter().program());
   }
 
   /** Who may post new code for an upgradable service now. Ask between cuts. */
@@ -153,7 +156,7 @@ public final class Services {
 
   /** The program of some service. */
   public Optional<VerifiedProgram> program(Hash hash) {
-    return Optional.ofNullable(catalog.program(hash)).filter(found -> found.hash().equals(hash));
+    return Optional.ofNullable(programs.find(hash)).filter(found -> found.hash().equals(hash));
   }
 
   /** Whether this deployment's service went in the last ten minutes. */

@@ -27,6 +27,9 @@ final class Transaction {
 
   private static final int EVENT_BYTES = 100;
 
+  /** More than any call needs for the records that it asks for. */
+  private static final long RECORD_TICKS_MAX = 4 * ServiceLimits.WORK_MAX;
+
   final ServiceCut cut;
   final Accounts accounts;
 
@@ -43,6 +46,7 @@ final class Transaction {
   @Nullable Fault abort;
 
   private final Cost limit;
+  private final long recordTicksBefore;
   private final List<Scope> visited = new ArrayList<>(2);
   private final List<Progress.Event> events = new ArrayList<>(0);
   private List<String> output = List.of();
@@ -65,6 +69,7 @@ final class Transaction {
     this.deployment = deployment;
     this.payer = payer;
     this.limit = limit;
+    this.recordTicksBefore = cut.recordTicks();
   }
 
   static Fault tooManyServices() {
@@ -88,6 +93,9 @@ final class Transaction {
     work += ticks;
     if (work > limit.work()) {
       throw new Fault(Fault.Reason.WORK_LIMIT, "the call does more work than it declares");
+    }
+    if (cut.recordTicks() - recordTicksBefore > RECORD_TICKS_MAX) {
+      throw new Fault(Fault.Reason.WORK_LIMIT, "the call moves too many large records");
     }
   }
 

@@ -54,7 +54,7 @@ record Upgrades(Transaction transaction, Deployed service) {
   /** The transaction has what the upgrade held. If its entry aborts, the old code stays. */
   void apply(Upgrade due) {
     Catalog catalog = transaction.cut.services.catalog;
-    VerifiedProgram program = Objects.requireNonNull(catalog.program(due.program()));
+    VerifiedProgram program = transaction.cut.services.programs.get(due.program());
     Direct code = Scope.directOf(program);
     forget(due);
     transaction.attempt(
@@ -121,9 +121,7 @@ record Upgrades(Transaction transaction, Deployed service) {
   private Upgrade hold(VerifiedProgram next) {
     ServiceCut cut = transaction.cut;
     Service members = Objects.requireNonNull(next.program().service());
-    Service first =
-        Objects.requireNonNull(cut.services.catalog.firstProgram(service).program().service());
-    long cellBytes = Prices.bytesMax(members.cells()) - Prices.bytesMax(first.cells());
+    long cellBytes = Prices.bytesMax(members.cells()) - cut.services.programs.cellBytes(service.charter().program());
     Cost held = Prices.upgrade(next.bytes().length, cellBytes);
     transaction.setAside(held.steps(), held.room(), service.id());
 
@@ -138,13 +136,13 @@ record Upgrades(Transaction transaction, Deployed service) {
             held.room() - Prices.UPGRADE_ENTRY.room(),
             List.copyOf(methods));
     service.state().put(Layout.POSTED_KEY, posted.encode(new Encoder()).toArray());
-    cut.services.catalog.retain(next);
+    cut.services.programs.retain(next);
     return posted;
   }
 
   private void forget(Upgrade posted) {
     service.state().remove(Layout.POSTED_KEY);
-    transaction.cut.services.catalog.release(posted.program());
+    transaction.cut.services.programs.release(posted.program());
   }
 
   private static Fault unfit(String why) {

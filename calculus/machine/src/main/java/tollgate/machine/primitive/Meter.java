@@ -16,7 +16,11 @@ public final class Meter {
   /** The ticks of a byte that may be stored, which bound how fast the state can grow. */
   public static final int STORED_BYTE_TICKS = 1;
 
+  /** What is left of a limit, at most, once unforeseen work has passed it. */
+  private static final int GRACE_TICKS = 1 << 18;
+
   private long ticks;
+  private boolean hasHadGrace;
   private long limitTicks = Long.MAX_VALUE;
 
   /** All the ticks charged so far. */
@@ -40,6 +44,7 @@ public final class Meter {
   /** Lets {@link #charge} take so many more ticks, until further notice. Only rules 3 do so. */
   public void allow(long moreTicks) {
     limitTicks = ticks + moreTicks;
+    hasHadGrace = false;
   }
 
   /** Charges for work that is about to be done, or faults instead if that passes the limit. */
@@ -59,6 +64,19 @@ public final class Meter {
   /** Charges for comparing values that weigh so much in a search, or a sort, of so many. */
   public void chargeOrdering(long weightBytes, long count) {
     chargeWalk(2 * weightBytes * (Long.SIZE - Long.numberOfLeadingZeros(count)));
+  }
+
+  /**
+   * Counts work whose size another party chose. The first time that it would use up the limit, some
+   * is left, so that the other party cannot fault the code that asked.
+   */
+  public void countUnforeseen(long moreTicks) {
+    long graceTicks = Math.min(GRACE_TICKS, limitTicks - ticks);
+    ticks += moreTicks;
+    if (!hasHadGrace && limitTicks - ticks < graceTicks) {
+      hasHadGrace = true;
+      limitTicks = ticks + graceTicks;
+    }
   }
 
   /** Counts work that cannot be refused. */

@@ -10,7 +10,7 @@ import tollgate.codec.Hash;
 /**
  * A node of an {@link OrderedMap}, which is searched as it is stored: its level, a count, where
  * each entry starts after this header, and the entries. An entry is its key's length, its key and
- * its value. Numbers take two bytes. It is immutable.
+ * its value. Numbers take two bytes, and the top bit of a key's length marks a value that lies apart. It is immutable.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Node(byte[] bytes) {
@@ -19,11 +19,17 @@ record Node(byte[] bytes) {
   private static final int STARTS_AT = 3;
 
   /** With more, a leaf would not lie in the store's own page, and would take a second read. */
-  private static final int LEAF_BYTES_MAX = 960;
+  static final int LEAF_BYTES_MAX = 960;
 
-  private static final int BRANCH_BYTES_MAX = 4096;
+  static final int BRANCH_BYTES_MAX = 4096;
 
-  static Node of(int level, List<OrderedMap.Entry> entries) {
+  private static final int APART = 1 << 15;
+
+  /** An entry as it is stored. If its value lies apart, it has that record's serial instead. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Item(byte[] key, byte[] value, boolean isApart) {}
+
+  static Node of(int level, List<Item> entries) {
     byte[] bytes = new byte[bytesOf(entries)];
     bytes[0] = (byte) level;
     setNumber(bytes, 1, entries.size());
@@ -36,7 +42,7 @@ record Node(byte[] bytes) {
   }
 
   /** Whether one node may hold all these. */
-  static boolean holds(int level, List<OrderedMap.Entry> entries) {
+  static boolean holds(int level, List<Item> entries) {
     return holds(level, entries.size(), bytesOf(entries));
   }
 
@@ -60,6 +66,7 @@ record Node(byte[] bytes) {
     return found >= 0 ? found : -2 - found;
   }
 
+  /** Of a branch, or the record of a value that lies apart. */
   Hash child(int index) {
     int at = valueAt(index);
     return Family.NODE.key(new Decoder(bytes, at, bytes.length - at).nat());
@@ -69,27 +76,30 @@ record Node(byte[] bytes) {
     return Arrays.copyOfRange(bytes, valueAt(index), start(index + 1));
   }
 
-  OrderedMap.Entry entry(int index) {
-    return new OrderedMap.Entry(
-        Arrays.copyOfRange(bytes, start(index) + 2, valueAt(index)), value(index));
+  boolean isApart(int index) {
+    return number(start(index)) >= APART;
   }
 
-  List<OrderedMap.Entry> entries() {
-    List<OrderedMap.Entry> entries = new ArrayList<>(count() + 2);
+  byte[] key(int index) {
+    return Arrays.copyOfRange(bytes, start(index) + 2, valueAt(index));
+  }
+
+  List<Item> entries() {
+    List<Item> entries = new ArrayList<>(count() + 2);
     for (int i = 0; i < count(); i++) {
-      entries.add(entry(i));
+      entries.add(new Item(key(i), value(i), isApart(i)));
     }
     return entries;
   }
 
   /** Whether {@link #splice} would give a node that is not too large. */
-  boolean hasRoom(int from, int to, OrderedMap.Entry added) {
+  boolean hasRoom(int from, int to, Item added) {
     int kept = bytes.length - (start(to) - start(from)) - 2 * (to - from);
     return holds(level(), count() - (to - from) + 1, kept + 2 + bytesOf(added));
   }
 
   /** With one entry, or none, in place of those from one index up to another. */
-  Node splice(int from, int to, OrderedMap.@Nullable Entry added) {
+  Node splice(int from, int to, @Nullable Item added) {
     int moreEntries = (added == null ? 0 : 1) - (to - from);
     int moreBytes = (added == null ? 0 : bytesOf(added)) - (start(to) - start(from));
     int body = body();
@@ -116,7 +126,7 @@ record Node(byte[] bytes) {
     for (int high = count() - 1; low <= high; ) {
       int middle = (low + high) >>> 1;
       int at = body + number(STARTS_AT + 2 * middle);
-      int order = Arrays.compareUnsigned(bytes, at + 2, at + 2 + number(at), key, 0, key.length);
+      int order = Arrays.compareUnsigned(bytes, at + 2, keyEnd(at), key, 0, key.length);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -137,8 +147,11 @@ record Node(byte[] bytes) {
   }
 
   private int valueAt(int index) {
-    int start = start(index);
-    return start + 2 + number(start);
+    return keyEnd(start(index));
+  }
+
+  private int keyEnd(int start) {
+    return start + 2 + (number(start) & ~APART);
   }
 
   private int number(int at) {
@@ -149,8 +162,8 @@ record Node(byte[] bytes) {
     return count == 1 || bytes <= (level == 0 ? LEAF_BYTES_MAX : BRANCH_BYTES_MAX);
   }
 
-  private static int write(OrderedMap.Entry entry, byte[] to, int at) {
-    setNumber(to, at, entry.key().length);
+  private static int write(Item entry, byte[] to, int at) {
+    setNumber(to, at, entry.key().length | (entry.isApart() ? APART : 0));
     System.arraycopy(entry.key(), 0, to, at + 2, entry.key().length);
     System.arraycopy(entry.value(), 0, to, at + 2 + entry.key().length, entry.value().length);
     return at + bytesOf(entry);
@@ -161,13 +174,13 @@ record Node(byte[] bytes) {
     to[at + 1] = (byte) number;
   }
 
-  private static int bytesOf(OrderedMap.Entry entry) {
+  private static int bytesOf(Item entry) {
     return 2 + entry.key().length + entry.value().length;
   }
 
-  private static int bytesOf(List<OrderedMap.Entry> entries) {
+  private static int bytesOf(List<Item> entries) {
     int bytes = STARTS_AT;
-    for (OrderedMap.Entry entry : entries) {
+    for (Item entry : entries) {
       bytes += 2 + bytesOf(entry);
     }
     return bytes;

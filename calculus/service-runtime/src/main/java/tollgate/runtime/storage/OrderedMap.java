@@ -1,5 +1,6 @@
 package tollgate.runtime.storage;
 
+import tollgate.runtime.storage.Node.Item;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +12,7 @@ import tollgate.codec.Invariant;
 /**
  * A map of bytes to bytes in ascending order of key, as a B+ tree whose nodes are records. Its root
  * never moves, so a small map is one record and an empty one is none. A node goes when it is empty,
- * and is never merged with another.
+ * and is never merged with another. A value too large for a leaf has a record of its own, so that only its users pay for its size.
  */
 public final class OrderedMap {
   private static final byte[] NO_KEY = {};
@@ -43,7 +44,7 @@ public final class OrderedMap {
       node = load(node.child(node.childFor(key)));
     }
     int index = node.find(key);
-    return index < 0 ? null : node.value(index);
+    return index < 0 ? null : valueIn(node, index);
   }
 
   public @Nullable Entry first() {
@@ -71,7 +72,7 @@ public final class OrderedMap {
   }
 
   public void put(byte[] key, byte[] value) {
-    put(root, new Entry(key, value));
+    put(root, placed(new Item(key, value, false)));
   }
 
   /** Does nothing if there is no such key. */
@@ -87,7 +88,7 @@ public final class OrderedMap {
     if (node.level() == 0) {
       int found = node.find(key);
       int index = found < 0 ? -1 - found : found;
-      return index < node.count() ? node.entry(index) : null;
+      return index < node.count() ? new Entry(node.key(index), valueIn(node, index)) : null;
     }
     Entry found = null;
     for (int child = node.childFor(key); found == null && child < node.count(); child++) {
@@ -97,35 +98,35 @@ public final class OrderedMap {
   }
 
   /** Returns a pointer to each node that was split off, for the parent. */
-  private List<Entry> put(Hash place, Entry entry) {
+  private List<Item> put(Hash place, Item entry) {
     Node node = load(place);
     if (node.level() == 0) {
-      int found = node.find(entry.key);
+      int found = node.find(entry.key());
       int from = found < 0 ? -1 - found : found;
+      dropValue(node, found);
       return replace(place, node, from, found < 0 ? from : from + 1, List.of(entry));
     }
-    int child = node.childFor(entry.key);
-    List<Entry> splitOff = put(node.child(child), entry);
+    int child = node.childFor(entry.key());
+    List<Item> splitOff = put(node.child(child), entry);
     return splitOff.isEmpty() ? splitOff : replace(place, node, child + 1, child + 1, splitOff);
   }
 
-  private List<Entry> replace(Hash place, Node node, int from, int to, List<Entry> added) {
+  private List<Item> replace(Hash place, Node node, int from, int to, List<Item> added) {
     if (added.size() == 1 && node.hasRoom(from, to, added.getFirst())) {
       records.put(slotOf(place), node.splice(from, to, added.getFirst()).bytes());
       return List.of();
     }
-    List<Entry> entries = node.entries();
+    List<Item> entries = node.entries();
     entries.subList(from, to).clear();
     entries.addAll(from, added);
-    List<List<Entry>> parts = new ArrayList<>();
+    entries.replaceAll(this::placed);
+    List<List<Item>> parts = new ArrayList<>();
     divide(node.level(), entries, parts);
     boolean growsTaller = parts.size() > 1 && place.equals(root);
-    List<Entry> pointers = new ArrayList<>();
+    List<Item> pointers = new ArrayList<>();
     for (int i = growsTaller ? 0 : 1; i < parts.size(); i++) {
-      long serial = records.takeSerial();
-      records.put(Family.NODE.key(serial), Node.of(node.level(), parts.get(i)).bytes());
       byte[] key = i == 0 ? NO_KEY : separator(node.level(), parts.get(i - 1), parts.get(i));
-      pointers.add(new Entry(key, new Encoder(10).nat(serial).toArray()));
+      pointers.add(new Item(key, store(Node.of(node.level(), parts.get(i)).bytes()), false));
     }
     Node stays =
         growsTaller ? Node.of(node.level() + 1, pointers) : Node.of(node.level(), parts.getFirst());
@@ -133,7 +134,7 @@ public final class OrderedMap {
     return growsTaller ? List.of() : pointers;
   }
 
-  private static void divide(int level, List<Entry> entries, List<List<Entry>> parts) {
+  private static void divide(int level, List<Item> entries, List<List<Item>> parts) {
     if (Node.holds(level, entries)) {
       parts.add(entries);
     } else {
@@ -143,9 +144,9 @@ public final class OrderedMap {
   }
 
   /** Between leaves it is as short as can be, so that a branch has hundreds of children. */
-  private static byte[] separator(int level, List<Entry> left, List<Entry> right) {
-    byte[] first = right.getFirst().key;
-    return level > 0 ? first : Arrays.copyOf(first, Arrays.mismatch(left.getLast().key, first) + 1);
+  private static byte[] separator(int level, List<Item> left, List<Item> right) {
+    byte[] first = right.getFirst().key();
+    return level > 0 ? first : Arrays.copyOf(first, Arrays.mismatch(left.getLast().key(), first) + 1);
   }
 
   /** Returns whether the node has gone. */
@@ -155,12 +156,37 @@ public final class OrderedMap {
     if (index < 0 || (node.level() > 0 && !remove(node.child(index), key))) {
       return false;
     }
+    dropValue(node, index);
     if (node.count() == 1) {
       records.remove(place);
     } else {
       records.put(slotOf(place), node.splice(index, index + 1, null).bytes());
     }
     return node.count() == 1;
+  }
+
+  /** Sets a large value apart. Those that rules 6 left in a leaf go when that is split. */
+  private Item placed(Item item) {
+    return item.value().length > Node.LEAF_BYTES_MAX && records.setsValuesApart
+        ? new Item(item.key(), store(item.value()), true)
+        : item;
+  }
+
+  /** Returns a pointer to the new record. */
+  private byte[] store(byte[] record) {
+    long serial = records.takeSerial();
+    records.put(Family.NODE.key(serial), record);
+    return new Encoder(10).nat(serial).toArray();
+  }
+
+  private byte[] valueIn(Node leaf, int index) {
+    return leaf.isApart(index) ? records.node(leaf.child(index)).bytes : leaf.value(index);
+  }
+
+  private void dropValue(Node node, int index) {
+    if (index >= 0 && node.isApart(index)) {
+      records.remove(node.child(index));
+    }
   }
 
   private Node load(Hash place) {

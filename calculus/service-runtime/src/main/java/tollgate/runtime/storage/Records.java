@@ -1,5 +1,8 @@
 package tollgate.runtime.storage;
 
+import java.util.function.LongConsumer;
+import tollgate.machine.edition.Gate;
+import tollgate.machine.edition.Edition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +19,12 @@ import tollgate.machine.state.RecordSource;
 /** The stored records with one cut's writes on top. No one may change an array that it has seen. */
 @SuppressWarnings("ReferenceEquality") // An array that no one changes is told by its identity.
 public final class Records {
+  /** A small key that fell beside a large value had that value copied and written again. */
+  private static final Gate SETS_VALUES_APART = Gate.since(7);
+
+  /** The price of a row covers a node. Of a larger record, so many bytes take a tick. */
+  private static final int BULK_BYTES_PER_TICK = 2;
+
   private static final long CACHE_BYTES = 24 << 20;
   private static final int SLOT_BYTES = 128;
   private static final int LINE_BYTES = 64;
@@ -32,6 +41,7 @@ public final class Records {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Overwritten(Slot slot, byte[] bytes) {}
 
+  final boolean setsValuesApart;
   private final RecordSource source;
   private final Slots slots = new Slots();
 
@@ -41,17 +51,42 @@ public final class Records {
   private final List<Slot> written = new ArrayList<>();
   private final List<Overwritten> undoLog = new ArrayList<>();
 
-  /** Of the slots that may be evicted, which are those that this cut has not written. */
+  /** Of the slots that may be evicted, which are those that are not pinned. */
   private long weight;
 
   private @Nullable HashIndex visitedNodes;
+  private final List<Slot> counted = new ArrayList<>();
+  private @Nullable LongConsumer meter;
 
   // Written so that the compiler keeps the loads that only warm the cache.
   @SuppressWarnings("UnusedVariable")
   private int loaded;
 
-  public Records(RecordSource source) {
+  public Records(Edition edition, RecordSource source) {
+    this.setsValuesApart = edition.has(SETS_VALUES_APART);
     this.source = source;
+  }
+
+  /**
+   * Reports the ticks of each write of a large record, and of its first reading, whether or not it
+   * was in memory. That lasts until {@link #stopMeter} or the end of the cut.
+   */
+  public void startMeter(LongConsumer ticks) {
+    meter = ticks;
+  }
+
+  public void stopMeter() {
+    meter = null;
+    for (Slot slot : counted) {
+      slot.isCounted = false;
+      weigh(slot);
+    }
+    counted.clear();
+  }
+
+  /** For filling a cache, which the meter must not see. It is empty if there is no such record. */
+  public byte[] getUnmetered(Hash key) {
+    return load(key).bytes;
   }
 
   public byte @Nullable [] get(Hash key) {
@@ -175,6 +210,27 @@ public final class Records {
 
   /** It holds until another slot is asked for. From then on, pass it through {@link #again}. */
   Slot slot(Hash key) {
+    return metered(load(key));
+  }
+
+  private Slot metered(Slot slot) {
+    if (!slot.isCounted && countBulk(slot.bytes)) {
+      slot.isCounted = true;
+      counted.add(slot);
+      weigh(slot);
+    }
+    return slot;
+  }
+
+  private boolean countBulk(byte[] record) {
+    if (meter == null || record.length <= Node.BRANCH_BYTES_MAX) {
+      return false;
+    }
+    meter.accept((record.length - Node.BRANCH_BYTES_MAX) / BULK_BYTES_PER_TICK);
+    return true;
+  }
+
+  private Slot load(Hash key) {
     Slot slot = slots.get(key);
     if (slot == null) {
       return admit(key, source.get(key));
@@ -197,7 +253,7 @@ public final class Records {
 
   Slot again(Slot kept) {
     kept.isUsed = true;
-    return kept.isEvicted || kept.bytes == UNREAD ? slot(kept.key()) : kept;
+    return kept.isEvicted || kept.bytes == UNREAD ? slot(kept.key()) : metered(kept);
   }
 
   void put(Slot slot, byte[] bytes) {
@@ -206,6 +262,7 @@ public final class Records {
       written.add(slot);
       weigh(slot);
     }
+    countBulk(bytes);
     undoLog.add(new Overwritten(slot, slot.bytes));
     set(slot, bytes);
   }
@@ -223,6 +280,7 @@ public final class Records {
     written.clear();
     undoLog.clear();
     visitedNodes = null;
+    stopMeter();
     trim();
   }
 
@@ -238,14 +296,14 @@ public final class Records {
   private void weigh(Slot slot) {
     int bytes = slot.bytes.length * (slot.decoded == null ? 1 : DECODED_WEIGHT);
     weight -= slot.weight;
-    slot.weight = slot.stored == null && !slot.isEvicted ? SLOT_BYTES + bytes : 0;
+    slot.weight = !slot.isPinned() && !slot.isEvicted ? SLOT_BYTES + bytes : 0;
     weight += slot.weight;
   }
 
   private void trim() {
     while (weight > CACHE_BYTES) {
       Slot slot = clock.remove();
-      if (slot.isUsed || slot.stored != null) {
+      if (slot.isUsed || slot.isPinned()) {
         slot.isUsed = false;
         clock.add(slot);
       } else {

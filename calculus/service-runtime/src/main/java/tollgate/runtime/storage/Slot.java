@@ -28,6 +28,9 @@ final class Slot {
   /** What it counts as in the cache. */
   int weight;
 
+  /** Whether the meter has counted its reading. If so it stays until the meter stops. */
+  boolean isCounted;
+
   boolean isUsed;
   boolean isEvicted;
 
@@ -38,6 +41,10 @@ final class Slot {
     this.w3 = key.w3();
     this.spread = HashIndex.spread(key);
     this.bytes = bytes;
+  }
+
+  boolean isPinned() {
+    return stored != null || isCounted;
   }
 
   Hash key() {

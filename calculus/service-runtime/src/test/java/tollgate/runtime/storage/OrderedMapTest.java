@@ -1,5 +1,6 @@
 package tollgate.runtime.storage;
 
+import tollgate.machine.edition.Edition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -108,7 +109,7 @@ class OrderedMapTest {
             return stored.values();
           }
         };
-    return new OrderedMap(new Records(source), Family.STATE.key());
+    return new OrderedMap(new Records(Edition.NEWEST, source), Family.STATE.key());
   }
 
   private void flush(OrderedMap map) {
