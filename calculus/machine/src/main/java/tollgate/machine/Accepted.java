@@ -17,6 +17,7 @@ import tollgate.kernel.check.Instance;
  * @param hasBoundPurse whether one of its purses can be spent by no other program
  * @param intent encodes what was signed, which is kept if the deployment stays. If that is empty,
  *     nothing is kept
+ * @param sender the service that sent it of its own accord. Its payer may then have signed nothing
  */
 public record Accepted(
     Hash id,
@@ -26,7 +27,13 @@ public record Accepted(
     @Nullable Hash company,
     boolean hasBoundPurse,
     Deposit deposit,
-    Supplier<Bytes> intent) {
+    Supplier<Bytes> intent,
+    @Nullable Hash sender) {
+  /** One whose work counts against its payer. */
+  public Accepted(Hash id, Instance instance, List<Publication> imports, List<Hash> signers, @Nullable Hash company, boolean hasBoundPurse, Deposit deposit, Supplier<Bytes> intent) {
+    this(id, instance, imports, signers, company, hasBoundPurse, deposit, intent, null);
+  }
+
   /** One that speaks for its first signer alone. */
   public Accepted(
       Hash id, Instance instance, List<Publication> imports, List<Hash> signers, Deposit deposit) {
@@ -51,6 +58,11 @@ public record Accepted(
     Instance.Claim fuel = demand.getFirst();
     demand.set(0, new Instance.Claim(fuel.purse(), fuel.amount() + deposit.tokens()));
     return demand;
+  }
+
+  /** Whose share of the work it takes. */
+  public Hash party() {
+    return sender == null ? payer() : sender;
   }
 
   /** The purse that pays its fuel. */

@@ -92,11 +92,11 @@ public record Budget(
    */
   long[] firstSlices(List<Accepted> accepted, long poolTicks) {
     Map<Hash, Integer> counts = HashMap.newHashMap(accepted.size());
-    accepted.forEach(each -> counts.merge(each.payer(), 1, Integer::sum));
+    accepted.forEach(each -> counts.merge(each.party(), 1, Integer::sum));
     long share = Math.clamp(poolTicks, 0, ticks(sharedWork)) / Math.max(1, counts.size());
     long[] slices = new long[accepted.size()];
     for (int i = 0; i < slices.length; i++) {
-      long part = share / counts.getOrDefault(accepted.get(i).payer(), 1);
+      long part = share / counts.getOrDefault(accepted.get(i).party(), 1);
       slices[i] = Math.min(leastTicks() + part, sliceTicks());
     }
     return slices;

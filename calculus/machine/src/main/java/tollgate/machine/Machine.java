@@ -305,7 +305,7 @@ public final class Machine {
   public int vacancies() {
     Agenda agenda = state.agenda();
     int free = CutSize.of(state.edition(), tariff).deploymentsMax() - agenda.promptRuns();
-    return Math.max(0, Math.min(free, Budget.SLOW_RUNS_MAX - agenda.slowRuns()));
+    return Math.max(0, Math.min(free, places()));
   }
 
   /** Whether a payer has so much carried that its next deployment must wait. */
@@ -313,6 +313,20 @@ public final class Machine {
     Agenda.Backlog backlog = state.agenda().backlog(payer);
     return backlog.promptRuns() >= Budget.PAYER_PROMPT_RUNS_MAX
         || (backlog.slowRuns() > 0 && state.agenda().unshelvedTasks() > budget.carriedMax());
+  }
+
+  /** How many more runs there is memory for, however little time there is. */
+  public int places() {
+    return Budget.SLOW_RUNS_MAX - state.agenda().slowRuns();
+  }
+
+  /**
+   * Whether a service's timers should wait before they send more. That soon passes, and deployments
+   * alone cannot bring it about.
+   */
+  public boolean isSwamped(Hash service) {
+    return state.agenda().backlog(service).promptRuns() >= Budget.PAYER_PROMPT_RUNS_MAX
+        || state.agenda().promptRuns() >= 2 * CutSize.of(state.edition(), tariff).deploymentsMax();
   }
 
   /** When the earliest timer or deadline is due. */

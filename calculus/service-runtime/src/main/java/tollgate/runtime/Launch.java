@@ -35,6 +35,7 @@ final class Launch {
     long room = DirectCall.depositUnits(instance, call.intent());
     Transaction transaction =
         new Transaction(cut, call.id(), payer, new Cost(instance.fuel(), room, declared.work()));
+    transaction.isSigned = true;
     for (Instance.Claim claim : instance.demand()) {
       long deposit = claim.purse().equals(payer) ? cut.services.tariff.tokensFor(room) : 0;
       transaction.accounts.debit(claim.purse(), claim.amount() + deposit);

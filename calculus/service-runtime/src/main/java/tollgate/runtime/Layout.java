@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
@@ -58,9 +59,17 @@ final class Layout {
   record Timer(
       long dueMs, Hash cause, Hash payer, long steps, long room, int method, Value arguments) {
     static Timer of(byte[] bytes) {
-      Decoder in = new Decoder(bytes);
+      return read(new Decoder(bytes), ValueCodec::read);
+    }
+
+    /** It leaves the arguments unread. */
+    static int methodOf(byte[] bytes) {
+      return read(new Decoder(bytes), _ -> Value.Items.UNIT).method();
+    }
+
+    private static Timer read(Decoder in, Function<Decoder, Value> arguments) {
       return new Timer(
-          in.nat(), in.hash(), in.hash(), in.nat(), in.nat(), in.u8(), ValueCodec.read(in));
+          in.nat(), in.hash(), in.hash(), in.nat(), in.nat(), in.u8(), arguments.apply(in));
     }
 
     byte[] key(long serial) {

@@ -11,7 +11,17 @@ import tollgate.kernel.check.Instance;
  * @param name an index into the sender's imports
  * @param instance of the plain program that sends it
  */
-public record Letter(Hash id, Deployed sender, int name, Instance instance, long room) {
+public record Letter(Hash id, Deployed sender, int name, Instance instance, long room, Cause cause) {
+  /** Who chose to send it, and so whose share of the machine's work it takes. */
+  public enum Cause {
+    /** Its payer, by signing a call. */
+    CALL,
+    /** The service, in a timer, an upgrade or its end. */
+    SERVICE,
+    /** Rules 6 take every message for its payer's, and let that one's backlog fail it. */
+    UNKNOWN
+  }
+
   /** Of the one that a deployment's work sent, after so many others in its cut. */
   public static Hash idOf(Hash deployment, long height, int serial) {
     return new Encoder().text("letter").hash(deployment).nat(height).nat(serial).digest();

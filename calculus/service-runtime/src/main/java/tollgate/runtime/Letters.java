@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import tollgate.runtime.value.Value;
 
 /** Sends on plain names. */
 record Letters(Transaction transaction, Scope scope, Primitives primitives) {
+  /** A payer's backlog chose the branch of a send, and anyone can make another a timer's payer. */
+  static final Gate KNOW_THEIR_CAUSE = Gate.since(7);
+
   /** Leaves a message for the commit, or else changes nothing and returns why not. */
   @Nullable Fault send(int name, Shape shape, Value[] fields) {
     List<Data> data = new ArrayList<>(fields.length);
@@ -41,7 +45,7 @@ record Letters(Transaction transaction, Scope scope, Primitives primitives) {
       return new Fault(Fault.Reason.WRONG_TYPE, "that name takes other fields");
     }
     Letter letter =
-        new Letter(transaction.nextLetterId(), scope.state().deployed, name, instance, cost.room());
+        new Letter(transaction.nextLetterId(), scope.state().deployed, name, instance, cost.room(), cause());
     Fault whyNot = transaction.cut.post(letter);
     if (whyNot == null) {
       transaction.add(letter);
@@ -49,5 +53,12 @@ record Letters(Transaction transaction, Scope scope, Primitives primitives) {
       primitives.announce("sent", Value.of(letter.id()));
     }
     return whyNot;
+  }
+
+  private Letter.Cause cause() {
+    if (!transaction.cut.has(KNOW_THEIR_CAUSE)) {
+      return Letter.Cause.UNKNOWN;
+    }
+    return transaction.isSigned ? Letter.Cause.CALL : Letter.Cause.SERVICE;
   }
 }

@@ -38,8 +38,8 @@ public final class ServiceCut {
   /** So many retirements are forgotten in a cut, and one more for each thing that was due. */
   private static final int FORGOTTEN_MIN = 16;
 
-  /** A service goes on for so long, or others' dear timers would leave it one cheap one a round. */
-  private static final int QUANTUM_TICKS = 400_000;
+  /** When turns are left over, each light weight gets this part of their time besides. */
+  private static final int LIGHT_SHARE = 8;
 
   /** Reading a service's label, charter and state, and writing the last. */
   private static final int SERVICE_TICKS = 600;
@@ -101,20 +101,50 @@ public final class ServiceCut {
   public List<Result> runDue(long ticksMax) {
     startMeter();
     List<Result> results = new ArrayList<>();
-    for (Hash id = services.agenda.dueAt(timeMs);
-        id != null && ticks() < ticksMax && !hasFullReceipt;
-        id = services.agenda.dueAt(timeMs)) {
-      Deployed service = Objects.requireNonNull(services.catalog.find(id));
-      long untilTicks = ticks() + QUANTUM_TICKS;
-      do {
-        new Turn(this, service).take().ifPresent(results::add);
-        if (service.service().upgrading() != null) {
-          service = Objects.requireNonNullElse(services.catalog.find(id), service);
-        }
-      } while (ticks() < untilTicks && !hasFullReceipt && services.agenda.isDue(service, timeMs));
+    takeTurns(0, Agenda.HEAVIEST, ticksMax, results);
+    for (int weight = 0; weight < Agenda.HEAVIEST; weight++) {
+      takeTurns(weight, weight, ticks() + ticksMax / LIGHT_SHARE, results);
     }
     forgettable += results.size();
     return results;
+  }
+
+  private void takeTurns(int lightest, int heaviest, long ticksMax, List<Result> results) {
+    Agenda agenda = services.agenda;
+    for (Hash id = agenda.dueAt(timeMs, lightest, heaviest);
+        id != null && ticks() < ticksMax && !hasFullReceipt;
+        id = agenda.dueAt(timeMs, lightest, heaviest)) {
+      Deployed service = Objects.requireNonNull(services.catalog.find(id));
+      if (mustWaitToSend(service)) {
+        countLoad(service);
+        count(Prices.rowTicks(0));
+        agenda.remove(service);
+        agenda.file(service, timeMs + 1);
+        continue;
+      }
+      long startTicks = ticks();
+      int weight = agenda.dueWeight(service, timeMs);
+      do {
+        new Turn(this, service).take().ifPresent(results::add);
+        service = current(service);
+      } while (ticks() < startTicks + Agenda.quantumTicks(weight)
+          && !hasFullReceipt
+          && agenda.dueWeight(service, timeMs) <= weight);
+    }
+  }
+
+  /** Its timers are then late, which is better than that their sends fail. */
+  private boolean mustWaitToSend(Deployed service) {
+    return has(Letters.KNOW_THEIR_CAUSE)
+        && service.charter().importAddresses().contains(Hash.ZERO)
+        && world.mustWaitToSend(service.address());
+  }
+
+  /** The same service, with any upgrade that has been applied since. */
+  Deployed current(Deployed service) {
+    return service.service().upgrading() == null
+        ? service
+        : Objects.requireNonNullElse(services.catalog.find(service.id()), service);
   }
 
   /** Runs a deployment to its end. */

@@ -70,7 +70,7 @@ public final class Services {
     this.records = new Records(edition, source);
     this.programs = new StoredPrograms(records, CutSize.of(edition, tariff));
     this.catalog = new Catalog(records, programs);
-    this.agenda = new Agenda(records);
+    this.agenda = new Agenda(edition, records, programs);
     this.assets = new AssetRecords(records);
     this.holdings = new Holdings(records, source);
   }

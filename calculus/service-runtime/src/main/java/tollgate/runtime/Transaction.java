@@ -39,6 +39,9 @@ final class Transaction {
   /** Whose fuel and room it has. */
   final Hash payer;
 
+  /** Whether it is a deployment's own, and not something that fell due. */
+  boolean isSigned;
+
   /** How many terms are being evaluated, in all services. A fault leaves it behind. */
   int nesting;
 

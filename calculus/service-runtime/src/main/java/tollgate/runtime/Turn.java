@@ -48,7 +48,7 @@ final class Turn {
     boolean isWindingUp = windingUp != null;
     if (!isWindingUp || state.ceiling(Layout.CONTENTS) != null) {
       Result result = isWindingUp ? sendSliceHome() : runCode();
-      agenda.file(service, cut.timeMs);
+      agenda.file(cut.current(service), cut.timeMs);
       return Optional.of(result);
     }
     if (isBeingPaid() && !Arrays.equals(windingUp, HAS_WAITED)) {

@@ -31,6 +31,11 @@ public interface World {
     return new Fault(Fault.Reason.NO_CONTRACT, "that name has retired");
   }
 
+  /** Whether the machine has yet to take up so many messages that a service should send no more. */
+  default boolean mustWaitToSend(Hash service) {
+    return false;
+  }
+
   /** What is left of the capacity. It is negative past that. */
   default long freeBytes() {
     return Tariff.CAPACITY_BYTES_MAX;

@@ -109,7 +109,7 @@ final class CutRun {
    * A ruling rests only on those before it, so the cut can end anywhere in the order. It ends where
    * there is no time for the next deployment. The rest are not judged, and never ran, but for
    * direct calls: those run first, and stay accepted if the machine stops short of them, since that
-   * only leaves more in their purses.
+   * only leaves more in their purses. So does a direct call that was put off.
    */
   private Outcome run(List<Candidate> order, List<Ruling> rulings) {
     int accepted = 0;
@@ -148,18 +148,20 @@ final class CutRun {
                 workers);
     List<Ruling> kept = new ArrayList<>(rulings);
     int judged = positions[open.started()];
-    for (int position = judged; position < order.size(); position++) {
+    for (int position = 0; position < order.size(); position++) {
       boolean hasRun =
           position < end
               && rulings.get(position) == Ruling.Plain.ACCEPT
               && order.get(position).call().isDirect();
-      kept.set(position, hasRun ? Ruling.Plain.ACCEPT : Ruling.Plain.CROWDED_OUT);
+      if (direct.wasPutOff(position) || (position >= judged && !hasRun)) {
+        kept.set(position, Ruling.Plain.CROWDED_OUT);
+      }
     }
     Remainders remainders = new Remainders(order, kept, pricing.balances());
     for (int position = 0; position < order.size(); position++) {
       Candidate candidate = order.get(position);
       Ruling ruling = kept.get(position);
-      if (position < judged || candidate.origin() != null || ruling == Ruling.Plain.ACCEPT) {
+      if (candidate.origin() != null || ruling != Ruling.Plain.CROWDED_OUT) {
         enact(ruling, candidate, position, remainders);
       }
     }

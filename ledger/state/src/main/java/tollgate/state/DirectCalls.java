@@ -1,5 +1,10 @@
 package tollgate.state;
 
+import tollgate.machine.edition.Gate;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,6 +39,9 @@ import tollgate.runtime.asset.AssetMove;
  * who gets a label that both want, and who pays for a purse that both open.
  */
 final class DirectCalls implements Elsewhere {
+  /** Delayed calls get half of the time before new ones run, and afterwards what those leave. */
+  private static final Gate SHARES_TIME = Gate.since(7);
+
   /** What is kept for each plain deployment that comes earlier in the order. */
   private static final int PLAIN_TICKS = 4_000;
 
@@ -52,6 +60,9 @@ final class DirectCalls implements Elsewhere {
   private final long timeMs;
   private final boolean isCold;
   private final long fullTicks;
+  private final BitSet putOff = new BitSet(0);
+  private long ticksMax;
+  private boolean hasOverrun;
   private final List<Result> due = new ArrayList<>();
   private final List<Result> calls = new ArrayList<>();
   private final Map<Hash, List<Amount>> collected = new HashMap<>();
@@ -86,6 +97,11 @@ final class DirectCalls implements Elsewhere {
     }
 
     @Override
+    public boolean mustWaitToSend(Hash service) {
+      return machine.isSwamped(service);
+    }
+
+    @Override
     public boolean hasPurse(Hash address) {
       return balance(address) > 0 || machine.hasEmptyPurse(address);
     }
@@ -106,25 +122,58 @@ final class DirectCalls implements Elsewhere {
       cut.countDisk();
     }
     cut.runDue(fullTicks / DUE_SHARE).forEach(result -> due.add(noted(result)));
-    long ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + Budget.SURE_TICKS);
+    ticksMax = Math.max(fullTicks - priorTicks, cut.ticks() + Budget.SURE_TICKS);
+    long delayedTicksMax = (cut.ticks() + ticksMax) / 2;
+    Set<Hash> waitingPayers = new HashSet<>();
     for (int position = 0; position < rulings.size(); position++) {
       if (position % Lookahead.BATCH == 0) {
         lookahead.starts(order, position, Math.min(rulings.size(), position + Lookahead.BATCH));
       }
       Candidate candidate = order.get(position);
-      DirectCall call = candidate.ready();
       if (rulings.get(position) != Ruling.Plain.ACCEPT) {
         continue;
       }
-      if (call == null) {
+      boolean isPastShare =
+          candidate.origin() == null && books.has(SHARES_TIME) && !fits(candidate, delayedTicksMax);
+      if (candidate.ready() == null) {
         ticksMax -= PLAIN_TICKS;
-      } else if (cut.ticks() + (calls.isEmpty() ? 0 : candidate.call().work()) < ticksMax) {
-        calls.add(noted(cut.run(call)));
-      } else {
+      } else if (isPastShare
+          || (!waitingPayers.isEmpty() && waitingPayers.contains(candidate.call().payer()))) {
+        waitingPayers.add(candidate.call().payer());
+        putOff.set(position);
+      } else if (!runIfItFits(candidate)) {
         return position;
       }
     }
+    for (int position = putOff.nextSetBit(0);
+        position >= 0 && runIfItFits(order.get(position));
+        position = putOff.nextSetBit(position)) {
+      putOff.clear(position);
+    }
     return rulings.size();
+  }
+
+  /** Whether the call at a position made way for later ones, and then had no time. */
+  boolean wasPutOff(int position) {
+    return putOff.get(position);
+  }
+
+  private boolean fits(Candidate candidate, long ticks) {
+    return cut.ticks() + (calls.isEmpty() ? 0 : candidate.call().work()) < ticks;
+  }
+
+  private boolean runIfItFits(Candidate candidate) {
+    if (!fits(candidate, ticksMax)) {
+      return false;
+    }
+    long before = cut.ticks();
+    calls.add(noted(cut.run(Objects.requireNonNull(candidate.ready()))));
+    // Imports that have grown can make one call fill a cut, for work that it did not declare.
+    if (!hasOverrun && cut.ticks() - before > fullTicks / 2 && books.has(SHARES_TIME)) {
+      hasOverrun = true;
+      ticksMax = Math.max(ticksMax, cut.ticks() + Budget.SURE_TICKS);
+    }
+    return true;
   }
 
   /** Runs one call alone, and undoes it. */

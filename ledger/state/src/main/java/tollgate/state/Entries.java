@@ -29,6 +29,10 @@ import tollgate.protocol.Window;
 final class Entries {
   private static final Gate TAKES_OUTSIZED = Gate.since(5);
 
+
+  /** A liar's replays and empty keys took the shares of others' payers. */
+  private static final Gate SHARES_BY_LANE = Gate.since(7);
+
   private static final Hash[] NO_PURSES = {};
 
   /** A call that does not run pays nothing for the balances that were read for it. */
@@ -107,14 +111,15 @@ final class Entries {
   /** The candidates of each lane that has any. The other entries are added to a list. */
   List<List<Candidate>> candidates(Workers workers, List<Dropped> dropped) {
     dropped.addAll(tooNew);
-    BitSet crowdedOut = intake.crowdedOut(entries, cut.height(), workers);
+    Intake.Lanes sharers = books.has(SHARES_BY_LANE) ? new Intake.Lanes(laneIndexes, this::dropIfDead) : null;
+    BitSet crowdedOut = intake.crowdedOut(entries, cut.height(), sharers, workers);
     workers.forEachRange(
         entries.size(),
         Lookahead.BATCH,
         (from, to) -> {
           lookahead.calls(entries, from, to);
           for (int at = from; at < to; at++) {
-            reasons[at] = crowdedOut.get(at) ? Dropped.Reason.CROWDED_OUT : admit(at);
+            reasons[at] = crowdedOut.get(at) ? Objects.requireNonNullElse(reasons[at], Dropped.Reason.CROWDED_OUT) : admit(at);
           }
         });
     findNeeds();
@@ -219,15 +224,31 @@ final class Entries {
     return names;
   }
 
+  /** Gives its reason to an entry that is outside its window, or was judged before. */
+  private boolean dropIfDead(int at) {
+    Authorized entry = entries.get(at).authorized();
+    Window window = entry.deployment().window();
+    reasons[at] = whyUntimely(window);
+    if (reasons[at] == null && books.judged().contains(entry.id(), window.untilMs())) {
+      reasons[at] = Dropped.Reason.DUPLICATE;
+    }
+    return reasons[at] != null;
+  }
+
+  private Dropped.@Nullable Reason whyUntimely(Window window) {
+    if (cut.timeMs() < window.fromMs()) {
+      return Dropped.Reason.EARLY;
+    }
+    return cut.timeMs() > window.judgedUntilMs() ? Dropped.Reason.STALE : null;
+  }
+
   /** Makes the call of an entry, or says why not. Any thread may. */
   private Dropped.@Nullable Reason admit(int at) {
     Authorized authorized = entries.get(at).authorized();
     Window window = authorized.deployment().window();
-    if (cut.timeMs() < window.fromMs()) {
-      return Dropped.Reason.EARLY;
-    }
-    if (cut.timeMs() > window.judgedUntilMs()) {
-      return Dropped.Reason.STALE;
+    Dropped.Reason untimely = whyUntimely(window);
+    if (untimely != null) {
+      return untimely;
     }
     VerifiedProgram program = program(authorized.deployment().programHash());
     if (program == null) {

@@ -1,5 +1,7 @@
 package tollgate.state;
 
+import java.util.LinkedHashSet;
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -97,6 +99,10 @@ final class Intake {
     this.imports = imports;
   }
 
+  /** By each entry's position: who brought it, and whether this cut cannot judge it anyway. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Lanes(int[] indexes, IntPredicate isDead) {}
+
   /** What follows from an entry and its program alone. */
   private record Weighed(
       int weight, boolean isDirect, @Nullable ProgramSize own, List<Wanted> imports) {}
@@ -108,6 +114,11 @@ final class Intake {
 
   /** The entries that must come again, by their position in the cut. */
   BitSet crowdedOut(List<CheckedCut.Entry> entries, long height, Workers workers) {
+    return crowdedOut(entries, height, null, workers);
+  }
+
+  /** The same, but if the lanes are given they share half of the room, since anyone can make payers. */
+  BitSet crowdedOut(List<CheckedCut.Entry> entries, long height, @Nullable Lanes lanes, Workers workers) {
     weighed = new Weighed[entries.size()];
     workers.forEachRange(weighed.length, Lookahead.BATCH, (from, to) -> weigh(entries, from, to));
     int[] weights = new int[weighed.length];
@@ -129,9 +140,11 @@ final class Intake {
       return new BitSet(0);
     }
     long forPrograms = Math.min(programWeight, Math.max(weightMax / 2, weightMax - total));
-    BitSet out = pastTheShares(entries, weights, (int) (weightMax - forPrograms), height);
+    BitSet out = pastTheShares(entries, weights, (int) (weightMax - forPrograms), height, lanes);
     OptionalInt outsized = drawOutsized(needs, out);
-    leaveOutRarePrograms(needs, forPrograms, out);
+    Set<ProgramSize> taken =
+        lanes == null ? new HashSet<>() : programsOfLanes(needs, lanes.indexes(), forPrograms / 2, out);
+    leaveOutRarePrograms(needs, forPrograms - weigh(taken), taken, out);
     outsized.ifPresent(out::clear);
     return out;
   }
@@ -286,15 +299,35 @@ final class Intake {
     return program.bytes() / BYTES_PER_WEIGHT;
   }
 
+  /** Each lane is sure of the lightest programs that it needs, up to its part of a weight. */
+  private static Set<ProgramSize> programsOfLanes(
+      List<List<ProgramSize>> needs, int[] lanes, long weight, BitSet out) {
+    Map<Integer, Set<ProgramSize>> byLane = new HashMap<>();
+    for (int i = out.nextClearBit(0); i < needs.size(); i = out.nextClearBit(i + 1)) {
+      byLane.computeIfAbsent(lanes[i], _ -> new LinkedHashSet<>()).addAll(needs.get(i));
+    }
+    Set<ProgramSize> taken = new HashSet<>();
+    for (Set<ProgramSize> wanted : byLane.values()) {
+      long left = weight / byLane.size();
+      for (ProgramSize next : wanted.stream().sorted(Comparator.comparingInt(ProgramSize::bytes)).toList()) {
+        left -= weigh(next);
+        if (left >= 0) {
+          taken.add(next);
+        }
+      }
+    }
+    return taken;
+  }
+
   /** Takes the programs with the fewest bytes for each of their users, up to a weight. */
-  private static void leaveOutRarePrograms(List<List<ProgramSize>> needs, long weight, BitSet out) {
+  private static void leaveOutRarePrograms(List<List<ProgramSize>> needs, long weight, Set<ProgramSize> taken, BitSet out) {
     Map<ProgramSize, Integer> users = new LinkedHashMap<>();
     for (int i = out.nextClearBit(0); i < needs.size(); i = out.nextClearBit(i + 1)) {
       needs.get(i).forEach(program -> users.merge(program, 1, Integer::sum));
     }
     List<Map.Entry<ProgramSize, Integer>> byUse = new ArrayList<>(users.entrySet());
     byUse.sort(Comparator.comparingInt(it -> it.getKey().bytes() / it.getValue()));
-    Set<ProgramSize> taken = new HashSet<>();
+    byUse.removeIf(it -> taken.contains(it.getKey()));
     long left = weight;
     for (Map.Entry<ProgramSize, Integer> next : byUse) {
       left -= weigh(next.getKey());
@@ -309,32 +342,20 @@ final class Intake {
     }
   }
 
-  /** An entry's level is its payer's weight up to and with it. The lowest levels are taken. */
   private BitSet pastTheShares(
-      List<CheckedCut.Entry> entries, int[] weights, int room, long height) {
-    int[] levels = new int[weights.length];
-    long[] weightAt = new long[weightMax + 2];
-    Map<Hash, Integer> byPayer = new HashMap<>();
-    for (int i = 0; i < levels.length; i++) {
-      Hash payer = entries.get(i).authorized().parties().payer();
-      levels[i] = byPayer.merge(payer, weights[i], (a, b) -> Math.min(a + b, weightMax + 1));
-      weightAt[levels[i]] += weights[i];
+      List<CheckedCut.Entry> entries, int[] weights, int room, long height, @Nullable Lanes lanes) {
+    Shares shares = new Shares(entries, weights, weightMax, height);
+    BitSet out = new BitSet(weights.length);
+    out.set(0, weights.length);
+    if (lanes == null) {
+      shares.giveToPayers(room, out);
+      return out;
     }
-    int last = 0;
-    long left = room;
-    while (last <= weightMax && weightAt[last] <= left) {
-      left -= weightAt[last++];
-    }
-    // What is left goes to the level that does not fit, from a place that moves with the height.
-    BitSet out = new BitSet(levels.length);
-    for (int n = 0; n < levels.length; n++) {
-      int i = (int) ((height % levels.length * weightMax + n) % levels.length);
-      if (levels[i] == last && last <= weightMax && weights[i] <= left) {
-        left -= weights[i];
-      } else if (levels[i] >= last) {
-        out.set(i);
-      }
-    }
+    BitSet dead = new BitSet(weights.length);
+    IntStream.range(0, weights.length).filter(lanes.isDead()).forEach(dead::set);
+    dead.stream().forEach(i -> weights[i] = 0);
+    shares.giveToPayers(room - shares.giveToLanes(lanes.indexes(), room / 2, out), out);
+    out.or(dead);
     return out;
   }
 }

@@ -68,7 +68,13 @@ final class Post {
     if (!found.type().shape(shape.arity()).allowsSend(shape)) {
       return new Fault(Fault.Reason.WRONG_TYPE, "that name takes other fields");
     }
-    if (earlier >= machine.vacancies() || machine.isBehind(instance.purses().getFirst())) {
+    Hash sender = letter.cause() == Letter.Cause.SERVICE ? letter.sender().address() : null;
+    boolean isBehind = sender == null && machine.isBehind(instance.purses().getFirst());
+    if (isBehind && letter.cause() == Letter.Cause.CALL) {
+      // It aborts the whole call, or the payer could choose the `else`.
+      throw new Fault(Fault.Reason.CROWDED, "too much of the payer's plain work is waiting");
+    }
+    if (isBehind || earlier >= (sender == null ? machine.vacancies() : machine.places())) {
       return new Fault(Fault.Reason.CROWDED, "too much plain work is waiting");
     }
     Tariff tariff = machine.tariff();
@@ -78,7 +84,7 @@ final class Post {
       return new Fault(Fault.Reason.NO_ROOM, "the ledger is too full for this message");
     }
     List<Hash> signers = List.of(letter.sender().address());
-    Accepted deployment = new Accepted(letter.id(), instance, List.of(found), signers, deposit);
+    Accepted deployment = new Accepted(letter.id(), instance, List.of(found), signers, null, false, deposit, () -> Bytes.EMPTY, sender);
     ready.put(letter.id(), new Mail(deployment, wanted.name()));
     return null;
   }

@@ -25,7 +25,7 @@ class ServiceWorkTest {
   private static final int BYTES_PER_TICK_MAX = 40;
 
   /** What a cut may allocate whatever it counts. */
-  private static final long FREE_BYTES = 64 << 20;
+  private static final long FREE_BYTES = 40 << 20;
 
   private static final String DIARY =
       """
@@ -176,7 +176,6 @@ class ServiceWorkTest {
   }
 
   private void assertCounted(Applied applied) {
-    System.err.println("ALLOC " + exchange.allocatedBytes + " " + applied.workTicks());
     assertThat(exchange.allocatedBytes)
         .isLessThan(FREE_BYTES + BYTES_PER_TICK_MAX * applied.workTicks());
   }

@@ -77,8 +77,8 @@ public final class Run implements Term {
     this.rank = rank;
   }
 
-  public static Run ofDeployment(long serial, Hash id, long height, long timeMs, Account account) {
-    Run run = new Run(serial, id, height, timeMs, account.payer(), rankOfTimer(timeMs) + 1);
+  public static Run ofDeployment(long serial, Hash id, long height, long timeMs, Account account, Hash party) {
+    Run run = new Run(serial, id, height, timeMs, party, rankOfTimer(timeMs) + 1);
     run.account = account;
     return run;
   }
@@ -105,7 +105,8 @@ public final class Run implements Term {
     long timeMs = in.nat();
     Run run;
     if (in.bool()) {
-      run = ofDeployment(serial, deployment, height, timeMs, Account.read(in));
+      Account account = Account.read(in);
+      run = ofDeployment(serial, deployment, height, timeMs, account, account.payer());
     } else {
       Hash signer = isOfRules3 ? deployment : in.hash();
       run = ofTimer(serial, deployment, height, timeMs, signer, isOfRules3 ? timeMs : in.nat());
@@ -127,6 +128,7 @@ public final class Run implements Term {
       run.hasWaitedForRoom = in.bool();
       run.servesOthers = in.bool();
       run.goOnIn(in.nat(), in.nat());
+      run.payer = in.remaining() > 0 ? in.hash() : run.payer;
     }
     return run;
   }
@@ -141,12 +143,16 @@ public final class Run implements Term {
     out.nat(namesMade).list(retiring, (author, next) -> next.nat(author));
     out.tag(standing).tag(stage).nat(turn).nat(usedTicks).nat(waitedTicks).nat(tasks);
     out.nat(lackingUnits).nat(creditUnits);
-    if (isBarred || hasWaitedForRoom || servesOthers || nextActivations > 0) {
+    boolean isAnothers = account != null && !account.payer().equals(payer);
+    if (isBarred || hasWaitedForRoom || servesOthers || nextActivations > 0 || isAnothers) {
       out.bool(isBarred)
           .bool(hasWaitedForRoom)
           .bool(servesOthers)
           .nat(nextAuthor)
           .nat(nextActivations);
+    }
+    if (isAnothers) {
+      out.hash(payer);
     }
   }
 

@@ -1,0 +1,164 @@
+package tollgate.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tollgate.state.Exchange.MONEY;
+import static tollgate.state.Footprints.joined;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Bytes;
+import tollgate.kernel.Data;
+import tollgate.machine.Budget;
+import tollgate.state.ServiceStory.Published;
+
+/** Whatever a stranger sends, others keep their share of a cut. */
+class CutSharesTest {
+  /** About two million ticks. */
+  private static final String HASHING =
+      """
+      let a = toUtf8Bytes("%s")
+      let b = a ++ a ++ a ++ a ++ a ++ a ++ a ++ a
+      let c = b ++ b ++ b ++ b ++ b ++ b ++ b ++ b
+      let d = c ++ c ++ c ++ c ++ c ++ c ++ c ++ c
+      var h = sha256(a)
+      each i in %s { h = keccak256(d ++ h) }
+      """
+          .formatted("x".repeat(110), Footprints.numbers(30));
+
+  private Exchange exchange = new Exchange(Budget.DEFAULT);
+  private ServiceStory story = new ServiceStory(exchange);
+
+  @Test
+  void heavyCallsThatHaveWaitedLeaveRoomForNewOnesAndOthersThatWaited() {
+    Published notary =
+        story.draft("notary", "ends never { method stamp() { %s }\nmethod ping() { } }".formatted(HASHING));
+    List<CheckedCut.Entry> heavy = many(40, i -> story.block(1 + i % 4, "notary.stamp()", notary));
+    exchange.cutOf(List.of(heavy));
+    CheckedCut.Entry light = story.block(5, "notary.ping()", notary);
+    exchange.cut(light, notary.entry());
+    CheckedCut.Entry transfer = exchange.transfer(6, 0, 1);
+    CheckedCut.Entry stamp = story.block(7, "notary.stamp()", notary);
+    exchange.cut(transfer, stamp);
+    assertThat(List.of(light, transfer, stamp)).map(exchange::fate).containsOnly("EXECUTED");
+    exchange.settle();
+    assertThat(heavy).map(exchange::fate).containsOnly("EXECUTED");
+    assertThat(many(10, i -> exchange.answer(heavy.get(4 * i)).height())).isSorted();
+  }
+
+  @Test
+  void aLaneOfReplaysAndEmptyKeysCrowdsNoOtherLaneOut() {
+    CheckedCut.Entry old = exchange.transfer(1, 0, 1);
+    exchange.cut(old);
+    List<CheckedCut.Entry> lies = new ArrayList<>(List.of(old));
+    lies.addAll(many(2047, i -> exchange.transfer(100 + i, 0, 1)));
+    for (long laterMs : new long[] {0, 0, 2 * Exchange.LIFETIME_MS}) {
+      exchange.nowMs += laterMs;
+      CheckedCut.Entry fresh = exchange.transfer(1, 0, 1);
+      exchange.cutOf(List.of(lies, List.of(fresh)));
+      assertThat(exchange.fate(fresh)).isEqualTo("EXECUTED");
+    }
+  }
+
+  @Test
+  void aTimersMessageDoesNotCountAgainstTheHomeOfItsFuel() {
+    exchange = new Exchange(new Budget(100, 200, 200, 200, 1000, 10));
+    story = new ServiceStory(exchange);
+    Published till =
+        story.deployPlain(
+            "till",
+            """
+            new till, a, b in {
+              publish till |
+              contract till(@n: Nat) = { %s } | contract a() = { %s } | contract b() = { Nil }
+            }
+            """
+                .formatted(joined(50, " | ", _ -> "a!()"), joined(50, " | ", _ -> "b!()")));
+    Published relay =
+        story.deploy(
+            "relay",
+            """
+            ends never {
+              cell fuel: Stack
+              method arm(who: Address, pay: Stack) {
+                fuel = rehome(pay, who)
+                ring() at now() from fuel else abort "too little"
+              }
+              private method ring() { till!(1) else emit("not sent") }
+            }
+            """,
+            till);
+    String arm =
+        """
+        param who: Address
+        purse wallet
+        import service relay from "relay.rho"
+        atomic as wallet { relay.arm(who, draw(wallet, 100000)) }
+        """;
+    String pay = "param to: Address\ndeposit(draw(payer, 100000), to)";
+    story.run(exchange.deploy(1, pay, Exchange.address(Exchange.wallet(1))));
+    story.run(story.entry(1, arm, List.of(Exchange.address(Exchange.main(2))), relay));
+    exchange.cut();
+    exchange.cut();
+    CheckedCut.Entry own = exchange.transfer(2, 3, 1);
+    exchange.cut(own);
+    assertThat(exchange.ledger.sizes().running()).isPositive();
+    assertThat(exchange.fate(own)).isEqualTo("EXECUTED");
+  }
+
+  @Test
+  void aBuyerWhoIsBehindVoidsNoSend() {
+    Published till =
+        story.deployPlain(
+            "till",
+            "purse w\nnew till in { publish till | contract till(@m: Stack) = { deposit(m, w) } }");
+    Published shop =
+        story.deploy(
+            "shop",
+            """
+            ends never {
+              table orders: Nat -> Nat
+              method order(pay: Stack) { settle(pay) at now() + 100 }
+              method settle(pay: Stack) { till!(pay) else refund(pay) }
+              view page(): Nat { return length(orders.rows(100)) }
+            }
+            """,
+            till);
+    story.call(1, "shop.order(draw(wallet, 7))", shop);
+    Data id = new Data.Blob(Bytes.wrap(shop.entry().authorized().id().toBytes()));
+    String read =
+        "param id: Address\nnew a in { a!(service(id).page()) | for (@n <- a) { Nil } }";
+    exchange.cutOf(List.of(many(600, _ -> exchange.deploy(1, read, id))));
+    CheckedCut.Entry atOnce = story.block(1, "shop.settle(draw(wallet, 100))", shop);
+    exchange.cut(atOnce);
+    exchange.runOut();
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 7);
+    assertThat(Exchange.faults(exchange.answer(atOnce))).containsExactly("crowded");
+  }
+
+  @Test
+  void manyServicesWithDearTimersHoldUpNoCheapOne() {
+    long dueMs = exchange.nowMs + 10_000;
+    String busy = "ends never { on start { hash() at %d }\nprivate method hash() { %s } }";
+    exchange.cutOf(
+        List.of(many(30, i -> story.draft("b" + i, busy.formatted(dueMs - 1, HASHING)).entry())));
+    Published pot =
+        story.deploy(
+            "pot",
+            "ends by %d to owner { cell all: Stack\nmethod add(pay: Stack) { all = pay } }"
+                .formatted(dueMs));
+    story.call(1, "pot.add(draw(wallet, 7))", pot);
+    exchange.nowMs = dueMs;
+    exchange.cut();
+    exchange.cut();
+    assertThat(exchange.money(1)).isEqualTo(MONEY);
+    assertThat(exchange.cut().hasCarriedWork()).isTrue();
+    exchange.runOut();
+  }
+
+  private static <T> List<T> many(int count, IntFunction<T> each) {
+    return IntStream.range(0, count).mapToObj(each).toList();
+  }
+}
