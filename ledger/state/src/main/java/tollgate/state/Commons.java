@@ -8,7 +8,7 @@ import tollgate.state.store.Store;
 public record Commons(Store store, JudgedIds judged, ProgramTable programs) {
   static Commons open(Store store) {
     JudgedIds judged = new JudgedIds(store);
-    store.records(RecordKind.JUDGED_IDS).forEach(judged::restore);
+    store.forEach(RecordKind.JUDGED_IDS, judged::restore);
     ProgramTable programs = new ProgramTable(store);
     programs.restore(
         store.records(RecordKind.PROGRAM).stream().map(it -> Checker.check(it).orThrow()).toList(),

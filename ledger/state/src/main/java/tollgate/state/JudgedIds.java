@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import tollgate.codec.Fingerprints;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,20 +28,25 @@ public final class JudgedIds {
   // More than a brief window and its grace can span.
   private static final int RING_SIZE = 256;
 
+  private static final long BYTES_ALLOWED_MIN = 32 << 20;
+
   private final Store store;
   private final List<Shelf> shelves = new ArrayList<>();
   private final @Nullable Shelf[] byNumber = new Shelf[RING_SIZE];
   private long firstNeeded;
 
+  /** Of the heap, after the last cut. */
+  private long bytes;
+
   private static final class Shelf {
     final long number;
-    final HashIndex ids;
+    final Fingerprints ids;
     final List<Long> recordHeights = new ArrayList<>();
-    int savedCount;
+    List<Hash> unsaved = new ArrayList<>();
 
     Shelf(long number, int expectedIds) {
       this.number = number;
-      this.ids = new HashIndex(expectedIds);
+      this.ids = new Fingerprints(expectedIds);
     }
 
     Hash recordKey(long height) {
@@ -73,7 +79,7 @@ public final class JudgedIds {
   public void prefetch(Hash id, long untilMs, Prefetch prefetch) {
     Shelf shelf = byNumber[slot(untilMs / SHELF_MS)];
     if (shelf != null) {
-      shelf.ids.prefetchCell(id, prefetch);
+      shelf.ids.prefetch(id, prefetch);
     }
   }
 
@@ -85,7 +91,10 @@ public final class JudgedIds {
   public void add(Hash id, long untilMs) {
     // After a long halt, a delayed deployment can be refused when its copies are already stale.
     if (untilMs / SHELF_MS >= firstNeeded) {
-      shelf(untilMs / SHELF_MS).ids.number(id);
+      Shelf shelf = shelf(untilMs / SHELF_MS);
+      if (shelf.ids.add(id)) {
+        shelf.unsaved.add(id);
+      }
     }
   }
 
@@ -93,15 +102,22 @@ public final class JudgedIds {
     return shelves.stream().mapToInt(shelf -> shelf.ids.size()).sum();
   }
 
+  /** Whether they take more of the heap than the store's cache may. Validators differ in that. */
+  boolean areTooMany() {
+    return bytes > Math.max(BYTES_ALLOWED_MIN, store.cacheBytesMax());
+  }
+
   public void endCut(long height) {
+    bytes = 0;
     for (Shelf shelf : shelves) {
-      if (shelf.savedCount < shelf.ids.size()) {
-        List<Hash> added = shelf.ids.subList(shelf.savedCount, shelf.ids.size());
+      bytes += shelf.ids.bytes();
+      if (!shelf.unsaved.isEmpty()) {
+        List<Hash> added = shelf.unsaved;
         Encoder out = new Encoder(32 + added.size() * Hash.BYTES).nat(shelf.number).nat(height);
         out.list(added, (id, next) -> next.hash(id));
         store.put(RecordKind.JUDGED_IDS, shelf.recordKey(height), out.toArray());
         shelf.recordHeights.add(height);
-        shelf.savedCount = shelf.ids.size();
+        shelf.unsaved = new ArrayList<>();
       }
     }
   }
@@ -110,8 +126,7 @@ public final class JudgedIds {
     Decoder in = new Decoder(record);
     Shelf shelf = shelf(in.nat());
     shelf.recordHeights.add(in.nat());
-    in.list(in.remaining(), Decoder::hash).forEach(shelf.ids::number);
-    shelf.savedCount = shelf.ids.size();
+    in.list(in.remaining(), Decoder::hash).forEach(shelf.ids::add);
   }
 
   private Shelf shelf(long number) {

@@ -211,6 +211,11 @@ public final class Ledger {
         || engine().keepsId(deployment.id(), deployment.window());
   }
 
+  /** Whether the ids of open windows fill their part of this validator's heap. No cut depends on it. */
+  public boolean remembersTooMany() {
+    return commons.judged().areTooMany();
+  }
+
   /** What it would now take to have an id with this window remembered. */
   public long idDeposit(Window window) {
     return window.takesDepositAt(checkpoint.timeMs())

@@ -1,5 +1,8 @@
 package tollgate.state;
 
+import org.junit.jupiter.api.Test;
+import tollgate.codec.Encoder;
+import tollgate.state.store.Store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.kernel.Terms.apply;
@@ -88,19 +91,40 @@ class SmallHeapTest {
   @CsvSource({"writes, a0e98f8939f36c0d4cacee8a", "programs, 46e279ebeca0259ca2217986"})
   void rules4GiveTheSameCheckpoints(String history, String checkpoint, @TempDir Path folder)
       throws IOException, InterruptedException {
+    assertPrints(history, checkpoint, folder);
+  }
+
+  @Test
+  void fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    assertPrints("ids", "true 4096000 false", folder);
+  }
+
+  private void assertPrints(String history, String expected, Path folder)
+      throws IOException, InterruptedException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> command = new ArrayList<>(List.of(java, "-Xmx160m", "-XX:+UseSerialGC"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
     command.addAll(List.of(history, folder.resolve("log").toString()));
     Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
 
-    assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8)).contains(checkpoint);
+    assertThat(new String(jvm.getInputStream().readAllBytes(), UTF_8)).contains(expected);
     assertThat(jvm.waitFor()).isZero();
   }
 
   public static void main(String[] args) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(args[1], "rw")) {
       Storage storage = new Storage(new FileLog(file), 4 << 20, 64 << 20);
+      if (args[0].equals("ids")) {
+        Store store = new Store(storage);
+        System.out.print(rememberManyIds(store).areTooMany());
+        JudgedIds again = Commons.open(store).judged();
+        System.out.print(" " + again.size());
+        again.beginCut(1000 * JudgedIds.SHELF_MS);
+        again.endCut(5000);
+        System.out.print(" " + again.areTooMany());
+        return;
+      }
       Exchange exchange =
           new Exchange(Edition.RULES_4, Budget.DEFAULT, 1L << 40, Tariff.DEVELOPMENT, storage)
               .withoutChecks();
@@ -112,6 +136,18 @@ class SmallHeapTest {
       exchange.cut();
       System.out.print(exchange.ledger.checkpoint().hash());
     }
+  }
+
+  private static JudgedIds rememberManyIds(Store store) {
+    JudgedIds judged = new JudgedIds(store);
+    for (int height = 0; height < 4096; height++) {
+      for (int i = 0; i < (height % 2 == 0 ? 500 : 1500); i++) {
+        judged.add(new Encoder().nat(height).nat(i).digest(), height / 32 * JudgedIds.SHELF_MS);
+      }
+      judged.endCut(height);
+      store.commit();
+    }
+    return judged;
   }
 
   /** Each deployment of a batch leaves a firing that holds 4 MiB. */

@@ -1,5 +1,6 @@
 package tollgate.state.store;
 
+import java.util.function.Consumer;
 import static tollgate.protocol.StateTree.FAN_OUT;
 import static tollgate.state.store.Section.PURSES;
 import static tollgate.state.store.Section.RECORDS;
@@ -94,6 +95,10 @@ public final class Store {
   /** The memory that the store takes. Unlike all else here, it differs between validators. */
   public long cachedBytes() {
     return cache.bytes();
+  }
+
+  public long cacheBytesMax() {
+    return storage.cacheBytes();
   }
 
   public long balance(Hash address) {
@@ -212,7 +217,7 @@ public final class Store {
    */
   public List<byte[]> records(RecordKind kind) {
     List<Piece> pieces = new ArrayList<>();
-    collect(tree.root(), RECORDS.ordinal(), kind, pieces);
+    collect(tree.root(), RECORDS.ordinal(), kind, pieces::add);
     pieces.sort(Comparator.comparing(Piece::key).thenComparingInt(Piece::number));
     List<byte[]> records = new ArrayList<>();
     Encoder value = new Encoder();
@@ -224,6 +229,26 @@ public final class Store {
       }
     }
     return records;
+  }
+
+  /** Hands over a committed store's records of a kind, in any order and in bounded memory. */
+  public void forEach(RecordKind kind, Consumer<byte[]> action) {
+    List<Hash> longOnes = new ArrayList<>();
+    collect(
+        tree.root(),
+        RECORDS.ordinal(),
+        kind,
+        piece -> {
+          if (piece.number == 0 && Part.isFollowed(piece.blob, 0)) {
+            longOnes.add(piece.key);
+          } else if (piece.number == 0) {
+            action.accept(Arrays.copyOfRange(piece.blob, Part.HEADER_BYTES, piece.blob.length));
+          }
+        });
+    for (Hash key : longOnes) {
+      action.accept(Objects.requireNonNull(get(kind, key)));
+      cache.trim(tree.root());
+    }
   }
 
   public void put(RecordKind kind, Hash key, byte[] value) {
@@ -371,7 +396,7 @@ public final class Store {
     return wasFollowed || write.isFollowed();
   }
 
-  private void collect(Branch parent, int digit, RecordKind kind, List<Piece> pieces) {
+  private void collect(Branch parent, int digit, RecordKind kind, Consumer<Piece> pieces) {
     boolean isStale = (parent.staleChildren & 1 << digit) != 0;
     Node node =
         isStale || Summary.has(parent.summaryOf(digit), kind)
@@ -386,7 +411,7 @@ public final class Store {
       for (int at = 0; at < page.length; at = page.next(at)) {
         if (page.kindAt(at) == kind.ordinal()) {
           Part part = page.partAt(at);
-          pieces.add(new Piece(part.key(), part.number(), page.blobAt(at, storage.log())));
+          pieces.accept(new Piece(part.key(), part.number(), page.blobAt(at, storage.log())));
         }
       }
     }

@@ -27,6 +27,10 @@ enum Denial {
       Count.DENIED_DISK,
       Reason.BUSY,
       "receipts come faster than this validator's disk can keep them; try another"),
+  IDS(
+      Count.DENIED_QUEUE_FULL,
+      Reason.BUSY,
+      "this validator has no memory for more ids until earlier windows close; try again later"),
   QUEUE_FULL(Count.DENIED_QUEUE_FULL, Reason.BUSY, Unavailable.BUSY.message()),
   FAILING(
       Count.DENIED_FAILING,

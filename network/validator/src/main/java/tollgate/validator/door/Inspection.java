@@ -68,6 +68,9 @@ sealed interface Inspection {
     if (ledger.isDelayed(id)) {
       return new Answered(submission, new Admission.Admitted(id, false));
     }
+    if (ledger.remembersTooMany()) {
+      return new Answered(submission, new Admission.NotAdmitted(Denial.IDS.answer));
+    }
     if (mustWaitInACrowd(ledger, deployment)) {
       return new Answered(submission, new Admission.NotAdmitted(Denial.CROWDED.answer));
     }
