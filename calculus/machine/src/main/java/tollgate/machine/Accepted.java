@@ -30,7 +30,15 @@ public record Accepted(
     Supplier<Bytes> intent,
     @Nullable Hash sender) {
   /** One whose work counts against its payer. */
-  public Accepted(Hash id, Instance instance, List<Publication> imports, List<Hash> signers, @Nullable Hash company, boolean hasBoundPurse, Deposit deposit, Supplier<Bytes> intent) {
+  public Accepted(
+      Hash id,
+      Instance instance,
+      List<Publication> imports,
+      List<Hash> signers,
+      @Nullable Hash company,
+      boolean hasBoundPurse,
+      Deposit deposit,
+      Supplier<Bytes> intent) {
     this(id, instance, imports, signers, company, hasBoundPurse, deposit, intent, null);
   }
 

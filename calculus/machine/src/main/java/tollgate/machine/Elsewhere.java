@@ -20,7 +20,10 @@ public interface Elsewhere {
     /** The ticks that it declares. */
     long ticks();
 
-    /** It may throw a {@link Fault}. In any case it reports the steps that it took, and its ticks beyond those declared. */
+    /**
+     * It may throw a {@link Fault}. In any case it reports the steps that it took, and its ticks
+     * beyond those declared.
+     */
     Data run(List<Data> arguments, LongConsumer steps, LongConsumer moreTicks);
   }
 

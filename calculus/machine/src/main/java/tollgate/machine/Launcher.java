@@ -37,7 +37,9 @@ final class Launcher {
     Invariant.check(cut.state().agenda().firstRun(id) == null, "a deployment runs only once");
     long serial = cut.state().takeSerial();
     List<Instance.Claim> demand = deployment.demand();
-    Run run = Run.ofDeployment(serial, id, cut.height(), cut.timeMs(), Account.of(demand), deployment.party());
+    Run run =
+        Run.ofDeployment(
+            serial, id, cut.height(), cut.timeMs(), Account.of(demand), deployment.party());
 
     Deposit deposit = deployment.deposit();
     Author author =

@@ -28,7 +28,8 @@ final class Views {
     Elsewhere.View view =
         activation.cut().purses().elsewhere().view(keyOf(service), text.value(), meter::charge);
     meter.charge(view.ticks());
-    Data result = view.run(given, steps -> activation.step(activation.at(), steps), meter::countUnforeseen);
+    Data result =
+        view.run(given, steps -> activation.step(activation.at(), steps), meter::countUnforeseen);
     meter.charge(result.weightBytes() * Meter.STORED_BYTE_TICKS);
     Value value = Value.of(result).withinLimits();
     activation.made(value);

@@ -1,17 +1,17 @@
 package tollgate.runtime;
 
-import tollgate.kernel.check.VerifiedProgram;
-import tollgate.kernel.service.Service;
-import tollgate.machine.state.Cost;
-import tollgate.machine.edition.Edition;
-import tollgate.machine.edition.Gate;
-import java.util.Objects;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Service;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
+import tollgate.machine.state.Cost;
 import tollgate.runtime.storage.Family;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.storage.Records;
@@ -72,11 +72,16 @@ final class Agenda {
     OrderedMap.Entry timer = Layout.firstTimer(service.state());
     long timerMs = timer == null ? Charter.NEVER : new Decoder(timer.value()).nat();
     Upgrade posted = service.posted();
-    long dueMs = Math.min(Math.min(timerMs, posted == null ? Charter.NEVER : posted.dueMs()), service.endMs());
+    long dueMs =
+        Math.min(
+            Math.min(timerMs, posted == null ? Charter.NEVER : posted.dueMs()), service.endMs());
     long turnMs = Math.max(soonestMs, dueMs);
     int weight =
         weighsTurns && turnMs != Charter.NEVER
-            ? weigh(service, timerMs == dueMs ? timer : null, posted != null && posted.dueMs() == dueMs ? posted : null)
+            ? weigh(
+                service,
+                timerMs == dueMs ? timer : null,
+                posted != null && posted.dueMs() == dueMs ? posted : null)
             : HEAVIEST;
     byte[] old = service.state().get(Layout.TURN_KEY);
     byte[] place = old != null && Math.max(soonestMs, timeOf(old)) == turnMs ? old : null;
@@ -110,10 +115,12 @@ final class Agenda {
     long ticks = Cost.ofLoadingProgram(service.program().bytes().length);
     Service.Ending ending = service.service().ending();
     if (timer != null) {
-      ticks += timer.value().length + service.timed(Layout.Timer.methodOf(timer.value())).cost().work();
+      ticks +=
+          timer.value().length + service.timed(Layout.Timer.methodOf(timer.value())).cost().work();
     } else if (posted != null) {
       VerifiedProgram next = programs.get(posted.program());
-      ticks += Cost.ofLoadingProgram(next.bytes().length) + Scope.directOf(next).entry().cost().work();
+      ticks +=
+          Cost.ofLoadingProgram(next.bytes().length) + Scope.directOf(next).entry().cost().work();
     } else if (ending != null) {
       ticks += ending.onEnd().cost().work();
     }

@@ -1,11 +1,11 @@
 package tollgate.runtime;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.RandomAccess;
 import java.util.function.Consumer;
 import tollgate.codec.Hash;
@@ -54,7 +54,9 @@ final class Holds extends AbstractList<Hold> implements RandomAccess {
 
   void forEachOf(Hash purse, Consumer<Hold> action) {
     for (; indexed < size; indexed++) {
-      byPurse.computeIfAbsent(Hash.read(words, WORDS * indexed), _ -> new ArrayList<>(2)).add(indexed);
+      byPurse
+          .computeIfAbsent(Hash.read(words, WORDS * indexed), _ -> new ArrayList<>(2))
+          .add(indexed);
     }
     byPurse.getOrDefault(purse, List.of()).forEach(index -> action.accept(get(index)));
   }

@@ -75,7 +75,9 @@ final class Inquiry {
       @Override
       public Data run(List<Data> arguments, LongConsumer steps, LongConsumer moreTicks) {
         try {
-          return transaction.cut.metered(() -> result(view, arguments).toData(), ticks -> moreTicks.accept(Math.max(0, ticks - loadTicks)));
+          return transaction.cut.metered(
+              () -> result(view, arguments).toData(),
+              ticks -> moreTicks.accept(Math.max(0, ticks - loadTicks)));
         } catch (Fault fault) {
           throw fault.isCatchable()
               ? fault

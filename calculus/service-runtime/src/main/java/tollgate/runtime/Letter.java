@@ -11,7 +11,8 @@ import tollgate.kernel.check.Instance;
  * @param name an index into the sender's imports
  * @param instance of the plain program that sends it
  */
-public record Letter(Hash id, Deployed sender, int name, Instance instance, long room, Cause cause) {
+public record Letter(
+    Hash id, Deployed sender, int name, Instance instance, long room, Cause cause) {
   /** Who chose to send it, and so whose share of the machine's work it takes. */
   public enum Cause {
     /** Its payer, by signing a call. */

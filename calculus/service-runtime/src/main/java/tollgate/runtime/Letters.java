@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
@@ -45,7 +45,13 @@ record Letters(Transaction transaction, Scope scope, Primitives primitives) {
       return new Fault(Fault.Reason.WRONG_TYPE, "that name takes other fields");
     }
     Letter letter =
-        new Letter(transaction.nextLetterId(), scope.state().deployed, name, instance, cost.room(), cause());
+        new Letter(
+            transaction.nextLetterId(),
+            scope.state().deployed,
+            name,
+            instance,
+            cost.room(),
+            cause());
     Fault whyNot = transaction.cut.post(letter);
     if (whyNot == null) {
       transaction.add(letter);

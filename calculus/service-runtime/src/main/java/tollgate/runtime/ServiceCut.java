@@ -1,7 +1,5 @@
 package tollgate.runtime;
 
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
@@ -170,7 +170,7 @@ public final class ServiceCut {
   /** The work so far, with that of storing its results. */
   public long ticks() {
     return ticks
- + recordTicks
+        + recordTicks
         + (long) COLD_NODE_TICKS * coldNodes.size()
         + assetRecordTicks * assets.recordCount();
   }

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.CutSize;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,6 +15,7 @@ import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.machine.Census;
+import tollgate.machine.CutSize;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Holding;
 import tollgate.machine.edition.Edition;

@@ -121,7 +121,9 @@ record Upgrades(Transaction transaction, Deployed service) {
   private Upgrade hold(VerifiedProgram next) {
     ServiceCut cut = transaction.cut;
     Service members = Objects.requireNonNull(next.program().service());
-    long cellBytes = Prices.bytesMax(members.cells()) - cut.services.programs.cellBytes(service.charter().program());
+    long cellBytes =
+        Prices.bytesMax(members.cells())
+            - cut.services.programs.cellBytes(service.charter().program());
     Cost held = Prices.upgrade(next.bytes().length, cellBytes);
     transaction.setAside(held.steps(), held.room(), service.id());
 

@@ -1,15 +1,14 @@
 package tollgate.state;
 
-import tollgate.machine.edition.Gate;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -20,6 +19,7 @@ import tollgate.machine.Elsewhere;
 import tollgate.machine.Machine;
 import tollgate.machine.Progress;
 import tollgate.machine.Purses;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.Cost;
 import tollgate.machine.state.Directory;
 import tollgate.machine.value.Fault;

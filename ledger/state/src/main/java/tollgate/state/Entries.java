@@ -29,7 +29,6 @@ import tollgate.protocol.Window;
 final class Entries {
   private static final Gate TAKES_OUTSIZED = Gate.since(5);
 
-
   /** A liar's replays and empty keys took the shares of others' payers. */
   private static final Gate SHARES_BY_LANE = Gate.since(7);
 
@@ -111,7 +110,8 @@ final class Entries {
   /** The candidates of each lane that has any. The other entries are added to a list. */
   List<List<Candidate>> candidates(Workers workers, List<Dropped> dropped) {
     dropped.addAll(tooNew);
-    Intake.Lanes sharers = books.has(SHARES_BY_LANE) ? new Intake.Lanes(laneIndexes, this::dropIfDead) : null;
+    Intake.Lanes sharers =
+        books.has(SHARES_BY_LANE) ? new Intake.Lanes(laneIndexes, this::dropIfDead) : null;
     BitSet crowdedOut = intake.crowdedOut(entries, cut.height(), sharers, workers);
     workers.forEachRange(
         entries.size(),
@@ -119,7 +119,10 @@ final class Entries {
         (from, to) -> {
           lookahead.calls(entries, from, to);
           for (int at = from; at < to; at++) {
-            reasons[at] = crowdedOut.get(at) ? Objects.requireNonNullElse(reasons[at], Dropped.Reason.CROWDED_OUT) : admit(at);
+            reasons[at] =
+                crowdedOut.get(at)
+                    ? Objects.requireNonNullElse(reasons[at], Dropped.Reason.CROWDED_OUT)
+                    : admit(at);
           }
         });
     findNeeds();

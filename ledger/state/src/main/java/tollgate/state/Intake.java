@@ -1,7 +1,5 @@
 package tollgate.state;
 
-import java.util.LinkedHashSet;
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -9,11 +7,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -117,8 +117,11 @@ final class Intake {
     return crowdedOut(entries, height, null, workers);
   }
 
-  /** The same, but if the lanes are given they share half of the room, since anyone can make payers. */
-  BitSet crowdedOut(List<CheckedCut.Entry> entries, long height, @Nullable Lanes lanes, Workers workers) {
+  /**
+   * The same, but if the lanes are given they share half of the room, since anyone can make payers.
+   */
+  BitSet crowdedOut(
+      List<CheckedCut.Entry> entries, long height, @Nullable Lanes lanes, Workers workers) {
     weighed = new Weighed[entries.size()];
     workers.forEachRange(weighed.length, Lookahead.BATCH, (from, to) -> weigh(entries, from, to));
     int[] weights = new int[weighed.length];
@@ -143,7 +146,9 @@ final class Intake {
     BitSet out = pastTheShares(entries, weights, (int) (weightMax - forPrograms), height, lanes);
     OptionalInt outsized = drawOutsized(needs, out);
     Set<ProgramSize> taken =
-        lanes == null ? new HashSet<>() : programsOfLanes(needs, lanes.indexes(), forPrograms / 2, out);
+        lanes == null
+            ? new HashSet<>()
+            : programsOfLanes(needs, lanes.indexes(), forPrograms / 2, out);
     leaveOutRarePrograms(needs, forPrograms - weigh(taken), taken, out);
     outsized.ifPresent(out::clear);
     return out;
@@ -309,7 +314,8 @@ final class Intake {
     Set<ProgramSize> taken = new HashSet<>();
     for (Set<ProgramSize> wanted : byLane.values()) {
       long left = weight / byLane.size();
-      for (ProgramSize next : wanted.stream().sorted(Comparator.comparingInt(ProgramSize::bytes)).toList()) {
+      for (ProgramSize next :
+          wanted.stream().sorted(Comparator.comparingInt(ProgramSize::bytes)).toList()) {
         left -= weigh(next);
         if (left >= 0) {
           taken.add(next);
@@ -320,7 +326,8 @@ final class Intake {
   }
 
   /** Takes the programs with the fewest bytes for each of their users, up to a weight. */
-  private static void leaveOutRarePrograms(List<List<ProgramSize>> needs, long weight, Set<ProgramSize> taken, BitSet out) {
+  private static void leaveOutRarePrograms(
+      List<List<ProgramSize>> needs, long weight, Set<ProgramSize> taken, BitSet out) {
     Map<ProgramSize, Integer> users = new LinkedHashMap<>();
     for (int i = out.nextClearBit(0); i < needs.size(); i = out.nextClearBit(i + 1)) {
       needs.get(i).forEach(program -> users.merge(program, 1, Integer::sum));

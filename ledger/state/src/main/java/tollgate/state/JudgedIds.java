@@ -1,13 +1,12 @@
 package tollgate.state;
 
-import tollgate.codec.Fingerprints;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
+import tollgate.codec.Fingerprints;
 import tollgate.codec.Hash;
-import tollgate.codec.HashIndex;
 import tollgate.codec.Invariant;
 import tollgate.codec.Prefetch;
 import tollgate.protocol.Window;

@@ -211,7 +211,9 @@ public final class Ledger {
         || engine().keepsId(deployment.id(), deployment.window());
   }
 
-  /** Whether the ids of open windows fill their part of this validator's heap. No cut depends on it. */
+  /**
+   * Whether the ids of open windows fill their part of this validator's heap. No cut depends on it.
+   */
   public boolean remembersTooMany() {
     return commons.judged().areTooMany();
   }

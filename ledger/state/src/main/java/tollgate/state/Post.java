@@ -84,7 +84,17 @@ final class Post {
       return new Fault(Fault.Reason.NO_ROOM, "the ledger is too full for this message");
     }
     List<Hash> signers = List.of(letter.sender().address());
-    Accepted deployment = new Accepted(letter.id(), instance, List.of(found), signers, null, false, deposit, () -> Bytes.EMPTY, sender);
+    Accepted deployment =
+        new Accepted(
+            letter.id(),
+            instance,
+            List.of(found),
+            signers,
+            null,
+            false,
+            deposit,
+            () -> Bytes.EMPTY,
+            sender);
     ready.put(letter.id(), new Mail(deployment, wanted.name()));
     return null;
   }

@@ -39,7 +39,8 @@ record Shares(List<CheckedCut.Entry> entries, int[] weights, int weightMax, long
     Map<Hash, Integer> byPayer = new HashMap<>();
     for (int i = 0; i < levels.length; i++) {
       byPayer = i > 0 && lanes[i] != lanes[i - 1] ? new HashMap<>() : byPayer;
-      levels[i] = byPayer.merge(entries.get(i).authorized().parties().payer(), weights[i], this::sum);
+      levels[i] =
+          byPayer.merge(entries.get(i).authorized().parties().payer(), weights[i], this::sum);
     }
     return levels;
   }

@@ -34,7 +34,8 @@ class CutSharesTest {
   @Test
   void heavyCallsThatHaveWaitedLeaveRoomForNewOnesAndOthersThatWaited() {
     Published notary =
-        story.draft("notary", "ends never { method stamp() { %s }\nmethod ping() { } }".formatted(HASHING));
+        story.draft(
+            "notary", "ends never { method stamp() { %s }\nmethod ping() { } }".formatted(HASHING));
     List<CheckedCut.Entry> heavy = many(40, i -> story.block(1 + i % 4, "notary.stamp()", notary));
     exchange.cutOf(List.of(heavy));
     CheckedCut.Entry light = story.block(5, "notary.ping()", notary);
@@ -128,8 +129,7 @@ class CutSharesTest {
             till);
     story.call(1, "shop.order(draw(wallet, 7))", shop);
     Data id = new Data.Blob(Bytes.wrap(shop.entry().authorized().id().toBytes()));
-    String read =
-        "param id: Address\nnew a in { a!(service(id).page()) | for (@n <- a) { Nil } }";
+    String read = "param id: Address\nnew a in { a!(service(id).page()) | for (@n <- a) { Nil } }";
     exchange.cutOf(List.of(many(600, _ -> exchange.deploy(1, read, id))));
     CheckedCut.Entry atOnce = story.block(1, "shop.settle(draw(wallet, 100))", shop);
     exchange.cut(atOnce);

@@ -26,7 +26,9 @@ final class Footprints {
   static String padding(int views) {
     String list = joined(200, ",", _ -> "x");
     return joined(
-        views, "\n", i -> "view pad%d(x: Nat): Nat { return length([%s]) + length([%2$s]) }".formatted(i, list));
+        views,
+        "\n",
+        i -> "view pad%d(x: Nat): Nat { return length([%s]) + length([%2$s]) }".formatted(i, list));
   }
 
   static String leaf(int views) {

@@ -81,7 +81,9 @@ class ServiceWorkTest {
     exchange.cut();
     String rest = "ends never { on start { abort \"no\" }\nview v(): Nat { return %s.v() } }";
     assertCounted(
-        cutOf(40, i -> story.draft("s", rest.formatted("ab".charAt(i % 2)), hubs.get(i % 2)).entry()));
+        cutOf(
+            40,
+            i -> story.draft("s", rest.formatted("ab".charAt(i % 2)), hubs.get(i % 2)).entry()));
   }
 
   @ParameterizedTest
@@ -90,7 +92,9 @@ class ServiceWorkTest {
     start(rules, 4);
     List<Published> hubs = List.of(hub("a", LARGE), hub("b", LARGE));
     Applied applied =
-        cutOf(200, i -> story.block(1, "return %s.v()".formatted("ab".charAt(i % 2)), hubs.get(i % 2)));
+        cutOf(
+            200,
+            i -> story.block(1, "return %s.v()".formatted("ab".charAt(i % 2)), hubs.get(i % 2)));
     assertThat(applied.receipts()).hasSize(200);
     assertCounted(applied);
   }

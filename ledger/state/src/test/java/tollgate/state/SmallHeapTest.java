@@ -1,8 +1,5 @@
 package tollgate.state;
 
-import org.junit.jupiter.api.Test;
-import tollgate.codec.Encoder;
-import tollgate.state.store.Store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.kernel.Terms.apply;
@@ -25,9 +22,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.codec.Encoder;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Header;
@@ -47,6 +46,7 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.state.store.NodeLog;
 import tollgate.state.store.Storage;
+import tollgate.state.store.Store;
 
 /** Rules 4 bound neither what a cut writes nor the programs that it loads. The heap must hold. */
 class SmallHeapTest {

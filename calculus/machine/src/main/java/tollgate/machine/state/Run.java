@@ -77,7 +77,8 @@ public final class Run implements Term {
     this.rank = rank;
   }
 
-  public static Run ofDeployment(long serial, Hash id, long height, long timeMs, Account account, Hash party) {
+  public static Run ofDeployment(
+      long serial, Hash id, long height, long timeMs, Account account, Hash party) {
     Run run = new Run(serial, id, height, timeMs, party, rankOfTimer(timeMs) + 1);
     run.account = account;
     return run;

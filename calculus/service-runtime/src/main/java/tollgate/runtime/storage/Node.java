@@ -10,7 +10,8 @@ import tollgate.codec.Hash;
 /**
  * A node of an {@link OrderedMap}, which is searched as it is stored: its level, a count, where
  * each entry starts after this header, and the entries. An entry is its key's length, its key and
- * its value. Numbers take two bytes, and the top bit of a key's length marks a value that lies apart. It is immutable.
+ * its value. Numbers take two bytes, and the top bit of a key's length marks a value that lies
+ * apart. It is immutable.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record Node(byte[] bytes) {

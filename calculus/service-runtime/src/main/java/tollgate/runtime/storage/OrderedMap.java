@@ -1,6 +1,5 @@
 package tollgate.runtime.storage;
 
-import tollgate.runtime.storage.Node.Item;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
+import tollgate.runtime.storage.Node.Item;
 
 /**
  * A map of bytes to bytes in ascending order of key, as a B+ tree whose nodes are records. Its root
  * never moves, so a small map is one record and an empty one is none. A node goes when it is empty,
- * and is never merged with another. A value too large for a leaf has a record of its own, so that only its users pay for its size.
+ * and is never merged with another. A value too large for a leaf has a record of its own, so that
+ * only its users pay for its size.
  */
 public final class OrderedMap {
   private static final byte[] NO_KEY = {};
@@ -146,7 +147,9 @@ public final class OrderedMap {
   /** Between leaves it is as short as can be, so that a branch has hundreds of children. */
   private static byte[] separator(int level, List<Item> left, List<Item> right) {
     byte[] first = right.getFirst().key();
-    return level > 0 ? first : Arrays.copyOf(first, Arrays.mismatch(left.getLast().key(), first) + 1);
+    return level > 0
+        ? first
+        : Arrays.copyOf(first, Arrays.mismatch(left.getLast().key(), first) + 1);
   }
 
   /** Returns whether the node has gone. */

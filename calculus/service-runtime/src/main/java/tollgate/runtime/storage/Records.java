@@ -1,19 +1,19 @@
 package tollgate.runtime.storage;
 
-import java.util.function.LongConsumer;
-import tollgate.machine.edition.Gate;
-import tollgate.machine.edition.Edition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.HashIndex;
 import tollgate.machine.Outcome;
+import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.state.RecordSource;
 
 /** The stored records with one cut's writes on top. No one may change an array that it has seen. */

@@ -1,6 +1,5 @@
 package tollgate.runtime.storage;
 
-import tollgate.machine.edition.Edition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
+import tollgate.machine.edition.Edition;
 import tollgate.machine.state.RecordSource;
 
 class OrderedMapTest {

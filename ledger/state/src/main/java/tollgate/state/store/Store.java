@@ -1,6 +1,5 @@
 package tollgate.state.store;
 
-import java.util.function.Consumer;
 import static tollgate.protocol.StateTree.FAN_OUT;
 import static tollgate.state.store.Section.PURSES;
 import static tollgate.state.store.Section.RECORDS;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

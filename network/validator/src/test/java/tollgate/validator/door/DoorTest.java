@@ -13,7 +13,8 @@ class DoorTest {
         .isNotEmpty()
         .allMatch(Door::isShut);
     assertThat(Stream.of(Denial.values()).filter(denial -> Door.isShut(denial.answer)))
-        .containsExactly(Denial.BACKLOG, Denial.RETRY, Denial.UNHEARD, Denial.CROWDED, Denial.DISK, Denial.IDS);
+        .containsExactly(
+            Denial.BACKLOG, Denial.RETRY, Denial.UNHEARD, Denial.CROWDED, Denial.DISK, Denial.IDS);
     assertThat(Door.isShut(Door.UNDECIDED)).isFalse();
   }
 }
