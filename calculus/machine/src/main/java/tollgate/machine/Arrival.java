@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import tollgate.machine.value.Stack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,7 +57,10 @@ final class Arrival {
   /** A firing is not divided, so a join may weigh no more than any other receive with a message. */
   private static final Gate LIMITS_JOINS = Gate.since(5);
 
-  private static final long JOIN_BYTES_MAX = 5 << 20;
+  /** Earlier rules counted a stack's pieces, so a stranger's payment could stop a join for good. */
+private static final Gate JOINS_ANY_STACK = Gate.since(7);
+
+private static final long JOIN_BYTES_MAX = 5 << 20;
 
   /** A lighter one cannot hold too many names. */
   private static final long LIGHT_JOIN_BYTES = (long) ForeignCode.OWNERS_MAX * Hash.BYTES;
@@ -387,7 +391,7 @@ final class Arrival {
         return stop;
       }
       List<Message> messages = new ArrayList<>(binds);
-      long bytes = continuation.values().bytes();
+      long bytes = weightInJoin(continuation.values());
       for (int bind = 0; bind < binds; bind++) {
         Message found = oldestMatch(continuation, bind, messages);
         if (found == null) {
@@ -396,7 +400,7 @@ final class Arrival {
         if (offered == null && hasTimerFirst(found.sender().author())) {
           return queueUnder(found.sender().author());
         }
-        bytes += found.values().bytes();
+        bytes += weightInJoin(found.values());
         if (bind > 0 && bytes > JOIN_BYTES_MAX && cut.has(LIMITS_JOINS)) {
           return turnAway(Fault.Reason.SIZE_LIMIT, "a join and its messages may weigh 5 MiB");
         }
@@ -418,7 +422,12 @@ final class Arrival {
     return Outcome.PASSED;
   }
 
-  /** Sets the limits of the search for a next match, or says why there is none for now. */
+  /** A firing does not walk a stack, and a receive of one message takes one of any length. */
+private long weightInJoin(Rope values) {
+return values.tokens() > 0 && cut.has(JOINS_ANY_STACK) ? values.bytes() - Stack.among(values).stream().mapToLong(Stack::bytes).sum() : values.bytes();
+}
+
+/** Sets the limits of the search for a next match, or says why there is none for now. */
   private @Nullable Outcome beginSearch() {
     if (firings >= FIRINGS_MAX) {
       firings = 0;

@@ -216,4 +216,27 @@ class HeavyTermsTest {
     terms.play(stage);
     return stage;
   }
+
+@Test
+void aStackOfManyPiecesStopsNoJoin() {
+World world = new World();
+String source =
+        """
+        param turns: Nat
+        new mix, state, close in {
+          contract mix(@n: Nat, @a: Stack, @b: Stack, @all: Stack) = {
+            if (n > 0) {
+              split a at 1 into x, a2 {
+                split b at 1 into y, b2 { mix!(n - 1, a2, b2, join(all, join(x, y))) } else { Nil }
+              } else { Nil }
+            } else { state!(all) | close!() }
+          } |
+          mix!(turns, draw(payer, turns), rehome(draw(payer, turns), deployer()), ()) |
+          for (<- close & @pot <- state) { deposit(pot, deployer()) }
+        }""";
+Hash id = world.deploy("eve", source, new Data.Int(37_000));
+world.settle();
+assertThat(world.noticesOf(id)).isEmpty();
+assertThat(world.machine.census().isEmpty()).isTrue();
+}
 }

@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import tollgate.kernel.service.Signature;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -169,4 +170,9 @@ public final class Inspection {
   public static boolean mayBeUnderpaid(VerifiedProgram program) {
     return DeepStack.call(() -> new Handouts(program).mayBeUnderpaid());
   }
+
+/** How the names of the methods that a program assumes contradict an import's, in words. */
+public static Optional<String> contradiction(List<Signature> assumed, Program imported) {
+return DeepStack.call(() -> ServiceInterface.assumed(assumed).contradiction(imported));
+}
 }

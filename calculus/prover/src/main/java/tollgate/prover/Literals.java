@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import tollgate.syntax.service.Escapes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ public final class Literals {
   private static final Pattern BLANKS =
       Pattern.compile("(?s)(?:[\\s\\h]++|(?<!\\d\\h{0,80})//[^\\n]*+|/\\*.*?\\*/)*+");
 
-  /** As in Rholang, a backslash and the character after it stay as they are written. */
+  /** A backslash keeps the character after it from closing the quotes. */
   private static final Pattern QUOTED =
       Pattern.compile("(?s)\"(?:[^\"\\\\]++|\\\\.)*+\"|`(?:[^`\\\\]++|\\\\.)*+`");
 
@@ -34,15 +35,22 @@ public final class Literals {
   private static final Pattern COMMA_IN_DIGITS = Pattern.compile("(?<=\\d),\\d++");
 
   private final String text;
-  private int offset;
+  private final boolean isForService;
+private int offset;
 
-  private Literals(String text) {
+  private Literals(String text, boolean isForService) { this.isForService = isForService;
     this.text = text;
   }
 
   /** Such as {@code [("a", -1), "00ff".hexToBytes()]}. Throws a {@link MalformedException}. */
   public static Data parse(String text) {
-    Literals reader = new Literals(text);
+    return parse(text, /* isForService= */ false); }
+
+/** The same, with the escapes of a service's texts. */
+public static Data parseForService(String text) { return parse(text, /* isForService= */ true); }
+
+private static Data parse(String text, boolean isForService) {
+Literals reader = new Literals(text, isForService);
     Data value = reader.value(1);
     reader.take(BLANKS);
     if (reader.offset < text.length()) {
@@ -113,7 +121,8 @@ public final class Literals {
     }
   }
 
-  private Data text(String content) {
+  private Data text(String written) {
+String content = isForService ? Escapes.resolve(written).orElseThrow(() -> complaint(Escapes.RULE)) : written;
     if (!accept(".")) {
       return TextForm.resembles(content)
           ? bytesOf(TextForm.ADDRESS, content)

@@ -25,6 +25,7 @@ final class Body {
   final @Nullable SourceType result;
 
   boolean mayDraw;
+boolean isPublic;
 
   /** Whom an {@code atomic} block speaks for. */
   Speaker speaker = Speaker.NO_ONE;
@@ -33,7 +34,7 @@ final class Body {
     this.globals = globals;
     this.errors = globals.errors;
     this.result = result;
-    this.frame = new Frame(globals, firstSlot);
+    this.frame = new Frame(globals, effects, firstSlot);
   }
 
   Value value(Node node) {

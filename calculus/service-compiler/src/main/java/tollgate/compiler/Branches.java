@@ -22,7 +22,8 @@ final class Branches {
     Statements.Use use = other == null ? Statements.Use.NONE : wanted;
     Term condition = body.expect(node.condition(), SourceType.BOOL);
     var before = moves.snapshot();
-    Optional<Value> first = body.errors.attempt(() -> body.statements.block(node.then(), use));
+    moves.assume(condition);
+Optional<Value> first = body.errors.attempt(() -> body.statements.block(node.then(), use));
     var afterThen = moves.snapshot();
     moves.restore(before);
     SourceType hint = use.hint() != null ? use.hint() : first.map(Value::type).orElse(null);
@@ -72,6 +73,7 @@ final class Branches {
     }
     if (!turn.exits()) {
       body.frame.moves.requireNoneSince(before);
+body.frame.moves.snapshot().unsettled().forEach(before.unsettled()::putIfAbsent);
     }
     body.frame.moves.restore(before);
     body.frame.unread.clear(); // The next turn may read them.

@@ -33,7 +33,7 @@ final class Builtins {
               contains(list, item); toString(value); toByteArray(value); toUtf8Bytes(text);
               toAddress(text); toPublicKey(text); hexToBytes(text); toNat(number); toInt(number);
               sha256(bytes); keccak256(bytes); blake2b256(bytes);
-              ed25519Verify(data, signature, key); secp256k1Verify(data, signature, key);
+              ed25519Verify(data, signature, key); secp256k1Verify(hash, signature, key);
               address(service); estate(id, height, heir);
               count(stack); home(stack); refund(stack); split(stack, amount); join(stack, other, home);
               rehome(stack, home); deposit(stack, address); draw(purse, amount); collect();
@@ -59,7 +59,7 @@ final class Builtins {
     this.call = call;
     this.fallback = fallback;
     this.arguments =
-        Stream.concat(Stream.ofNullable(call.receiver()), call.arguments().stream()).toList();
+        Calls.withoutDot(call).arguments();
   }
 
   static boolean has(String name) {
@@ -104,7 +104,7 @@ final class Builtins {
       case "keccak256" -> ofBytes(Primitive.KECCAK_256, DIGEST);
       case "blake2b256" -> ofBytes(Primitive.BLAKE2B_256, DIGEST);
       case "ed25519Verify" -> ofBytes(Primitive.VERIFY_ED25519, SourceType.BOOL);
-      case "secp256k1Verify" -> ofBytes(Primitive.VERIFY_SECP256K1, SourceType.BOOL);
+      case "secp256k1Verify" -> verifyHash();
       case "address" -> address();
       case "estate" -> estate();
       case "mint" -> new Assets(body, call, arguments).mint(fallback);
@@ -144,7 +144,26 @@ final class Builtins {
         arguments.stream().map(it -> body.expect(it, SourceType.ANY_BYTES)).toArray(Term[]::new));
   }
 
-  private Value address() {
+  /** ECDSA signs a hash, and for any key anyone can make up a hash and a signature that fit. */
+private Value verifyHash() {
+Node node = arguments.getFirst();
+Value hash = first(it -> it.is(Kind.BYTES), "a hash");
+if (!isDigest(body, node, hash)) {
+throw Rejected.invalid(node.at(), "`secp256k1Verify` takes a hash, and whoever chooses that can forge a signature", "Work it out here: `secp256k1Verify(sha256(data), signature, key)`.");
+}
+return apply(Primitive.VERIFY_SECP256K1, SourceType.BOOL, hash.term(), body.expect(arguments.get(1), SourceType.ANY_BYTES), body.expect(arguments.get(2), SourceType.ANY_BYTES));
+}
+
+/** Whether a value is a hash that this routine works out, or 32 bytes that the deployment fixes. */
+static boolean isDigest(Body body, Node node, Value value) {
+return switch (value.term()) {
+case Term.Apply it -> List.of(Primitive.SHA_256, Primitive.KECCAK_256, Primitive.BLAKE2B_256).contains(it.op());
+case Term.Given _ -> value.type().equals(DIGEST);
+default -> body.frame.digests.contains(body.variables.find(node));
+};
+}
+
+private Value address() {
     ImportedService service =
         arguments.getFirst() instanceof Name name ? body.globals.imports.get(name.text()) : null;
     if (service == null || service.plain() != null) {
@@ -199,7 +218,7 @@ final class Builtins {
   }
 
   private Value emit() {
-    body.effects.change(call, "`emit`");
+    body.effects.act(call, "`emit`");
     if (arguments.size() == 1) {
       return apply(
           Primitive.ANNOUNCE,

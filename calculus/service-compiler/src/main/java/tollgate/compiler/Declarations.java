@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import tollgate.syntax.service.Node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,7 @@ final class Declarations {
     Value value =
         constant.type() == null
             ? body.value(constant.value())
-            : body.expressions.expect(constant.value(), globals.types.resolve(constant.type()));
+            : fitted(body, constant.value(), globals.types.resolve(constant.type()));
     if (globals.errors.rejections() > rejections) {
       throw Rejected.silently();
     }
@@ -110,7 +111,13 @@ final class Declarations {
           "Keep anything else in a `cell` or a `let`.");
     }
     globals.values.put(constant.name().text(), value);
-  }
+globals.constants.put(constant.name().text(), body.effects); }
+
+private static Value fitted(Body body, Node node, SourceType type) {
+Value value = body.expressions.expect(node, type);
+return type.hasRangeFor(value.type()) ? value
+: new Value(new Term.Fit(Terms.at(node), type.erased(), value.term(), null), type).withFormula(value.formula());
+}
 
   private static boolean isFixed(Value value) {
     return value.term() instanceof Term.Given
@@ -119,8 +126,7 @@ final class Declarations {
   }
 
   private static boolean hasNoLocals(Term term) {
-    return term instanceof Term.Given
-        || (term instanceof Term.Apply it
+    return term instanceof Term.Given || (term instanceof Term.Fit fit && hasNoLocals(fit.value())) || (term instanceof Term.Apply it
             && it.operands().stream().allMatch(Declarations::hasNoLocals));
   }
 
@@ -159,14 +165,14 @@ final class Declarations {
           declared.isService()
               ? new ImportedService(index, source, resolver.resolve(source), null)
               : new ImportedService(
-                  index, source, new ServiceInterface(List.of()), resolver.typeOf(source)));
+                  index, source, new ServiceInterface(List.of()), resolver.plain(source)));
     } catch (ServiceImport.NotFoundException e) {
       Rejected why =
           Rejected.of("unknown-import", name.at(), String.valueOf(e.getMessage()), e.advice);
       if (!isUpgrade) {
         throw why;
       }
-      ChannelType plain = declared.isService() ? null : ChannelType.PLAIN;
+      var plain = declared.isService() ? null : new ServiceImport.PlainName(ChannelType.PLAIN, false);
       ImportedService blank =
           new ImportedService(index, source, new ServiceInterface(List.of()), plain);
       globals.imports.put(name.text(), blank);
@@ -205,7 +211,8 @@ final class Declarations {
     Name name = cell.name();
     Globals.requireRoom(globals.cells.size(), ServiceLimits.MEMBERS_MAX, "cells", name.at());
     SourceType type = globals.types.field(cell.type()).widened();
-    globals.cells.put(
+    globals.refuseSecondToken(name, type);
+globals.cells.put(
         name.text(),
         new Variable.Single(
             name.text(),

@@ -15,8 +15,8 @@ final class Effects {
 
   /** An effect, as a phrase such as "`require`", and how to do without it. */
   record Site(Position at, String what, String advice) {
-    String within(Node.Call call) {
-      return what + " (line " + at.line() + ", in `" + call.name() + "`)";
+    String within(String name) {
+      return what + " (line " + at.line() + ", in `" + name + "`)";
     }
   }
 
@@ -36,7 +36,16 @@ final class Effects {
   /** The assets that it collects, as a stack's type numbers them. */
   final Set<Integer> collects = new HashSet<>();
 
-  void change(Node node, String what) {
+  /** Whether the code so far has stored or paid anything, which a {@code return} would keep. */
+boolean hasCommitted;
+
+void change(Node node, String what) {
+hasCommitted = true;
+act(node, what);
+}
+
+/** For what no view may do, though it commits the service to nothing. */
+void act(Node node, String what) {
     changes.add(new Site(node.at(), what, ""));
   }
 
@@ -69,16 +78,19 @@ final class Effects {
   void include(Node.Call call, Effects callee) {
 
     if (!callee.callers.isEmpty()) {
-      askCaller(call, callee.callers.getFirst().within(call));
-    }
+      askCaller(call, callee.callers.getFirst().within(call.name())); }
+includeAborts(call, call.name(), callee);
+runs.add(call.name());
+}
+
+/** A use of a method or a constant can abort wherever its code can. */
+void includeAborts(Node use, String name, Effects callee) {
     if (!callee.aborts.isEmpty()) {
       Site first = callee.aborts.getFirst();
-      mayAbort(call, first.within(call), first.advice());
+      mayAbort(use, first.within(name), first.advice());
     }
     if (!callee.tallies.isEmpty()) {
-      tallies.add(new Site(call.at(), callee.tallies.getFirst().within(call), NARROW));
-    }
-    runs.add(call.name());
+      tallies.add(new Site(use.at(), callee.tallies.getFirst().within(name), NARROW)); }
   }
 
   void refuseChanges(Diagnostics errors) {

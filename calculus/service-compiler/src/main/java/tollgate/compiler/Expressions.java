@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import tollgate.kernel.service.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +32,7 @@ final class Expressions {
     }
     try {
       Value value = byRule(node, use);
-      if (value.type().has(Kind.STACK) && moves.takings() > takings) {
+      if (value.type().has(Kind.STACK) && moves.hasTakenSince(takings)) {
         inHand = node.at();
       }
       return value;
@@ -214,6 +215,10 @@ final class Expressions {
   private Value tuple(Node.Tuple node, @Nullable SourceType hint) {
     int size = node.items().size();
     if (size == 0) {
+if (hint != null && hint.is(Kind.STACK) && hint.bound() == Type.ANY_ASSET) {
+ throw Rejected.type(node.at(), "this empty stack is of no known asset", "Name it first: `let none: Stack<money> = ()`.");
+}
+
       return hint != null && hint.is(Kind.STACK)
           ? new Value(new Term.Blank(hint.erased()), hint)
           : Value.UNIT;
@@ -224,7 +229,7 @@ final class Expressions {
     List<Optional<Value>> tried = new ArrayList<>();
     for (int i = 0; i < size; i++) {
       Node item = node.items().get(i);
-      SourceType column = wanted == null ? null : columnOf(wanted, node, i);
+      SourceType column = wanted == null ? null : ColumnNames.columnFor(wanted, i, node.names().get(i), item);
       tried.add(body.errors.attempt(() -> value(item, column)));
     }
     List<Value> items = tried.stream().map(it -> it.orElseThrow(Rejected::silently)).toList();
@@ -232,22 +237,6 @@ final class Expressions {
         Terms.apply(node, Primitive.TUPLE, items.stream().map(Value::term).toArray(Term[]::new)),
         SourceType.tuple(node.names(), items.stream().map(Value::type).toList())
             .computed(node.at()));
-  }
-
-  /** Two addresses in the wrong order would pay the wrong party. */
-  private static SourceType columnOf(SourceType wanted, Node.Tuple tuple, int index) {
-    Node item = tuple.items().get(index);
-    String label = tuple.names().get(index);
-    String name = label.isEmpty() && item instanceof Name it ? it.text() : label;
-    String column = wanted.names().get(index);
-    if (wanted.hasElsewhere(name, index)
-        || !(label.isEmpty() || column.isEmpty() || label.equals(column))) {
-      throw Rejected.type(
-          item.at(),
-          "`%s` stands in the place of `%s` in %s".formatted(name, column, wanted),
-          "Give the columns in the declared order. If you mean this, write `" + column + ": ...`.");
-    }
-    return wanted.parts().get(index);
   }
 
   private Value list(Node.ListOf node, @Nullable SourceType hint) {

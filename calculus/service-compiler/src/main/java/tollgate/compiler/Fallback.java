@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Term;
 import tollgate.syntax.service.Node;
@@ -51,13 +52,17 @@ final class Fallback {
     return complete(type, operation);
   }
 
-  Value complete(SourceType type, Operation operation) {
+  Value complete(SourceType type, Operation operation) { return complete(type, operation, List.of()); }
+
+/** For one that empties some places, unless it fails. */
+Value complete(SourceType type, Operation operation, List<Variable.Single> unpaid) {
     isTaken = true;
     if (node == null) {
       return new Value(operation.with(null), type);
     }
     Moves moves = body.frame.moves;
     var before = moves.snapshot();
+int rejections = body.errors.rejections();
     Value other =
         type.isUnit()
             ? body.statements.statement(node)
@@ -66,7 +71,10 @@ final class Fallback {
       moves.restore(before);
       return new Value(operation.with(other.term()), type);
     }
-    moves.meet(before);
+    if (body.errors.rejections() == rejections) {
+unpaid.forEach(it -> body.errors.passes(() -> moves.requireKept(it, node.at())));
+}
+moves.meet(before);
     if (!other.type().matches(type)) {
       throw Rejected.type(
           node.at(),

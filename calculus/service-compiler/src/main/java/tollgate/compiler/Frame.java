@@ -20,7 +20,13 @@ import tollgate.syntax.service.Node.Name;
 final class Frame {
   private record Local(Variable variable, int depth) {}
 
-  final Moves moves = new Moves();
+  final Moves moves;
+
+/** The locals that hold a stack whose home is the service. */
+final Set<Variable> ownStacks = new HashSet<>();
+
+/** The locals that hold a hash which no caller can choose. */
+final Set<Variable> digests = new HashSet<>();
 
   /** Of the locals whose values follow from the deployment's arguments. */
   final Map<Variable, Formula> formulas = new HashMap<>();
@@ -37,7 +43,8 @@ final class Frame {
   private int depth;
   private int slots;
 
-  Frame(Globals globals, int firstSlot) {
+  Frame(Globals globals, Effects effects, int firstSlot) {
+this.moves = new Moves(effects);
     this.globals = globals;
     this.slots = firstSlot;
   }
@@ -65,8 +72,16 @@ final class Frame {
     return local;
   }
 
-  void declare(Name name, Variable variable) {
-    Local outer = locals.get(name.text());
+  /** An operand's stack, which was worked out after so many takings. */
+Variable.Single unnamed(SourceType type, Position at, Term.Local slot, int takingsBefore) {
+Variable.Single stack = new Variable.Single("", type, at, slot, Variable.Access.CONSTANT);
+moves.receive(stack, takingsBefore);
+return stack;
+}
+
+void declare(Name name, Variable variable) {
+    globals.refuseSecondToken(name, variable.type());
+Local outer = locals.get(name.text());
     if (globals.has(name.text()) || (outer != null && outer.depth() < depth)) {
       globals.errors.excuse(name.text());
       globals.errors.report(

@@ -25,13 +25,18 @@ final class Globals {
   /** Parameters, purses and constants. */
   final Map<String, Value> values = new HashMap<>();
 
-  final Map<String, Variable.Single> cells = new LinkedHashMap<>();
+  /** What working out each constant can do. Its term is copied to each use. */
+final Map<String, Effects> constants = new HashMap<>();
+
+final Map<String, Variable.Single> cells = new LinkedHashMap<>();
   final Map<String, Table> tables = new LinkedHashMap<>();
   final Map<String, ImportedService> imports = new LinkedHashMap<>();
   final List<Service.Asset> assets = new ArrayList<>();
   final Methods methods = new Methods(this);
   final WayOut wayOut = new WayOut(this);
-  final Draws draws = new Draws(this);
+  final Deadlines deadlines = new Deadlines(this);
+final Pools pools = new Pools();
+final Draws draws = new Draws(this);
 
   boolean isService;
   boolean hasEnd;
@@ -52,7 +57,9 @@ final class Globals {
     return declared.containsKey(name);
   }
 
-  /** Whether it keeps stacks that no end will send home. */
+  Position placeOf(String name) { return declared.getOrDefault(name, Position.START); }
+
+/** Whether it keeps stacks that no end will send home. */
   boolean holdsMoneyForGood() {
     return !hasEnd
         && (cells.values().stream().anyMatch(it -> it.type().has(Kind.STACK))
@@ -76,7 +83,13 @@ final class Globals {
     }
   }
 
-  static Rejected twice(Name name) {
+  /** Between {@code <} and {@code >} no variable is seen, so the name would mean two assets. */
+void refuseSecondToken(Name name, SourceType type) {
+if (name.text().equals("token") && type.is(Kind.ASSET)) {
+errors.report(Rejected.invalid(name.at(), "`token` is the network's own asset, as in `Stack<token>`", "Choose another name."));
+}}
+
+static Rejected twice(Name name) {
     return Rejected.invalid(name.at(), "`" + name.text() + "` is declared twice", "Rename one.");
   }
 

@@ -22,10 +22,10 @@ record ImportedService(
     ServiceImport source,
     ServiceInterface offers,
     List<Signature> assumed,
-    @Nullable ChannelType plain,
+    ServiceImport.@Nullable PlainName plain,
     SortedMap<Integer, Shape> sent) {
   ImportedService(
-      int index, ServiceImport source, ServiceInterface offers, @Nullable ChannelType plain) {
+      int index, ServiceImport source, ServiceInterface offers, ServiceImport.@Nullable PlainName plain) {
     this(index, source, offers, new ArrayList<>(), plain, new TreeMap<>());
   }
 

@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import tollgate.kernel.service.Subterms;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

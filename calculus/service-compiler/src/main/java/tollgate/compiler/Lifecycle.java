@@ -23,6 +23,7 @@ final class Lifecycle {
   private final Diagnostics errors;
 
   private Effects ofEnd = new Effects();
+private Effects ofUpgrade = new Effects();
 
   Lifecycle(Globals globals) {
     this.globals = globals;
@@ -80,7 +81,7 @@ final class Lifecycle {
   Routine upgrade(Declaration.Service service, Service last) {
     Body body = new Body(globals, SourceType.UNIT, globals.draws.all.size());
     Term term = Terms.sequence(firstValues(service, last.cells().size(), body), Term.UNIT);
-    body.effects.refuseAborts(globals, "the upgrade", "");
+    ofUpgrade = body.effects;
     return new Routine(Terms.at(service.at()), Signature.unnamed(Type.UNIT), 0, term);
   }
 
@@ -141,7 +142,10 @@ final class Lifecycle {
     return time.flatMap(latest -> heir.map(it -> new Service.Ending(latest, it, onEnd)));
   }
 
-  void checkEnd() {
+  /** Once all else is compiled. */
+void check(Declaration.Service service) {
+globals.deadlines.check(service, ofEnd);
+ofUpgrade.refuseAborts(globals, "the upgrade", "");
     ofEnd.refuseAborts(globals, "`on end`", "");
   }
 

@@ -31,9 +31,11 @@ record MethodType(Signature signature, List<SourceType> parameters, SourceType r
         result.exported());
   }
 
-  @Override
-  public String toString() {
-    return name()
-        + SourceType.tuple(signature.parameters().stream().map(Field::name).toList(), parameters);
+  /** Its parameters and its result, with all their names. */
+SourceType asTuple() { return SourceType.tuple(List.of("", ""), List.of(arguments(), result)); }
+
+@Override public String toString() { return name() + arguments(); }
+
+private SourceType arguments() { return SourceType.tuple(signature.parameters().stream().map(Field::name).toList(), parameters);
   }
 }

@@ -1,5 +1,7 @@
 package tollgate.compiler;
 
+import tollgate.kernel.service.TimedMethods;
+import tollgate.kernel.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -101,20 +103,31 @@ final class Methods {
 
   /** Whether anyone can have this service collect, through any calls and timers. */
   Set<Integer> collectedOnRequest() {
-    List<Compiled> reached = new ArrayList<>();
-    Set<String> seen = new HashSet<>();
-    compiled.values().stream().filter(it -> it.type().signature().isPublic()).forEach(reached::add);
-    for (int i = 0; i < reached.size(); i++) {
-      reached.get(i).effects().runs.stream()
-          .filter(seen::add)
-          .map(compiled::get)
-          .filter(Objects::nonNull)
-          .forEach(reached::add);
-    }
-    return reached.stream()
-        .flatMap(it -> it.effects().collects.stream())
-        .collect(Collectors.toSet());
-  }
+return collectedBy(compiled.values().stream().filter(it -> it.type().signature().isPublic()).map(Compiled::effects).toList());
+}
+
+/** What some routines collect, through any calls and timers. */
+Set<Integer> collectedBy(List<Effects> routines) {
+List<Effects> reached = new ArrayList<>(routines);
+Set<String> seen = new HashSet<>();
+for (int i = 0; i < reached.size(); i++) {
+reached.get(i).runs.stream().filter(seen::add).map(compiled::get).filter(Objects::nonNull).forEach(it -> reached.add(it.effects()));
+}
+return reached.stream().flatMap(it -> it.collects.stream()).collect(Collectors.toSet());
+}
+
+/** Timers that earlier code has set will run this code's methods. */
+void checkTimersOf(Program earlier) {
+Set<String> aborting = TimedMethods.aborting(earlier);
+for (String name : TimedMethods.in(earlier)) {
+Compiled method = compiled.get(name);
+if (method == null) { continue; }
+String where = "a timer that earlier code has set";
+method.effects().refuseCallers(globals.errors, where, "Put that in a new method.");
+boolean isTried = timers.stream().anyMatch(it -> it.mayAbort() && it.call().name().equals(name));
+if (!isTried && !aborting.contains(name)) {
+method.effects().refuseAborts(globals, where, " Or put that in a new method.");
+}}}
 
   /** Adds a public method that the source does not have. It gives nothing. */
   void supply(String name, List<Field> parameters, Position at, Term body) {
@@ -165,7 +178,8 @@ final class Methods {
     Diagnostics errors = globals.errors;
     Head head = headOf(method);
     Body body = new Body(globals, head.result(), 0);
-    Term term = body.statements.routine(head.parameters(), method.body());
+    body.isPublic = method.kind() == Declaration.Kind.PUBLIC;
+Term term = body.statements.routine(head.parameters(), method.body());
     if (head.isView()) {
       body.effects.refuseChanges(errors);
       body.effects.refuseCallers(

@@ -72,7 +72,12 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
     return namedLike("", type, ServiceCompiler.globalsIn(source, resolver).output);
   }
 
-  private static Method method(MethodType method) {
+  /** The same for one of a program's parameters. */
+public static Named parameterOf(String name, Type type, String source) {
+return type.parts().isEmpty() ? Named.of(type) : namedLike(name, type, ServiceCompiler.globalsIn(source).parameters.get(name));
+}
+
+private static Method method(MethodType method) {
     List<String> names = method.signature().parameters().stream().map(Field::name).toList();
     return new Method(
         method.name(),

@@ -3,7 +3,7 @@ package tollgate.compiler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.service.Node;
@@ -124,8 +124,12 @@ final class Rows {
           "`under` takes the first columns of a key, and this table's is " + table.key(),
           "Give the table a key such as `(Address, Nat)`.");
     }
-    return IntStream.range(0, items.size())
-        .mapToObj(i -> body.expressions.matching(items.get(i), columns.get(i)).term())
-        .toList();
+    List<Term> terms = new ArrayList<>();
+for (int i = 0; i < items.size(); i++) {
+String label = prefix instanceof Node.Tuple tuple ? tuple.names().get(i) : "";
+SourceType column = ColumnNames.columnFor(table.key(), i, label, items.get(i));
+terms.add(body.expressions.matching(items.get(i), column).term());
+}
+return terms;
   }
 }

@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import tollgate.kernel.Limits;
@@ -21,7 +22,9 @@ final class Sends {
 
   private final List<Variable.Single> stacks = new ArrayList<>();
 
-  Sends(Body body, Node.Send send, Fallback fallback) {
+  private boolean hasOneHome = true;
+
+Sends(Body body, Node.Send send, Fallback fallback) {
     this.body = body;
     this.send = send;
     this.fallback = fallback;
@@ -39,12 +42,12 @@ final class Sends {
     }
     Globals.requireRoom(
         send.fields().size() - 1, Limits.ARITY_MAX, "fields in a message", send.at());
-    Shape shape = target.plain().shape(send.fields().size());
-    if (!target.plain().shapes().isEmpty() && !target.plain().shapes().contains(shape)) {
+    Shape shape = target.plain().type().shape(send.fields().size());
+    if (!target.plain().type().shapes().isEmpty() && !target.plain().type().shapes().contains(shape)) {
       throw Rejected.type(
           send.at(),
           "`" + name + "` takes no message of " + shape.arity() + " fields",
-          "It takes " + target.plain().shapes().stream().map(Shape::arity).toList() + ".");
+          "It takes " + target.plain().type().shapes().stream().map(Shape::arity).toList() + ".");
     }
     if (!shape.toll().terms().isEmpty()) {
       throw Rejected.of(
@@ -54,33 +57,23 @@ final class Sends {
           "A service sends only for a constant toll.");
     }
     boolean isAtStart = body.mayDraw;
-    if (!fallback.isPresent() && !isAtStart && body.globals.holdsMoneyForGood()) {
-      body.errors.report(
-          Rejected.of(
-              "missing-else",
-              send.at(),
-              "a send needs an `else` here, since `%s` may retire and this service holds money for good"
-                  .formatted(name),
-              "Follow it with `else ()`, or with `else abort \"why\"` if no money leaves by this call."));
-    }
+if (!fallback.isPresent() && !isAtStart) { body.globals.wayOut.mustSend(send); }
     target.sent().put(shape.arity(), shape);
     body.effects.change(send, "a send");
-    return body.frame.scoped(() -> sent(target.index(), shape));
+    boolean hasPools = target.plain().hasPools();
+return body.frame.scoped(() -> sent(target.index(), shape, hasPools));
   }
 
-  private Value sent(int name, Shape shape) {
+  private Value sent(int name, Shape shape, boolean hasPools) {
     List<Term> fields = new ArrayList<>();
     for (Node field : send.fields()) {
       fields.add(placeOf(field, shape.fields().get(fields.size())));
     }
-    stacks.forEach(it -> body.frame.moves.read(it, send.at()));
-    Value value =
-        fallback.optional(
-            send,
-            "a send with no `else`",
-            SourceType.UNIT,
-            otherwise -> new Term.Send(Terms.at(send), name, fields, otherwise));
-    stacks.forEach(it -> body.frame.moves.spend(it, send.at()));
+    if (hasPools) { body.globals.pools.add(send, shape, hasOneHome); }
+stacks.forEach(it -> body.frame.moves.read(it, send.at()));
+    if (!fallback.isPresent()) { body.effects.mayAbort(send, "a send with no `else`"); }
+Value value = fallback.complete(SourceType.UNIT, otherwise -> new Term.Send(Terms.at(send), name, fields, otherwise), stacks);
+    stacks.stream().filter(it -> !it.name().isEmpty()).forEach(it -> body.frame.moves.spend(it, send.at()));
     return Value.statement(Terms.sequence(temporaries, value.term()));
   }
 
@@ -90,12 +83,18 @@ final class Sends {
         && stack.type().equals(SourceType.TOKENS)
         && !stacks.contains(stack)) {
       stacks.add(stack);
+hasOneHome &= body.frame.ownStacks.contains(stack);
       return stack.place();
     }
-    Term value = valueOf(field, sort).term();
+    int takings = body.frame.moves.takings();
+Set<Integer> collected = Set.copyOf(body.effects.collects);
+Term value = valueOf(field, sort).term();
+// Once the name has retired, what is collected only to be sent has no way out.
+body.effects.collects.retainAll(collected);
     Term.Local held = body.frame.newSlot(field.at());
     temporaries.add(new Term.Let(new Binder.Bind(held.slot()), value));
-    return held;
+    if (sort == Sort.Basic.STACK) { hasOneHome &= Pools.isOwn(value); stacks.add(body.frame.unnamed(SourceType.TOKENS, field.at(), held, takings)); }
+return held;
   }
 
   private Value valueOf(Node field, Sort sort) {

@@ -34,9 +34,9 @@ public final class ServiceCompiler {
   /** The program that this one is to replace, if any. */
   private final @Nullable Program last;
 
-  private ServiceCompiler(
-      ServiceSource source, ServiceImport.Resolver resolver, @Nullable Program last) {
-    this.last = last;
+  private final List<Program> earlier;
+
+private ServiceCompiler( ServiceSource source, ServiceImport.Resolver resolver, List<Program> earlier) { this.earlier = earlier; this.last = earlier.isEmpty() ? null : earlier.getLast();
     this.source = source;
     this.errors = new Diagnostics(source);
     this.globals = new Globals(errors);
@@ -46,15 +46,16 @@ public final class ServiceCompiler {
 
   /** It recurses through nesting and calls, so a hostile source needs a deep stack. */
   public static Compilation compile(String text, ServiceImport.Resolver resolver) {
-    return new ServiceCompiler(ServiceParser.parse(text), resolver, null).compile();
+    return new ServiceCompiler(ServiceParser.parse(text), resolver, List.of()).compile();
   }
 
   /**
    * The same for the code that is to replace a service's, which keeps the costs published there.
+*
+* @param earlier the programs that the service is known to have run, the one in force last
    */
   public static Compilation compileUpgrade(
-      String text, ServiceImport.Resolver resolver, Program last) {
-    return new ServiceCompiler(ServiceParser.parse(text), resolver, last).compile();
+      String text, ServiceImport.Resolver resolver, List<Program> earlier) { return new ServiceCompiler(ServiceParser.parse(text), resolver, earlier).compile();
   }
 
   /** The types of a source's methods, without their costs. They do not depend on its imports. */
@@ -76,7 +77,7 @@ public final class ServiceCompiler {
   }
 
   private static ServiceCompiler typed(String text, ServiceImport.Resolver resolver) {
-    ServiceCompiler compiler = new ServiceCompiler(ServiceParser.parse(text), resolver, null);
+    ServiceCompiler compiler = new ServiceCompiler(ServiceParser.parse(text), resolver, List.of());
     compiler.errors.passes(compiler::code);
     return compiler;
   }
@@ -95,6 +96,7 @@ public final class ServiceCompiler {
       Program priced =
           Checker.price(new Program(header(), code.orElseThrow(), ""), upgradability::stated);
       String difference = last == null ? null : Succession.difference(last, priced);
+if (last != null && difference == null) { difference = Succession.harm(earlier, priced); }
       if (difference != null) {
         throw Rejected.of(
             "unfit-upgrade",
@@ -153,11 +155,9 @@ public final class ServiceCompiler {
                     ChannelType.PLAIN)));
     globals.methods.compileAll();
     Service.Ending ending = lifecycle.ending(service).orElse(null);
-    Routine start = lifecycle.start(service);
+    Routine birth = lifecycle.start(service);
     Service before = last == null ? null : last.service();
-    if (before != null) {
-      start = lifecycle.upgrade(service, before);
-    }
+    Routine start = before == null ? birth : lifecycle.upgrade(service, before);
     Declaration.Upgradable upgradable = service.upgradable();
     Service.Upgrading upgrading =
         upgradable == null
@@ -167,8 +167,11 @@ public final class ServiceCompiler {
     errors.passes(
         () ->
             globals.wayOut.provide(
-                service.at(), heir == null ? null : lifecycle.given(heir, SourceType.ADDRESS)));
-    lifecycle.checkEnd();
+                service.at(), heir == null ? null : lifecycle.given(heir, SourceType.ADDRESS), birth));
+    lifecycle.check(service);
+globals.pools.check(errors);
+earlier.forEach(globals.methods::checkTimersOf);
+if (last != null) { upgradability.requireNames(globalsIn(last.source())); }
     globals.methods.checkTimers();
     declarations.reportUnknownImports();
     if (errors.rejections() == 0) {

@@ -14,13 +14,19 @@ public record ServiceImport(String name, String label, int suffixParameter, @Nul
   public interface Resolver {
     ServiceInterface resolve(ServiceImport wanted) throws NotFoundException;
 
-    /** The type of a plain name. */
-    default ChannelType typeOf(ServiceImport wanted) throws NotFoundException {
+    default PlainName plain(ServiceImport wanted) throws NotFoundException {
       throw new NotFoundException("no plain name is known here", "");
     }
   }
 
-  /** There is no such service. */
+  /**
+* What is known of a plain name.
+*
+* @param hasPools whether its program both joins and splits stacks
+*/
+public record PlainName(ChannelType type, boolean hasPools) {}
+
+/** There is no such service. */
   public static final class NotFoundException extends Exception {
     private static final long serialVersionUID = 1;
 

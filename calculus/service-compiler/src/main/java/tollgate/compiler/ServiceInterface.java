@@ -1,5 +1,8 @@
 package tollgate.compiler;
 
+import tollgate.kernel.service.Signature;
+import tollgate.kernel.Program;
+import java.util.Optional;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,4 +30,15 @@ public final class ServiceInterface {
         (name, method) -> method.namedLike(written.methods.getOrDefault(name, method)));
     return offers;
   }
+
+/** What a built program assumes of an import. Its bytes name parameters, but no columns. */
+public static ServiceInterface assumed(List<Signature> methods) { return new ServiceInterface(methods.stream().map(MethodType::of).toList()); }
+
+/** How its names contradict those of the program that really runs, in words. */
+public Optional<String> contradiction(Program running) {
+Service service = running.service();
+if (service == null) { return Optional.empty(); }
+return of(service, running.source()).methods.values().stream()
+.flatMap(real -> ColumnNames.contradiction(real.asTuple(), methods.getOrDefault(real.name(), real).asTuple()).map(how -> "in `" + real.name() + "`, " + how).stream()).findFirst();
+}
 }

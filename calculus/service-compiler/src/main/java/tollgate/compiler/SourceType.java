@@ -127,12 +127,7 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
     }
     return parts.size() == other.parts.size()
         && IntStream.range(0, parts.size()).allMatch(i -> parts.get(i).matches(other.parts.get(i)))
-        && IntStream.range(0, names.size()).noneMatch(i -> hasElsewhere(other.names.get(i), i));
-  }
-
-  /** Whether a name is that of another column than this one. */
-  boolean hasElsewhere(String name, int column) {
-    return !name.isEmpty() && names.contains(name) && names.indexOf(name) != column;
+        && IntStream.range(0, names.size()).noneMatch(i -> ColumnNames.isElsewhere(this, other.names.get(i), i));
   }
 
   /** Whether no text, bytes or list of a type that matches is too long for this one. */

@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import tollgate.kernel.service.Subterms;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Term;

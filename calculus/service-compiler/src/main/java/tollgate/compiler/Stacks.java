@@ -30,9 +30,8 @@ final class Stacks {
 
   Value compile() {
     if (!List.of("count", "home").contains(call.name())) {
-      body.effects.change(call, "`" + call.name() + "`");
-    }
-    Value value = body.frame.scoped(this::operation);
+      body.effects.act(call, "`" + call.name() + "`"); } Value value = body.frame.scoped(this::operation);
+body.effects.hasCommitted |= List.of("deposit", "burn").contains(call.name());
     return new Value(Terms.sequence(temporaries, value.term()), value.type());
   }
 
@@ -46,8 +45,7 @@ final class Stacks {
               SourceType.ADDRESS,
               apply(Primitive.HOME, lookedAt()));
       case "split" -> split();
-      case "refund" ->
-          Value.statement(Terms.dropped(Terms.apply(call, Primitive.MOVE, moved(place(0), 0))));
+      case "refund" -> refund();
       case "join" -> join();
       case "rehome", "deposit" -> handOver();
       case "draw" -> draw();
@@ -66,13 +64,14 @@ final class Stacks {
       body.variables.requireFilled(stack, node.at());
       return stack;
     }
-    Value value = body.expressions.value(node, SourceType.TOKENS);
+    int takings = body.frame.moves.takings();
+Value value = body.expressions.value(node, SourceType.TOKENS);
     if (!value.type().is(Kind.STACK)) {
       Expressions.requireMatch(value.type(), SourceType.TOKENS, node.at());
     }
     Term.Local held = body.frame.newSlot(node.at());
     temporaries.add(new Term.Let(new Binder.Bind(held.slot()), value.term()));
-    return new Variable.Single("", value.type(), node.at(), held, Variable.Access.CONSTANT);
+    return body.frame.unnamed(value.type(), node.at(), held, takings);
   }
 
   /** The first argument, which keeps its tokens or the rest of them. */
@@ -100,7 +99,13 @@ final class Stacks {
     return stack.place();
   }
 
-  private Value split() {
+  private Value refund() {
+Variable.Single stack = place(0);
+body.frame.moves.allowHome(stack);
+return Value.statement(Terms.dropped(Terms.apply(call, Primitive.MOVE, moved(stack, 0))));
+}
+
+private Value split() {
     Variable.Single stack = named();
     Term amount = body.expressions.matching(arguments.getLast(), SourceType.NAT).term();
     body.frame.moves.takeFrom(stack, arguments.getFirst().at());
@@ -125,9 +130,7 @@ final class Stacks {
 
   private Term recipient(SourceType stack) {
     Term address = body.expect(arguments.getLast(), SourceType.ADDRESS);
-    if (address instanceof Term.Apply it && it.op() == Primitive.SELF) {
-      body.globals.wayOut.paySelf(arguments.getLast().at(), stack);
-    }
+    body.globals.wayOut.pay(arguments.getLast().at(), stack, address);
     return address;
   }
 
@@ -152,8 +155,9 @@ final class Stacks {
           call,
           what,
           "A party may be frozen. In an `else` you still have the stack: keep it in a row to be claimed later, or `refund` it. A `return` there would skip the payments that follow.");
+if (op == Primitive.DEPOSIT && !body.mayDraw && !Terms.is(others[0], Primitive.CALLER) && !isIssuedHere(stacks.getFirst())) { body.globals.deadlines.mayBeFrozen(call); }
     }
-    Value value = fallback.complete(result, apply(op, operands));
+    Value value = fallback.complete(result, apply(op, operands), stacks);
     for (int i = 0; i < stacks.size(); i++) {
       if (!stacks.get(i).name().isEmpty()) {
         moves.spend(stacks.get(i), arguments.get(i).at());
@@ -162,9 +166,11 @@ final class Stacks {
     return value;
   }
 
-  private Value burn() {
+  private boolean isIssuedHere(Variable.Single stack) { return stack.type().bound() >= Type.FIRST_NAMED_ASSET + body.globals.parameters.size(); }
+
+private Value burn() {
     Variable.Single stack = place(0);
-    if (stack.type().bound() < Type.FIRST_NAMED_ASSET + body.globals.parameters.size()) {
+    if (!isIssuedHere(stack)) {
       throw Assets.notIssued(arguments.getFirst());
     }
     return unlessFrozen(Primitive.BURN, SourceType.UNIT, List.of(stack));

@@ -41,7 +41,8 @@ final class Statements {
                           name,
                           body.frame.newLocal(
                               name.text(), type, name.at(), Variable.Access.CONSTANT)));
-              return sequence(result == null || hasResult ? returning(block) : block, Use.NONE);
+              body.frame.stacks().forEach(it -> body.frame.moves.enter(it, body.isPublic ? Moves.Origin.CALLER : Moves.Origin.ARGUMENT));
+return sequence(result == null || hasResult ? returning(block) : block, Use.NONE);
             });
     boolean givesValue = hasResult || body.returned.stream().anyMatch(it -> !it.isUnit());
     if (givesValue && !value.exits() && body.errors.rejections() == rejectionsBefore) {
@@ -168,7 +169,7 @@ final class Statements {
     if (body.errors.rejections() == rejectionsBefore) {
       body.frame
           .stacks()
-          .forEach(it -> body.errors.passes(() -> body.frame.moves.requireSettled(it, exit.at())));
+          .forEach(it -> body.errors.passes(() -> body.frame.moves.leave(it, exit.at())));
     }
     return Value.exit(new Term.Return(Terms.at(exit), result));
   }

@@ -32,4 +32,6 @@ final class Terms {
   static Term dropped(Term term) {
     return sequence(List.of(term), Term.UNIT);
   }
+
+static boolean is(Term term, Primitive op) { return term instanceof Term.Apply it && it.op() == op; }
 }

@@ -84,7 +84,7 @@ final class Launch {
     Catalog catalog = cut.services.catalog;
     Charter charter = Charter.of(call, bindings, cut.height, cut::living);
     String label = instance.labels().getFirst();
-    if (catalog.listing(charter.labelKey()) != null || cut.hasPlainLabel(call.signer(), label)) {
+    if (cut.services.isTaken(charter.labelKey()) || cut.hasPlainLabel(call.signer(), label)) {
       throw Fault.labelTaken(label);
     }
     Cost onEnd = service.ending() == null ? Cost.ZERO : service.ending().onEnd().cost();

@@ -34,7 +34,8 @@ final class Recount {
       if (Arrays.equals(record, services.records.get(Family.CHARTER.key(id)))) {
         count(services.find(id).orElseThrow());
       }
-      assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
+      KeptLabel.in(services.records, record).ifPresent(it -> add(it.payer(), 0, KeptLabel.UNITS));
+assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
     }
     assets.check();
     return new Census(

@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -114,7 +115,9 @@ public final class ServiceCut {
     for (Hash id = agenda.dueAt(timeMs, lightest, heaviest);
         id != null && ticks() < ticksMax && !hasFullReceipt;
         id = agenda.dueAt(timeMs, lightest, heaviest)) {
-      Deployed service = Objects.requireNonNull(services.catalog.find(id));
+Optional<KeptLabel> label = has(KeptLabel.OUTLASTS_AN_EARLY_END) ? KeptLabel.find(services.records, id) : Optional.empty();
+if (label.isPresent()) { results.add(label.get().free(this)); continue; }
+Deployed service = Objects.requireNonNull(services.catalog.find(id));
       if (mustWaitToSend(service)) {
         countLoad(service);
         count(Prices.rowTicks(0));

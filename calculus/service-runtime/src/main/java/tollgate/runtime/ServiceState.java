@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.edition.Gate;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -22,6 +23,10 @@ import tollgate.runtime.value.ValueCodec;
  * can be rolled back. Cells and the end are read once, and written at the commit.
  */
 final class ServiceState {
+/** Earlier rules let an end go back before timers that were due, and no late timer move it. */
+private static final Gate SPARES_DUE_TIMERS = Gate.since(7);
+
+
   /** A cell that has been read. A stack in it shrinks in place. */
   private static final class Cell {
     final long storedTokens;
@@ -124,12 +129,14 @@ final class ServiceState {
     return movedEndMs.orElse(storedEndMs);
   }
 
-  /** Once reached, the end is final. */
-  void endAt(Value time) {
-    if (transaction.cut.timeMs < storedEndMs) {
-      movedEndMs = OptionalLong.of(Functions.clamp(time, 0, deployed.charter().latestMs()));
-    }
-  }
+/** Once {@code on end} has begun, the end is final. */
+void endAt(Value time) {
+long nowMs = transaction.cut.timeMs;
+boolean sparesTimers = transaction.cut.has(SPARES_DUE_TIMERS);
+if (nowMs < storedEndMs || (sparesTimers && map.get(Layout.WINDING_UP_KEY) == null)) {
+long soonestMs = sparesTimers ? Math.min(nowMs, storedEndMs) : 0;
+movedEndMs = OptionalLong.of(Functions.clamp(time, soonestMs, deployed.charter().latestMs()));
+}}
 
   void commit() {
     for (int i = 0; i < cells.length; i++) {

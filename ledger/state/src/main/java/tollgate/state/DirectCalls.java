@@ -245,7 +245,7 @@ final class DirectCalls implements Elsewhere {
 
   @Override
   public boolean hasLabel(Hash publisher, String label) {
-    return books.services().listing(Directory.labelKey(publisher, label)) != null;
+    return books.services().isTaken(Directory.labelKey(publisher, label));
   }
 
   @Override

@@ -37,9 +37,9 @@ class AssetsTest {
         table kept: Address -> Stack<usd>
         method keep(pay: Stack<usd>) { kept.put(caller(), pay) }
         method pool(pay: Stack<usd>) { kept.put(self(), rehome(pay, self())) }
-        method send(from: Address, to: Address) { deposit(kept.take(from) else abort "none", to) }
+        method send(from: Address, to: Address) { refund(rehome(kept.take(from) else abort "none", to)) }
         method fetch(from: Address): Stack<usd> { return kept.take(from) else abort "none" }
-        private method release(pay: Stack<usd>, to: Address) { deposit(pay, to) else emit(count(pay)) }
+        private method release(pay: Stack<usd>, to: Address) { deposit(pay, to) else { emit(count(pay)); refund(pay) } }
         method later(pay: Stack<usd>, to: Address, ms: Int) { release(pay, to) at ms }
         method close() { endAt(now()) }
       }""";

@@ -301,4 +301,70 @@ class PlainAndServicesTest {
         "new out(`rho:io:stdout`) in { try { out!(service(\"%s\".hexToBytes()).%s) } else { out!(\"none\") } }"
             .formatted(service.entry().authorized().id(), call));
   }
+
+  @Test
+  void whatIsCollectedNeedsAWayOutThatCannotRetire() {
+    Published till = story.deployPlain("till", TILL);
+    for (String sweep : List.of("till!(1, collect())", "till!(1, collect()) else ()", "let all = collect(); till!(1, all)")) {
+      assertThatThrownBy(() -> story.draft("box", "ends never { method sweep() { " + sweep + " } }", till))
+          .hasMessageFindingMatch("may retire|would be locked");
+    }
+  }
+
+  @Test
+  void aViewsAnswerIsAsSuspectAsACallersValue() {
+    String till =
+        """
+        new read, payOut, state in {
+          publish read | publish payOut | state!(1, draw(payer, 50)) |
+          contract read() = {
+            for (@rate, @pot <- state) {
+              try { state!(0 + service(deployer(), "fx").rate(), pot) } else { state!(rate, pot) }
+            }
+          } |
+          contract payOut() = {
+            for (@rate, @pot <- state) { emit(count(pot) / rate) | deposit(pot, deployer()) | state!(rate, ()) }
+          }
+        }
+        """;
+    assertThatThrownBy(() -> story.entry(0, till)).hasMessageContaining("may be 0");
+  }
+
+@Test
+void tryCatchesASecondViewForWhichNoWorkIsLeft() {
+Published prices = story.deploy("prices", PRICES.replace("1800", "1000"));
+assertThat(story.run(reading(prices, "heavy()")).effects().output()).containsExactly("0");
+String twice = "heavy() + service(\"%s\".hexToBytes()).heavy()".formatted(prices.entry().authorized().id());
+assertThat(story.run(reading(prices, twice)).effects().output()).containsExactly("\"none\"");
+}
+
+@Test
+void aTellerGivesAPoolOneHome() {
+Published bank = story.deployPlain("bank", """
+            new bank, state in {
+              publish bank | state!(()) |
+              contract bank(@money: Stack) = { for (@pot <- state) { state!(join(pot, money)) } } |
+              contract bank(@to: Address, @n: Nat) = {
+                for (@pot <- state) {
+                  try { split pot at n into part, rest { deposit(part, to) | state!(rest) } else { state!(pot) } }
+                  else { state!(pot) }
+                }
+              }
+            }
+            """);
+String service = "ends by 2000000 to owner { method put(pay: Stack) { bank!(PAY) }\n method get() { bank!(caller(), 5) } }";
+assertThatThrownBy(() -> story.draft("teller", service.replace("PAY", "pay"), bank)).hasMessageContaining("pools all");
+story.draft("teller", service.replace("PAY", "rehome(pay, self())"), bank);
+
+String plain = """
+        import bank from "bank.rho"
+        new put, get in {
+          publish put | publish get |
+          contract put(@pay: Stack) = { asDeployer(bank!(PAY)) } |
+          contract get(@to: Address) = { asDeployer(bank!(to, 5)) }
+        }
+        """;
+assertThatThrownBy(() -> story.entry(0, plain.replace("PAY", "pay"), bank)).hasMessageContaining("pools all");
+story.entry(0, plain.replace("PAY", "rehome(pay, deployer())"), bank);
+}
 }

@@ -127,7 +127,7 @@ class ServiceAbuseTest {
   void cheapTimersShareOneTurnBetweenOthersDearOnes() {
     String dear =
         "let b = toByteArray(0); each _ in %s { each _ in [1, 2, 3, 4, 5, 6, 7, 8] {".formatted(TEN)
-            + " let _ = secp256k1Verify(b, b, b) } }";
+            + " let _ = secp256k1Verify(sha256(b), b, b) } }";
     for (String label : List.of("first", "second", "cheap")) {
       String body = label.equals("cheap") ? "emit(1)" : dear;
       story.call(

@@ -20,6 +20,7 @@ public final class Meter {
   private static final int GRACE_TICKS = 1 << 18;
 
   private long ticks;
+private long startTicks;
   private boolean hasHadGrace;
   private long limitTicks = Long.MAX_VALUE;
 
@@ -43,7 +44,8 @@ public final class Meter {
 
   /** Lets {@link #charge} take so many more ticks, until further notice. Only rules 3 do so. */
   public void allow(long moreTicks) {
-    limitTicks = ticks + moreTicks;
+    startTicks = ticks;
+limitTicks = ticks + moreTicks;
     hasHadGrace = false;
   }
 
@@ -56,7 +58,10 @@ public final class Meter {
     ticks += moreTicks;
   }
 
-  /** Charges for visiting each node of values that weigh so much. */
+  /** Those charged since the present limit was set. */
+public long usedTicks() { return ticks - startTicks; }
+
+/** Charges for visiting each node of values that weigh so much. */
   public void chargeWalk(long weightBytes) {
     charge(weightBytes / Limits.NODE_BYTES);
   }

@@ -133,10 +133,10 @@ final class Dealings {
   private boolean mayHavePools(Value channel) {
     Integer keeper = flow.successions().keeperOf(channel);
     if (keeper != null) {
-      return publishers.mayBe(keeper, it -> it.hasPools);
+      return publishers.mayBe(keeper, Publisher::hasPools);
     }
     return channel instanceof Value.Name(int variable)
-        ? flow.isImport(variable) && publishers.mayBe(variable, it -> it.hasPools)
+        ? flow.isImport(variable) && publishers.mayBe(variable, Publisher::hasPools)
         : Store.mayBeAnyName(channel);
   }
 }

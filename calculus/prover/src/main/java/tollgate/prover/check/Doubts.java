@@ -110,7 +110,7 @@ final class Doubts {
   /** No default, so that a new primitive must be placed here. */
   private Optional<Hazard> of(Expr.Apply apply, Site site) {
     int at = apply.at();
-    if (apply.op() != Op.VIEW && (apply.operands().isEmpty() || flow.trust.isFixed(apply))) {
+    if (apply.operands().isEmpty() || flow.trust.isFixed(apply)) {
       return Optional.empty();
     }
     Site first = site.operand(0);

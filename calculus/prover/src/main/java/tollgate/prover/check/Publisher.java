@@ -31,7 +31,7 @@ public final class Publisher {
   final boolean divides;
 
   /** Whether it joins and splits, and so takes only a payment that has few homes. */
-  final boolean hasPools;
+  private final boolean hasPools;
 
   final boolean handlesTokens;
 
@@ -86,7 +86,9 @@ public final class Publisher {
     return found;
   }
 
-  /** The variables that stand in one place after {@code keeps}, in any of its contracts. */
+  public boolean hasPools() { return hasPools; }
+
+/** The variables that stand in one place after {@code keeps}, in any of its contracts. */
   private List<Integer> keptAt(int place) {
     return flow.successions().handovers.stream()
         .filter(it -> place < it.arguments().size())

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import tollgate.compiler.Subterms;
+import tollgate.kernel.service.Subterms;
 import tollgate.kernel.Data;
 import tollgate.kernel.Formula;
 import tollgate.kernel.Header;

@@ -35,7 +35,7 @@ public final class Trust {
       case Expr.Apply(_, Op op, List<Expr> operands) ->
           operands.isEmpty()
               ? op == Op.DEPLOYER || op == Op.SIGNERS
-              : operands.stream()
+              : op != Op.VIEW && operands.stream()
                   .allMatch(
                       it ->
                           it instanceof Expr.Var

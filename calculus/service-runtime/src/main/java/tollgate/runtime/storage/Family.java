@@ -29,7 +29,9 @@ public enum Family {
   ASSET_ACCOUNT,
   ISSUE,
   /** The root of the set of the assets in which a purse has an account. */
-  ASSETS_OF_PURSE;
+  ASSETS_OF_PURSE,
+  /** A label whose service has ended early. */
+  KEPT_LABEL;
 
   private static final int SHIFT = Long.SIZE - Byte.SIZE;
 

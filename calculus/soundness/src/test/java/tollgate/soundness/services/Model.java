@@ -48,7 +48,8 @@ final class Model {
     final List<NavigableMap<Object, Row>> tables = new ArrayList<>();
     final List<Timer> timers = new ArrayList<>();
     long endMs;
-    boolean isGone;
+    boolean isEnding;
+boolean isGone;
 
     Party(DirectCall call, Hash address) {
       this.call = call;
@@ -103,7 +104,8 @@ final class Model {
       tables.forEach(table -> copy.tables.add(new TreeMap<>(table)));
       copy.timers.addAll(timers);
       copy.endMs = endMs;
-      copy.isGone = isGone;
+      copy.isEnding = isEnding;
+copy.isGone = isGone;
       return copy;
     }
   }
@@ -144,7 +146,7 @@ final class Model {
   Map<Holder, Long> balances() {
     Map<Holder, Long> free = new HashMap<>(worth);
     services.values().stream()
-        .filter(party -> !party.isGone)
+        
         .flatMap(party -> held(party).stream())
         .flatMap(Values::stacks)
         .forEach(coins -> free.merge(coins.holder(), -coins.count(), Long::sum));
@@ -178,7 +180,9 @@ final class Model {
         .orElse(address);
   }
 
-  private static List<Object> held(Party party) {
+  private List<Object> held(Party party) {
+if (party.isGone) { // One unit keeps its label until its latest end.
+return timeMs < party.latestMs() ? List.of(Coins.tokens(Market.UNIT_TOKENS, party.payer())) : List.of(); }
     List<Object> held = new ArrayList<>(party.cells);
     held.add(Coins.tokens(party.prepaid(), party.payer()));
     for (int i = 0; i < party.tables.size(); i++) {
@@ -210,6 +214,7 @@ final class Model {
         attempt(party, next.method(), next.arguments(), next.payer());
       } else {
         if (timeMs >= party.endMs) {
+party.isEnding = true;
           attempt(party, party.service.ending().onEnd(), List.of(), party.payer());
           services.get(id).isGone = true;
         }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tollgate.syntax.Cursor;
@@ -30,12 +30,14 @@ final class ValueParser {
   private static final int COMPARISON = 2;
   private static final int DIGITS_MAX = 80;
   private static final Map<String, String> SYNONYMS = Map.of("||", "or", "&&", "and", "!", "not");
-  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
   private static final Pattern DIGIT_GROUPS = Pattern.compile("_[_0-9]*[0-9]");
 
   private final Cursor cursor;
   private final Recovery recovery;
   private final StatementParser statements;
+
+/** Whether no statement can start here. */
+private boolean isInBrackets;
 
   ValueParser(Cursor cursor, Recovery recovery, StatementParser statements) {
     this.cursor = cursor;
@@ -59,7 +61,7 @@ final class ValueParser {
       return attempt;
     }
     if (cursor.at("{") || statements.atExit()) {
-      return new Node.Else(at, attempt, statements.body());
+      return new Node.Else(at, attempt, within(false, statements::body));
     }
     Node fallback = cursor.nested(() -> withFallback(unary()));
     if (level() >= 0) {
@@ -89,8 +91,10 @@ final class ValueParser {
             : unary();
     while (level() >= loosest) {
       int level = level();
-      Token operator = cursor.next();
-      if (operator.is("++") && !operator.spaced() && statements.atStatementEnd()) {
+      if (cursor.at("-") && cursor.startsLine() && !isInBrackets) {
+throw new SyntaxException(cursor.here(), "this `-` can be read in two ways; to subtract, end the line before with it, and for a negative value, end that line with `;`");
+}
+Token operator = cursor.next(); if (operator.is("++") && !operator.spaced() && statements.atStatementEnd()) {
         throw new SyntaxException(
             operator.at(), "`++` joins texts or lists; to count, write `+= 1`");
       }
@@ -151,9 +155,9 @@ final class ValueParser {
     } else if (token.is("true") || token.is("false")) {
       return new Node.Bool(at, cursor.next().is("true"));
     } else if (token.is("if")) {
-      return statements.conditional();
+      return within(false, statements::conditional);
     } else if (token.is("each") || token.is("for")) {
-      return statements.loop();
+      return within(false, statements::loop);
     } else if (token.is("[")) {
       return new Node.ListOf(at, bracketed("[", "]", this::expression));
     } else if (token.is("(")) {
@@ -201,7 +205,7 @@ final class ValueParser {
     Token open = cursor.expect(opener);
     List<T> items = new ArrayList<>();
     while (!cursor.accept(closer)) {
-      items.add(item.get());
+      items.add(within(true, item));
       if (!cursor.accept(",") && !cursor.at(closer)) {
         throw cursor.expected(
             "`,`, or `%s` to close the `%s` at %s".formatted(closer, opener, open.at()));
@@ -210,7 +214,13 @@ final class ValueParser {
     return items;
   }
 
-  private <T> List<T> columns(List<String> names, Supplier<T> column) {
+  private <T> T within(boolean isBracket, Supplier<T> part) {
+boolean outer = isInBrackets;
+isInBrackets = isBracket;
+try { return part.get(); } finally { isInBrackets = outer; }
+}
+
+private <T> List<T> columns(List<String> names, Supplier<T> column) {
     return bracketed(
         "(",
         ")",
@@ -239,20 +249,10 @@ final class ValueParser {
 
   String text(String what) {
     Position at = cursor.here();
-    return ESCAPE
-        .matcher(cursor.expect(Kind.STRING, what))
-        .replaceAll(
-            escape -> {
-              int known = "\"\\nt".indexOf(escape.group(1));
-              if (known < 0) {
-                recovery.report(
-                    at,
-                    "a string's escapes are \\\", \\\\, \\n and \\t; for a backslash, write two");
-                return "";
-              }
-              return Matcher.quoteReplacement("\"\\\n\t".substring(known, known + 1));
-            });
-  }
+Optional<String> text = Escapes.resolve(cursor.expect(Kind.STRING, what));
+if (text.isEmpty()) { recovery.report(at, Escapes.RULE); }
+return text.orElse("");
+}
 
   private BigInteger number() {
     Position at = cursor.here();

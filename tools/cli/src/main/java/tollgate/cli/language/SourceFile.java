@@ -1,5 +1,9 @@
 package tollgate.cli.language;
 
+import tollgate.protocol.Call;
+import tollgate.kernel.Data;
+import tollgate.prover.ImportSpec;
+import tollgate.schema.Terms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.InvalidPathException;
@@ -43,8 +47,17 @@ public record SourceFile(Path path, String text) {
   }
 
   /** The same for the code that is to replace a service's. */
-  public Proof proveUpgrade(Options options, Program last) {
-    return proved(Prover.proveUpgrade(text, withSiblings(options), last));
+  public Proof proveUpgrade(Options options, Terms birth, Program last) {
+Proof proof = proved(Prover.proveUpgrade(text, withSiblings(options), birth.program().program(), last));
+List<Data> arguments = Call.of(birth.intent(), birth.program()).orThrow().instance().arguments();
+// No program's bytes have an import's label: the service keeps what it pinned at its birth.
+for (int i = 0; i < proof.imports().size(); i++) {
+ImportSpec written = proof.imports().get(i);
+String pinned = birth.intent().imports().get(i).name().label();
+if (!written.label(arguments).equals(pinned)) {
+throw Failure.of("unfit-upgrade", "the import `%s` is pinned to \"%s\" for good, so new code must give that label".formatted(written.name(), pinned));
+}}
+return proof;
   }
 
   private Options withSiblings(Options options) {

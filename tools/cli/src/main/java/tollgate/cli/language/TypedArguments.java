@@ -61,7 +61,7 @@ public final class TypedArguments {
       matcher.appendReplacement(
           literal, user == null ? "$0" : TextForm.ADDRESS.format(addresses.of(user)));
     }
-    return Literals.parse(matcher.appendTail(literal).toString());
+    return Literals.parseForService(matcher.appendTail(literal).toString());
   }
 
   private static Data wide(BigInteger number) {

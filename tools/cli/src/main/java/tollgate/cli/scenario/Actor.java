@@ -95,18 +95,13 @@ final class Actor {
               + " takes "
               + method.parameters().stream().map(it -> it.name() + ": " + it.type()).toList());
     }
-    List<Data> arguments = new ArrayList<>();
-    for (Phrase argument : call.arguments()) {
-      Type type = method.parameters().get(arguments.size()).type().counted();
-      arguments.add(Expression.valueOf(stage, argument, type).data());
-    }
-    result =
-        stage.outline(call.service()).methods().stream()
-            .filter(it -> it.name().equals(method.name()))
-            .findFirst()
-            .orElseThrow()
-            .result()
-            .counted();
+Outline.Method named = stage.outline(call.service()).methods().stream().filter(it -> it.name().equals(method.name())).findFirst().orElseThrow();
+List<Data> arguments = new ArrayList<>();
+for (Phrase argument : call.arguments()) {
+Outline.Named type = named.parameters().get(arguments.size()).counted();
+arguments.add(Expression.valueAs(stage, argument, type).data());
+}
+result = named.result().counted();
     invoke(call.party(), call.service(), method, arguments);
   }
 
@@ -116,7 +111,7 @@ final class Actor {
     Options options = Options.DEFAULT.withImports(sandbox.imports(sandbox::find));
     try {
       Proof next =
-          SourceFile.read(scenario.resolveSibling(upgrade.file())).proveUpgrade(options, last);
+          SourceFile.read(scenario.resolveSibling(upgrade.file())).proveUpgrade(options, birthOf(upgrade.service()).orElseThrow(() -> new Expression.Ended(upgrade.service())), last);
       Data code = new Data.Blob(Bytes.wrap(next.program().bytes()));
       invoke(upgrade.party(), upgrade.service(), post, List.of(code));
     } catch (IOException e) {
@@ -124,7 +119,12 @@ final class Actor {
     }
   }
 
-  private Signature method(String service, String name) {
+  /** Empty once the service has gone. */
+private Optional<Terms> birthOf(String service) {
+return sandbox.ledger().intent(stage.service(service).pinned().pin()).map(it -> new Terms(it, sandbox.ledger().storedProgram(it.program()).orElseThrow()));
+}
+
+private Signature method(String service, String name) {
     List<Signature> methods = stage.declared(service).published();
     return methods.stream()
         .filter(it -> it.name().equals(name))
@@ -143,14 +143,11 @@ final class Actor {
             List.of(stage.service(service).program().hash(), method.name()),
             VerifiedProgram.class,
             () -> new ServiceMethod(pinned, method).program());
-    Intent intent = sandbox.ledger().intent(pinned.pin()).orElse(null);
+    
     List<Data> all = new ArrayList<>(arguments);
     // A call to a service that has ended is refused, whatever it draws.
     Function<Type, Hash> assetOf =
-        intent == null
-            ? _ -> Movements.TOKEN
-            : new Terms(intent, sandbox.ledger().storedProgram(intent.program()).orElseThrow())
-                ::assetOf;
+        type -> birthOf(service).map(it -> it.assetOf(type)).orElse(Movements.TOKEN);
     all.addAll(ServiceMethod.assets(method, assetOf).values());
     send(party, program, all, List.of(pinned), new LinkedHashMap<>());
   }
@@ -173,9 +170,9 @@ final class Actor {
       if (given == null && !(direct == null && LedgerParameter.is(parameter))) {
         throw new Unmet(deploy.file() + " needs `with " + parameter.name() + " = ...`");
       }
-      Type type = direct == null ? null : direct.parameters().get(arguments.size());
+      Outline.Named type = direct == null ? null : Outline.parameterOf(parameter.name(), direct.parameters().get(arguments.size()), proof.program().program().source());
       arguments.add(
-          given == null ? LedgerParameter.LEFT_OUT : Expression.valueOf(stage, given, type).data());
+          given == null ? LedgerParameter.LEFT_OUT : Expression.valueAs(stage, given, type).data());
     }
     List<Import> imports = new ArrayList<>();
     Map<String, Program> imported = new LinkedHashMap<>();

@@ -90,12 +90,15 @@ final class Expression {
   }
 
   /** With the type that is wanted, if one is. */
-  static Value valueOf(Stage stage, Phrase phrase, @Nullable Type type) {
+static Value valueOf(Stage stage, Phrase phrase, @Nullable Type type) { return valueAs(stage, phrase, type == null ? null : Outline.Named.of(type)); }
+
+/** The same for a type whose columns have names, which the compiler then compares. */
+static Value valueAs(Stage stage, Phrase phrase, Outline.@Nullable Named type) {
     Value known =
         SMALL_NUMBER.matcher(phrase.text()).matches()
             ? Value.of(Long.parseLong(phrase.text()))
             : stage.values.get(phrase.text());
-    if (known == null || (type != null && !known.fits(type))) {
+    if (known == null || (type != null && !(type.parts().isEmpty() && known.fits(type.type())))) {
       return new Expression(stage, phrase).evaluate(type);
     }
     return type == null ? known : new Value(known.data(), type);
@@ -108,14 +111,14 @@ final class Expression {
         .collect(Collectors.joining());
   }
 
-  Value evaluate(@Nullable Type type) {
+  Value evaluate(Outline.@Nullable Named type) {
     StringBuilder source = new StringBuilder();
     parameters.forEach(
         (name, it) -> source.append("param %s: %s\n".formatted(name, it.named().spelling())));
     imports.forEach(name -> source.append("import service %s\n".formatted(name)));
     source.append(
         "atomic {\nlet value_0%s = %s\nreturn value_0\n}"
-            .formatted(type == null ? "" : ": " + type, code));
+            .formatted(type == null ? "" : ": " + type.spelling(), code));
     List<Object> key = new ArrayList<>(List.of(source.toString()));
     imports.forEach(name -> key.add(stage.service(name).program().hash()));
     Block block = stage.once(key, Block.class, () -> prove(source.toString()));

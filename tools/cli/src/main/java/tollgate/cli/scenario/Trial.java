@@ -1,5 +1,6 @@
 package tollgate.cli.scenario;
 
+import tollgate.compiler.Outline;
 import java.io.UncheckedIOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -78,7 +79,7 @@ final class Trial {
     int published = stage.sandbox.published().size();
     Actor actor = new Actor(stage, scenario);
     last = actor.perform(act.action());
-    Type result = actor.result().type();
+    Outline.Named result = actor.result();
     Phrase detail = act.detail();
     boolean isMet =
         last.ending() == act.ending()
@@ -89,7 +90,7 @@ final class Trial {
                   case REFUSED -> detail.text().equals(last.reason());
                 });
     if (!isMet) {
-      throw Unmet.of(expected(act, result), last.describe(stage, result));
+      throw Unmet.of(expected(act, result), last.describe(stage, result.type()));
     }
     if (act.name().isEmpty()) {
       return;
@@ -97,14 +98,14 @@ final class Trial {
     List<Sandbox.Published> all = stage.sandbox.published();
     if (all.size() > published) {
       stage.bind(act.name(), all.get(all.size() - published - 1));
-    } else if (result.admits(last.result())) {
+    } else if (result.type().admits(last.result())) {
       stage.bind(act.name(), new Value(last.result(), actor.result()));
     } else {
       throw new Unmet("there is no typed result to keep as " + act.name());
     }
   }
 
-  private String expected(Step.Act act, Type result) {
+  private String expected(Step.Act act, Outline.Named result) {
     Phrase detail = act.detail();
     return switch (act.ending()) {
       case RETURNS ->
@@ -117,7 +118,7 @@ final class Trial {
 
   private void expect(Phrase test) {
     Expression expression = new Expression(stage, test);
-    if (expression.evaluate(Type.BOOL).data().equals(new Data.Bool(true))) {
+    if (expression.evaluate(Outline.Named.of(Type.BOOL)).data().equals(new Data.Bool(true))) {
       return;
     }
     Optional<List<Phrase>> sides = test.match(COMPARISON + "([=!<>]=|<|>)" + COMPARISON);
@@ -136,7 +137,8 @@ final class Trial {
     if (parts.isEmpty() || parts.size() > 2) {
       throw new Unmet("write emit(value) or emit(address, value), with several values in a tuple");
     }
-    Data value = dataOf(parts.getLast());
+    if (Phrase.unquoted(parts.getLast().text()).contains(":")) { throw new Unmet("an event's columns have no names to compare. Give them in order, with none"); }
+Data value = dataOf(parts.getLast());
     Optional<Data> topic =
         parts.size() == 1 ? Optional.empty() : Optional.of(dataOf(parts.getFirst()));
     List<Outcome.Event> events = last.events();
@@ -157,14 +159,14 @@ final class Trial {
   }
 
   /** The result's type gives one to {@code []}. A value of another type is only unequal. */
-  private Value resultIn(Phrase phrase, Type type) {
+  private Value resultIn(Phrase phrase, Outline.Named type) {
     if (phrase.text().equals("()")) {
       return new Value(new Data.Tuple(List.of()), Type.UNIT);
     }
     try {
-      return Expression.valueOf(stage, phrase, type);
-    } catch (Unmet _) {
-      return Expression.valueOf(stage, phrase, null);
+      return Expression.valueAs(stage, phrase, type); } catch (Unmet misnamed) { Value other = Expression.valueOf(stage, phrase, null);
+if (!type.parts().isEmpty() && other.fits(type.type())) { throw misnamed; }
+return other;
     }
   }
 

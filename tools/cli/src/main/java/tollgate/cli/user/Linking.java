@@ -1,5 +1,7 @@
 package tollgate.cli.user;
 
+import tollgate.prover.Inspection;
+import tollgate.kernel.service.Direct;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -58,10 +60,11 @@ final class Linking {
   BuiltProgram load(Path file, Target target, @Nullable Hash caller) throws IOException {
     Function<ImportSpec, Optional<Published>> published =
         once(spec -> lookUp(spec, file, target, caller));
-    Imports onNetwork =
+    Function<ImportSpec, Optional<Published>> behindFile = once(spec -> serviceBehind(spec, file, target, caller));
+Imports onNetwork =
         Imports.NONE
             .orLookup(spec -> published.apply(spec).map(Published::type))
-            .withPublishers(spec -> published.apply(spec).flatMap(Published::running))
+            .withPublishers(spec -> published.apply(spec).or(() -> behindFile.apply(spec)).flatMap(Published::running))
             .withOpenNames(once(name -> typeBy(target, each -> each.openName(name))))
             .withRegistry(once(uri -> typeBy(target, each -> each.registered(uri))));
     return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
@@ -87,11 +90,8 @@ final class Linking {
    * The flaws of a contract that is about to be called. One that is pinned by hand takes a look-up.
    */
   List<String> warningsAbout(Import wanted, boolean mayLookUp, Target target) throws IOException {
-    Optional<Published> found = Optional.ofNullable(names.get(wanted.name()));
-    if (found.isEmpty() && mayLookUp) {
-      found = TollProbe.published(wanted.name(), target.session().client());
-    }
-    return found.isPresent() && found.get().deployment().equals(wanted.pin())
+    Optional<Published> found = pinned(wanted, mayLookUp, target);
+return found.isPresent()
         ? Review.warningsAbout(wanted.name().label(), found.get(), target.session())
         : List.of();
   }
@@ -142,12 +142,37 @@ final class Linking {
 
   private Optional<Published> lookUp(
       ImportSpec spec, Path file, Target target, @Nullable Hash caller) throws IOException {
-    if (spec.file() != null) {
-      return Optional.empty();
-    }
-    List<String> parameters = Prover.parameterNames(TextFile.read(file));
-    Name name = nameOf(BuiltProgram.Label.of(spec, parameters), caller);
-    return Optional.of(published(name, target));
+    return spec.file() != null ? Optional.empty() : Optional.of(published(nameOf(spec, file, caller), target));
+}
+
+/** The service that a {@code from} file stands for, if this command is to pin the present one. */
+private Optional<Published> serviceBehind(ImportSpec spec, Path file, Target target, @Nullable Hash caller) throws IOException {
+boolean isPinned = publishers.getOrDefault(spec.name(), "").split(BEFORE_PIN, 2).length == 2;
+if (caller == null || isPinned) { return Optional.empty(); }
+Name name = nameOf(spec, file, caller);
+return TollProbe.published(name, target.session().client()).filter(it -> it.running().map(code -> code.program().service()).isPresent()).map(it -> names.computeIfAbsent(name, _ -> it));
+}
+
+/** Refuses a program that calls an import's parameters by other names than the import has. */
+void requireNames(Program program, List<Import> imports, boolean mayLookUp, Target target) throws IOException {
+Direct code = program.direct();
+for (int i = 0; code != null && i < imports.size(); i++) {
+var assumed = code.imports().get(i);
+Optional<String> how = pinned(imports.get(i), mayLookUp, target).flatMap(Published::running).flatMap(it -> Inspection.contradiction(assumed, it.program()));
+if (how.isPresent()) {
+throw Failure.of("unknown-import", "this was built for another \"%s\": %s".formatted(imports.get(i).name().label(), how.get()));
+}}}
+
+private Optional<Published> pinned(Import wanted, boolean mayLookUp, Target target) throws IOException {
+if (!names.containsKey(wanted.name()) && mayLookUp) {
+TollProbe.published(wanted.name(), target.session().client()).ifPresent(it -> names.put(wanted.name(), it));
+}
+return Optional.ofNullable(names.get(wanted.name())).filter(it -> it.deployment().equals(wanted.pin()));
+}
+
+private Name nameOf(ImportSpec spec, Path file, @Nullable Hash caller) throws IOException {
+List<String> parameters = Prover.parameterNames(TextFile.read(file));
+return nameOf(BuiltProgram.Label.of(spec, parameters), caller);
   }
 
   /** Asked once, so that the pin is that of the code which the proof was made against. */

@@ -1,12 +1,12 @@
-package tollgate.compiler;
+package tollgate.kernel.service;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tollgate.kernel.service.Term;
 
-/** Walks checked code, for what signers are told of it. */
+
+/** Walks checked code. */
 public final class Subterms {
   private Subterms() {}
 
@@ -22,7 +22,7 @@ public final class Subterms {
     all.add(term);
   }
 
-  private static List<Term> parts(Term term) {
+  public static List<Term> parts(Term term) {
     return switch (term) {
       case Term.Given _, Term.Place _, Term.WideLiteral _, Term.Blank _, Term.AddressOf _ ->
           List.of();

@@ -1,0 +1,65 @@
+package tollgate.kernel.service;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import tollgate.kernel.Program;
+
+/** Which methods a checked service sets timers for, and what in them would stop a timer. */
+public final class TimedMethods {
+  /** Those that abort for want of an {@code otherwise}, whatever the assets. */
+  private static final Set<Primitive> FALLIBLE = Set.of(Primitive.SPLIT, Primitive.NTH, Primitive.HOME, Primitive.MINT, Primitive.ESTATE);
+
+  private TimedMethods() {}
+
+  /** Their names, in order. */
+  public static Set<String> in(Program program) {
+    Service service = Objects.requireNonNull(program.service());
+    List<Routine> routines = new ArrayList<>(service.methods());
+    routines.add(Objects.requireNonNull(program.direct()).entry());
+    if (service.ending() != null) { routines.add(service.ending().onEnd()); }
+    Set<String> names = new TreeSet<>();
+    for (Routine routine : routines) {
+      for (Term term : Subterms.of(routine.body())) {
+        if (term instanceof Term.Schedule it) { names.add(service.methods().get(it.method()).signature().name()); }
+      }
+    }
+    return names;
+  }
+
+  /** The methods that may abort whatever their numbers' ranges, which only the compiler knows. */
+  public static Set<String> aborting(Program program) { return reaching(program, TimedMethods::aborts); }
+
+  static Set<String> needingCaller(Program program) {
+    return reaching(program, term -> term instanceof Term.Apply it && (it.op() == Primitive.CALLER || it.op() == Primitive.UPGRADE));
+  }
+
+  private static boolean aborts(Term term) {
+    return switch (term) {
+      case Term.Abort _, Term.Invoke _ -> true;
+      case Term.Send it -> it.otherwise() == null;
+      case Term.Apply it when it.op() == Primitive.DIVIDE || it.op() == Primitive.REMAINDER ->
+          it.otherwise() == null && !(it.operands().getLast() instanceof Term.Literal || it.operands().getLast() instanceof Term.WideLiteral);
+      case Term.Apply it -> it.otherwise() == null && FALLIBLE.contains(it.op());
+      default -> false;
+    };
+  }
+
+  /** One pass does it, since a method calls only those before it. */
+  private static Set<String> reaching(Program program, Predicate<Term> isSought) {
+    List<Routine> methods = Objects.requireNonNull(program.service()).methods();
+    BitSet found = new BitSet();
+    Set<String> names = new TreeSet<>();
+    for (int i = 0; i < methods.size(); i++) {
+      if (Subterms.of(methods.get(i).body()).stream().anyMatch(isSought.or(term -> term instanceof Term.Call it && found.get(it.method())))) {
+        found.set(i);
+        names.add(methods.get(i).signature().name());
+      }
+    }
+    return names;
+  }
+}
