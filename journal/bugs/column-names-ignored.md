@@ -1,0 +1,14 @@
+# The names of columns are ignored at four boundaries
+
+- Ids: none
+- Status: fixed
+- Found by: a model tester, on 0.6.0
+- Test: [`NamedColumnsTest`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java), and [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "names count in a prefix and in a pattern"
+
+**Seen.** `under (creditor: who)` gave a debtor's rows. An upgrade swapped the buyer and seller of every stored deal. A `from` file with two parameters in the other order paid the broker the carrier's 4,500. A scenario passed `returns (carrier: 900, broker: 100)` against the reverse.
+
+**Cause.** Compiled types have no names, and each boundary compared those.
+
+**Fix.** `ColumnNames` compares them for tuples, prefixes, patterns, upgrades and imports. Scenarios compile each value against the named type, and refuse names in an expected event, which has none. `deploy` also compares the parameters' names in a built program's bytes. Columns are known only from a source, so a service that was deployed without one gets no such check, and nor does a built program that a library sends.
+
+**Cost.** An upgrade cannot rename a column.

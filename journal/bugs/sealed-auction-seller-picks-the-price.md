@@ -1,0 +1,14 @@
+# The seller of the shipped sealed auction picks the price
+
+- Ids: none
+- Status: fixed
+- Found by: a model tester, on 0.6.0
+- Test: [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java), with `sealed-auction.scenario`
+
+**Seen.** The seller sealed three bids, and revealed the one just under the winner's.
+
+**Cause.** A stake that was never revealed went home.
+
+**Fix.** It goes to the winner.
+
+**Cost.** A bidder who forgets to reveal loses its stake.
