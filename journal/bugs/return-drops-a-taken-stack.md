@@ -12,4 +12,6 @@ So it was with `deposit(held.take(1) else return, payees.get(1) else return)`, a
 
 **Fix.** It follows the tokens. Those from a row, a cell or a method's result must be paid, kept or refunded on every path, under any name. A `return` is refused while they are an earlier operand.
 
-**Left.** These still go home unsaid, as any stack that is left over does: both parts of a local that was split, a method's own parameters, and the arguments of a timer that could not be set.
+**Again.** On 0.6.0 a model tester split a tenth off a job's pay, and a `return` sent the worker's 4,500 back. Split stacks and parameters were not followed, since their rest is often change. Now a `return` may send such a stack home only if no later code spends it. A public method may still decline its caller's stack, until it has stored or paid anything. The story "a return skips no payment unsaid" of `DiagnosticsTest` shows that, and two more of the kind: the right side of `and`, and a loop that fills an outer `var`.
+
+The arguments of a timer that could not be set go home, as any stack that is left over does.
