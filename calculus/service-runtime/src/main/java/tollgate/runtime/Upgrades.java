@@ -108,7 +108,7 @@ requireImports(next.program()); return next; }
 
 private void requireHarmless(Program next) {
 if (transaction.cut.has(SPARES_WHAT_IS_STORED)) {
-Program first = transaction.cut.services.catalog.firstProgram(service).program();
+Program first = transaction.cut.services.firstProgram(service).program();
 String harm = Succession.harm(List.of(first, service.program().program()), next);
 if (harm != null) { throw unfit(harm); }
 }}

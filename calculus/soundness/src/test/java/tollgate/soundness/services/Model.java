@@ -181,8 +181,7 @@ copy.isGone = isGone;
   }
 
   private List<Object> held(Party party) {
-if (party.isGone) { // One unit keeps its label until its latest end.
-return timeMs < party.latestMs() ? List.of(Coins.tokens(Market.UNIT_TOKENS, party.payer())) : List.of(); }
+if (party.isGone) { return List.of(Coins.tokens(labelDeposit(party), party.payer())); }
     List<Object> held = new ArrayList<>(party.cells);
     held.add(Coins.tokens(party.prepaid(), party.payer()));
     for (int i = 0; i < party.tables.size(); i++) {
@@ -198,7 +197,10 @@ return timeMs < party.latestMs() ? List.of(Coins.tokens(Market.UNIT_TOKENS, part
     return held;
   }
 
-  static Hash address(Hash id, long birth, Hash heir) {
+  /** What keeps the label of a service that has ended, until its latest end. */
+long labelDeposit(Party gone) { return timeMs < gone.latestMs() ? Market.UNIT_TOKENS : 0; }
+
+static Hash address(Hash id, long birth, Hash heir) {
     return new Encoder().u8('S').hash(id).nat(birth).hash(heir).digest();
   }
 
