@@ -1,6 +1,5 @@
 package tollgate.machine;
 
-import tollgate.machine.value.Stack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +27,7 @@ import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
 import tollgate.machine.value.Name;
 import tollgate.machine.value.Rope;
+import tollgate.machine.value.Stack;
 import tollgate.machine.value.SystemName;
 import tollgate.machine.value.Value;
 
@@ -58,9 +58,9 @@ final class Arrival {
   private static final Gate LIMITS_JOINS = Gate.since(5);
 
   /** Earlier rules counted a stack's pieces, so a stranger's payment could stop a join for good. */
-private static final Gate JOINS_ANY_STACK = Gate.since(7);
+  private static final Gate JOINS_ANY_STACK = Gate.since(7);
 
-private static final long JOIN_BYTES_MAX = 5 << 20;
+  private static final long JOIN_BYTES_MAX = 5 << 20;
 
   /** A lighter one cannot hold too many names. */
   private static final long LIGHT_JOIN_BYTES = (long) ForeignCode.OWNERS_MAX * Hash.BYTES;
@@ -423,11 +423,13 @@ private static final long JOIN_BYTES_MAX = 5 << 20;
   }
 
   /** A firing does not walk a stack, and a receive of one message takes one of any length. */
-private long weightInJoin(Rope values) {
-return values.tokens() > 0 && cut.has(JOINS_ANY_STACK) ? values.bytes() - Stack.among(values).stream().mapToLong(Stack::bytes).sum() : values.bytes();
-}
+  private long weightInJoin(Rope values) {
+    return values.tokens() > 0 && cut.has(JOINS_ANY_STACK)
+        ? values.bytes() - Stack.among(values).stream().mapToLong(Stack::bytes).sum()
+        : values.bytes();
+  }
 
-/** Sets the limits of the search for a next match, or says why there is none for now. */
+  /** Sets the limits of the search for a next match, or says why there is none for now. */
   private @Nullable Outcome beginSearch() {
     if (firings >= FIRINGS_MAX) {
       firings = 0;

@@ -109,26 +109,36 @@ final class Lots {
   }
 
   /** Divides some parties' lots of a long stack where the home changes, as far as is cheap. */
-static List<Lot> byHome(Stack stack, List<Lot> lots, List<Hash> parties, Meter meter) {
-if (stack.runCount() <= Stack.UNORDERED_RUNS_MAX) { return lots; }
-List<Lot> divided = new ArrayList<>();
-Set<Hash> owners = Set.copyOf(parties);
-int runsLeft = Stack.UNORDERED_RUNS_MAX;
-for (Lot lot : lots) {
-int runs = lot.to() - lot.from();
-if (!owners.contains(lot.owner()) || runs > runsLeft) { divided.add(lot); continue; }
-runsLeft -= runs;
-meter.charge((long) RUN_TICKS * runs);
-int index = lot.from();
-for (Value value : stack.runs().slice(lot.from(), lot.to())) {
-Tokens run = (Tokens) value;
-Lot last = index > lot.from() && divided.getLast().home().equals(run.home()) ? divided.removeLast() : new Lot(index, index, run.home(), lot.owner(), 0);
-divided.add(new Lot(last.from(), ++index, run.home(), lot.owner(), last.count() + run.count()));
-}}
-return divided;
-}
+  static List<Lot> byHome(Stack stack, List<Lot> lots, List<Hash> parties, Meter meter) {
+    if (stack.runCount() <= Stack.UNORDERED_RUNS_MAX) {
+      return lots;
+    }
+    List<Lot> divided = new ArrayList<>();
+    Set<Hash> owners = Set.copyOf(parties);
+    int runsLeft = Stack.UNORDERED_RUNS_MAX;
+    for (Lot lot : lots) {
+      int runs = lot.to() - lot.from();
+      if (!owners.contains(lot.owner()) || runs > runsLeft) {
+        divided.add(lot);
+        continue;
+      }
+      runsLeft -= runs;
+      meter.charge((long) RUN_TICKS * runs);
+      int index = lot.from();
+      for (Value value : stack.runs().slice(lot.from(), lot.to())) {
+        Tokens run = (Tokens) value;
+        Lot last =
+            index > lot.from() && divided.getLast().home().equals(run.home())
+                ? divided.removeLast()
+                : new Lot(index, index, run.home(), lot.owner(), 0);
+        divided.add(
+            new Lot(last.from(), ++index, run.home(), lot.owner(), last.count() + run.count()));
+      }
+    }
+    return divided;
+  }
 
-private static Stack ordered(Stack stack, Meter meter) {
+  private static Stack ordered(Stack stack, Meter meter) {
     if (stack.runCount() > Stack.UNORDERED_RUNS_MAX) {
       return stack;
     }

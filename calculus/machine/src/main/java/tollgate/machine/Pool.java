@@ -1,7 +1,7 @@
 package tollgate.machine;
 
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +28,9 @@ final class Pool {
   private static final Gate FINDS_ANY_SURPLUS = Gate.since(5);
 
   /** Earlier rules took a party's oldest tokens, though it had paid them in for several homes. */
-private static final Gate HEEDS_HOMES = Gate.since(7);
+  private static final Gate HEEDS_HOMES = Gate.since(7);
 
-private static final int MOVE_TICKS = 64;
+  private static final int MOVE_TICKS = 64;
 
   /** How well a lot fits what is taken, the best first. */
   private enum Fit {
@@ -62,18 +62,21 @@ private static final int MOVE_TICKS = 64;
 
   private long missing;
 
-  private Pool(Stack stack, long amount, Parties parties, boolean isSearched, Edition edition, Meter meter) {
+  private Pool(
+      Stack stack, long amount, Parties parties, boolean isSearched, Edition edition, Meter meter) {
     this.amount = amount;
     this.missing = amount;
     this.parties = parties;
     parties.lookedUp().forEach(party -> ranks.putIfAbsent(party, ranks.size()));
     this.lookedUp = ranks.size();
     parties.named().forEach(party -> ranks.putIfAbsent(party, ranks.size()));
-    List<Lot> owned = isSearched
+    List<Lot> owned =
+        isSearched
             ? Lots.ofOnly(stack, ranks.keySet(), meter)
             : Lots.of(stack, ranks.keySet(), meter);
-    this.lots = edition.has(HEEDS_HOMES) ? Lots.byHome(stack, owned, parties.lookedUp(), meter) : owned;
-parties.owed().forEach((party, owed) -> spare.put(party, -owed));
+    this.lots =
+        edition.has(HEEDS_HOMES) ? Lots.byHome(stack, owned, parties.lookedUp(), meter) : owned;
+    parties.owed().forEach((party, owed) -> spare.put(party, -owed));
     lots.forEach(lot -> spare.merge(partyOf(lot), lot.count(), Long::sum));
   }
 
@@ -86,12 +89,14 @@ parties.owed().forEach((party, owed) -> spare.put(party, -owed));
             && !parties.owed().isEmpty();
     Pool pool = new Pool(stack, amount, parties, isSearched, edition, meter);
     Claim best = pool.bestClaim();
-List<Hash> clients = edition.has(HEEDS_HOMES) ? pool.namedClientsOf(best.party()) : List.of();
-if (pool.spare.size() == 1 && !isSearched && clients.isEmpty()) { return stack.split(amount); }
-for (Hash client : clients) {
-meter.charge(pool.lots.size());
-pool.choose(lot -> lot.owner().equals(best.party()) && lot.home().equals(client));
-}
+    List<Hash> clients = edition.has(HEEDS_HOMES) ? pool.namedClientsOf(best.party()) : List.of();
+    if (pool.spare.size() == 1 && !isSearched && clients.isEmpty()) {
+      return stack.split(amount);
+    }
+    for (Hash client : clients) {
+      meter.charge(pool.lots.size());
+      pool.choose(lot -> lot.owner().equals(best.party()) && lot.home().equals(client));
+    }
     if (best.fit() != Fit.NONE) {
       pool.choose(lot -> lot.owner().equals(best.party()));
       pool.choose(lot -> lot.home().equals(best.party()));
@@ -107,13 +112,20 @@ pool.choose(lot -> lot.owner().equals(best.party()) && lot.home().equals(client)
     return with(taken, taken.rest().split(amount - taken.first().tokens()), meter);
   }
 
-  /** The homes that a party has paid in for and that the body has to do with, the likeliest first. */
-private List<Hash> namedClientsOf(Hash party) {
-return lots.stream().filter(lot -> lot.owner().equals(party) && !lot.home().equals(party)).map(Lot::home).filter(ranks::containsKey).distinct()
-.sorted(Comparator.comparingInt(home -> ranks.getOrDefault(home, 0))).toList();
-}
+  /**
+   * The homes that a party has paid in for and that the body has to do with, the likeliest first.
+   */
+  private List<Hash> namedClientsOf(Hash party) {
+    return lots.stream()
+        .filter(lot -> lot.owner().equals(party) && !lot.home().equals(party))
+        .map(Lot::home)
+        .filter(ranks::containsKey)
+        .distinct()
+        .sorted(Comparator.comparingInt(home -> ranks.getOrDefault(home, 0)))
+        .toList();
+  }
 
-private Claim bestClaim() {
+  private Claim bestClaim() {
     Claim best = new Claim(Fit.NONE, 0, Hash.ZERO);
     for (Lot lot : lots) {
       for (Claim claim : List.of(claim(lot.home(), lot), claim(lot.owner(), lot))) {

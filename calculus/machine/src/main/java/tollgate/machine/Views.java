@@ -1,12 +1,12 @@
 package tollgate.machine;
 
-import java.util.function.LongConsumer;
-import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.primitive.Operands;
 import tollgate.machine.state.Directory;
@@ -17,9 +17,9 @@ import tollgate.machine.value.Value;
 /** Runs {@link tollgate.kernel.Op#VIEW}. A view changes nothing, so a fault has nothing to undo. */
 final class Views {
   /** Earlier rules held each read to a limit of its own, so two could use up their body's work. */
-private static final Gate LEAVES_WORK = Gate.since(7);
+  private static final Gate LEAVES_WORK = Gate.since(7);
 
-private Views() {}
+  private Views() {}
 
   static Value read(Value service, Value name, Value arguments, Activation activation) {
     if (!(name instanceof Value.Text text)) {
@@ -30,8 +30,9 @@ private Views() {}
     if (!(dataOf(arguments) instanceof Data.ListOf(List<Data> given))) {
       throw Fault.expected("a list of arguments", arguments);
     }
-    LongConsumer charge = activation.cut().has(LEAVES_WORK) ? ticks -> chargeIfSpare(meter, ticks) : meter::charge;
-Elsewhere.View view =
+    LongConsumer charge =
+        activation.cut().has(LEAVES_WORK) ? ticks -> chargeIfSpare(meter, ticks) : meter::charge;
+    Elsewhere.View view =
         activation.cut().purses().elsewhere().view(keyOf(service), text.value(), charge);
     charge.accept(view.ticks());
     Data result =
@@ -43,12 +44,14 @@ Elsewhere.View view =
   }
 
   /** No {@code try} catches a body that has done too much work, so a view must leave it some. */
-private static void chargeIfSpare(Meter meter, long ticks) {
-if (meter.usedTicks() + ticks > Worker.ACTIVATION_TICKS_MAX * 7 / 8) { throw new Fault(Fault.Reason.SIZE_LIMIT, "this body has too little work left for that view"); }
-meter.charge(ticks);
-}
+  private static void chargeIfSpare(Meter meter, long ticks) {
+    if (meter.usedTicks() + ticks > Worker.ACTIVATION_TICKS_MAX * 7 / 8) {
+      throw new Fault(Fault.Reason.SIZE_LIMIT, "this body has too little work left for that view");
+    }
+    meter.charge(ticks);
+  }
 
-private static Hash keyOf(Value service) {
+  private static Hash keyOf(Value service) {
     if (service instanceof Value.Items pair
         && pair.items().size() == 2
         && pair.items().get(1) instanceof Value.Text label) {

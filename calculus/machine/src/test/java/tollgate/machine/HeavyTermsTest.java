@@ -217,10 +217,10 @@ class HeavyTermsTest {
     return stage;
   }
 
-@Test
-void aStackOfManyPiecesStopsNoJoin() {
-World world = new World();
-String source =
+  @Test
+  void aStackOfManyPiecesStopsNoJoin() {
+    World world = new World();
+    String source =
         """
         param turns: Nat
         new mix, state, close in {
@@ -234,9 +234,9 @@ String source =
           mix!(turns, draw(payer, turns), rehome(draw(payer, turns), deployer()), ()) |
           for (<- close & @pot <- state) { deposit(pot, deployer()) }
         }""";
-Hash id = world.deploy("eve", source, new Data.Int(37_000));
-world.settle();
-assertThat(world.noticesOf(id)).isEmpty();
-assertThat(world.machine.census().isEmpty()).isTrue();
-}
+    Hash id = world.deploy("eve", source, new Data.Int(37_000));
+    world.settle();
+    assertThat(world.noticesOf(id)).isEmpty();
+    assertThat(world.machine.census().isEmpty()).isTrue();
+  }
 }

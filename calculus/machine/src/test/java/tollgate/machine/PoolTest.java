@@ -116,14 +116,20 @@ class PoolTest {
     return tokens;
   }
 
-@ParameterizedTest
-@ValueSource(ints = {0, 1, Stack.UNORDERED_RUNS_MAX})
-void aTellersClientIsPaidInItsOwnTokens(int others) {
-Hash teller = Hash.ofText("teller"); Hash bob = Hash.ofText("bob");
-Stack pool = Stack.EMPTY;
-for (Hash client : List.of(Hash.ofText("ann"), bob)) { pool = Lots.join(pool, Lots.ownedBy(teller, Stack.of(client, client, 50), meter), meter); }
-for (int i = 0; i < others; i++) { pool = Lots.join(pool, Stack.of(Hash.ZERO, Hash.ofText("" + i), 1), meter); }
-Parties parties = new Parties(List.of(teller), List.of(teller, bob), Map.of(teller, 50L));
-assertThat(Pool.take(pool, 50, parties, Edition.NEWEST, meter).first().runs()).containsExactly(new Stack.Tokens(bob, bob, teller, 50));
-}
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, Stack.UNORDERED_RUNS_MAX})
+  void aTellersClientIsPaidInItsOwnTokens(int others) {
+    Hash teller = Hash.ofText("teller");
+    Hash bob = Hash.ofText("bob");
+    Stack pool = Stack.EMPTY;
+    for (Hash client : List.of(Hash.ofText("ann"), bob)) {
+      pool = Lots.join(pool, Lots.ownedBy(teller, Stack.of(client, client, 50), meter), meter);
+    }
+    for (int i = 0; i < others; i++) {
+      pool = Lots.join(pool, Stack.of(Hash.ZERO, Hash.ofText("" + i), 1), meter);
+    }
+    Parties parties = new Parties(List.of(teller), List.of(teller, bob), Map.of(teller, 50L));
+    assertThat(Pool.take(pool, 50, parties, Edition.NEWEST, meter).first().runs())
+        .containsExactly(new Stack.Tokens(bob, bob, teller, 50));
+  }
 }

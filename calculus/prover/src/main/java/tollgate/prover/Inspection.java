@@ -1,6 +1,5 @@
 package tollgate.prover;
 
-import tollgate.kernel.service.Signature;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +19,7 @@ import tollgate.kernel.check.Instance;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
 import tollgate.prover.check.Checks;
 import tollgate.prover.check.ConditionSearch;
@@ -171,8 +171,8 @@ public final class Inspection {
     return DeepStack.call(() -> new Handouts(program).mayBeUnderpaid());
   }
 
-/** How the names of the methods that a program assumes contradict an import's, in words. */
-public static Optional<String> contradiction(List<Signature> assumed, Program imported) {
-return DeepStack.call(() -> ServiceInterface.assumed(assumed).contradiction(imported));
-}
+  /** How the names of the methods that a program assumes contradict an import's, in words. */
+  public static Optional<String> contradiction(List<Signature> assumed, Program imported) {
+    return DeepStack.call(() -> ServiceInterface.assumed(assumed).contradiction(imported));
+  }
 }

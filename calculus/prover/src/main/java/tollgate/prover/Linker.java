@@ -81,9 +81,10 @@ final class Linker implements Strangers.Others {
 
   @Override
   public Optional<Handouts> publisher(int variable) {
-    return publisher(Objects.requireNonNull(specs.get(variable))); }
+    return publisher(Objects.requireNonNull(specs.get(variable)));
+  }
 
-Optional<Handouts> publisher(ImportSpec spec) {
+  Optional<Handouts> publisher(ImportSpec spec) {
     return options.imports().publishers().apply(spec).or(() -> inFile(spec)).map(this::handouts);
   }
 

@@ -1,6 +1,5 @@
 package tollgate.prover;
 
-import tollgate.syntax.service.Escapes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Notation;
+import tollgate.syntax.service.Escapes;
 
 /**
  * Reads an argument: data that is written as in a program, with {@code tg1…} for an address. It is
@@ -36,21 +36,25 @@ public final class Literals {
 
   private final String text;
   private final boolean isForService;
-private int offset;
+  private int offset;
 
-  private Literals(String text, boolean isForService) { this.isForService = isForService;
+  private Literals(String text, boolean isForService) {
+    this.isForService = isForService;
     this.text = text;
   }
 
   /** Such as {@code [("a", -1), "00ff".hexToBytes()]}. Throws a {@link MalformedException}. */
   public static Data parse(String text) {
-    return parse(text, /* isForService= */ false); }
+    return parse(text, /* isForService= */ false);
+  }
 
-/** The same, with the escapes of a service's texts. */
-public static Data parseForService(String text) { return parse(text, /* isForService= */ true); }
+  /** The same, with the escapes of a service's texts. */
+  public static Data parseForService(String text) {
+    return parse(text, /* isForService= */ true);
+  }
 
-private static Data parse(String text, boolean isForService) {
-Literals reader = new Literals(text, isForService);
+  private static Data parse(String text, boolean isForService) {
+    Literals reader = new Literals(text, isForService);
     Data value = reader.value(1);
     reader.take(BLANKS);
     if (reader.offset < text.length()) {
@@ -122,7 +126,10 @@ Literals reader = new Literals(text, isForService);
   }
 
   private Data text(String written) {
-String content = isForService ? Escapes.resolve(written).orElseThrow(() -> complaint(Escapes.RULE)) : written;
+    String content =
+        isForService
+            ? Escapes.resolve(written).orElseThrow(() -> complaint(Escapes.RULE))
+            : written;
     if (!accept(".")) {
       return TextForm.resembles(content)
           ? bytesOf(TextForm.ADDRESS, content)

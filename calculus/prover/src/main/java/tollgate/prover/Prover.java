@@ -31,11 +31,12 @@ public final class Prover {
   }
 
   /**
- * Proves the code that is to replace a service's. It can be posted, and not deployed.
- *
- * @param earlier the programs that the service is known to have run, the one in force last
- */
-  public static Attempt proveUpgrade(String source, Options options, Program... earlier) { return DeepStack.call(() -> new ServiceProver(options).proveUpgrade(source, List.of(earlier)));
+   * Proves the code that is to replace a service's. It can be posted, and not deployed.
+   *
+   * @param earlier the programs that the service is known to have run, the one in force last
+   */
+  public static Attempt proveUpgrade(String source, Options options, Program... earlier) {
+    return DeepStack.call(() -> new ServiceProver(options).proveUpgrade(source, List.of(earlier)));
   }
 
   /** The names of the parameters of a source that parses, which a look-up of its imports needs. */

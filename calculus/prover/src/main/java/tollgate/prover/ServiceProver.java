@@ -14,7 +14,6 @@ import tollgate.compiler.Diagnostic;
 import tollgate.compiler.ServiceCompiler;
 import tollgate.compiler.ServiceImport;
 import tollgate.compiler.ServiceInterface;
-import tollgate.prover.check.Publisher;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
@@ -24,6 +23,7 @@ import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
+import tollgate.prover.check.Publisher;
 import tollgate.prover.draft.Objection;
 import tollgate.prover.toll.Explanation;
 import tollgate.syntax.service.ServiceParser;
@@ -114,7 +114,8 @@ final class ServiceProver implements ServiceImport.Resolver {
           throw new ServiceImport.NotFoundException(
               "the service has an error: " + file + ":" + unproved(failed.errors()), "");
       case Compilation.Compiled it
-          when it.program().header().publications().stream().anyMatch(wanted::canMean) -> agreeing(wanted, it.offers());
+          when it.program().header().publications().stream().anyMatch(wanted::canMean) ->
+          agreeing(wanted, it.offers());
       case Compilation.Compiled it ->
           throw new ServiceImport.NotFoundException(
               file + " has no service \"" + wanted.label() + "\"",
@@ -127,7 +128,8 @@ final class ServiceProver implements ServiceImport.Resolver {
   }
 
   @Override
-  public ServiceImport.PlainName plain(ServiceImport wanted) throws ServiceImport.NotFoundException {
+  public ServiceImport.PlainName plain(ServiceImport wanted)
+      throws ServiceImport.NotFoundException {
     String file = wanted.file() == null ? null : fromFirstFile(wanted.file());
     Options known =
         reading.isEmpty()
@@ -135,8 +137,11 @@ final class ServiceProver implements ServiceImport.Resolver {
             : options.withImports(Imports.NONE.withSources(options.imports().sources()));
     try {
       Linker linker = new Linker(known, new Linker.Library());
-ImportSpec spec = new ImportSpec(wanted.name(), wanted.label(), wanted.suffixParameter(), file);
-return new ServiceImport.PlainName(linker.typeOf(spec, tollgate.kernel.Position.NONE), linker.publisher(spec).map(Publisher::new).filter(Publisher::hasPools).isPresent());
+      ImportSpec spec =
+          new ImportSpec(wanted.name(), wanted.label(), wanted.suffixParameter(), file);
+      return new ServiceImport.PlainName(
+          linker.typeOf(spec, tollgate.kernel.Position.NONE),
+          linker.publisher(spec).map(Publisher::new).filter(Publisher::hasPools).isPresent());
     } catch (Objection e) {
       throw new ServiceImport.NotFoundException(String.valueOf(e.getMessage()), e.advice());
     }
@@ -148,23 +153,26 @@ return new ServiceImport.PlainName(linker.typeOf(spec, tollgate.kernel.Position.
     return importer.substring(0, importer.lastIndexOf('/') + 1) + path;
   }
 
-  private ServiceInterface agreeing(ServiceImport wanted, ServiceInterface written) throws ServiceImport.NotFoundException {
-Optional<String> how = running(wanted).flatMap(written::contradiction);
-if (how.isPresent()) {
-throw new ServiceImport.NotFoundException(wanted.file() + " is not the source of the service that runs: " + how.get(), "Use its true source, or leave out the `from`.");
-}
-return written;
-}
+  private ServiceInterface agreeing(ServiceImport wanted, ServiceInterface written)
+      throws ServiceImport.NotFoundException {
+    Optional<String> how = running(wanted).flatMap(written::contradiction);
+    if (how.isPresent()) {
+      throw new ServiceImport.NotFoundException(
+          wanted.file() + " is not the source of the service that runs: " + how.get(),
+          "Use its true source, or leave out the `from`.");
+    }
+    return written;
+  }
 
-private Optional<Program> running(ServiceImport wanted) {
+  private Optional<Program> running(ServiceImport wanted) {
     // Another file's import is resolved by that deployment's arguments, which are not at hand.
     Optional<VerifiedProgram> found =
         reading.isEmpty() ? options.imports().publishers().apply(spec(wanted)) : Optional.empty();
     return found.map(VerifiedProgram::program);
-}
+  }
 
-private ServiceInterface inLedger(ServiceImport wanted) throws ServiceImport.NotFoundException {
-return running(wanted)
+  private ServiceInterface inLedger(ServiceImport wanted) throws ServiceImport.NotFoundException {
+    return running(wanted)
         .flatMap(
             it ->
                 Optional.ofNullable(it.service())

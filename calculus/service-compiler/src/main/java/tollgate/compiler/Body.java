@@ -25,7 +25,7 @@ final class Body {
   final @Nullable SourceType result;
 
   boolean mayDraw;
-boolean isPublic;
+  boolean isPublic;
 
   /** Whom an {@code atomic} block speaks for. */
   Speaker speaker = Speaker.NO_ONE;

@@ -23,7 +23,7 @@ final class Branches {
     Term condition = body.expect(node.condition(), SourceType.BOOL);
     var before = moves.snapshot();
     moves.assume(condition);
-Optional<Value> first = body.errors.attempt(() -> body.statements.block(node.then(), use));
+    Optional<Value> first = body.errors.attempt(() -> body.statements.block(node.then(), use));
     var afterThen = moves.snapshot();
     moves.restore(before);
     SourceType hint = use.hint() != null ? use.hint() : first.map(Value::type).orElse(null);
@@ -73,7 +73,7 @@ Optional<Value> first = body.errors.attempt(() -> body.statements.block(node.the
     }
     if (!turn.exits()) {
       body.frame.moves.requireNoneSince(before);
-body.frame.moves.snapshot().unsettled().forEach(before.unsettled()::putIfAbsent);
+      body.frame.moves.snapshot().unsettled().forEach(before.unsettled()::putIfAbsent);
     }
     body.frame.moves.restore(before);
     body.frame.unread.clear(); // The next turn may read them.

@@ -58,8 +58,7 @@ final class Builtins {
     this.body = body;
     this.call = call;
     this.fallback = fallback;
-    this.arguments =
-        Calls.withoutDot(call).arguments();
+    this.arguments = Calls.withoutDot(call).arguments();
   }
 
   static boolean has(String name) {
@@ -145,25 +144,36 @@ final class Builtins {
   }
 
   /** ECDSA signs a hash, and for any key anyone can make up a hash and a signature that fit. */
-private Value verifyHash() {
-Node node = arguments.getFirst();
-Value hash = first(it -> it.is(Kind.BYTES), "a hash");
-if (!isDigest(body, node, hash)) {
-throw Rejected.invalid(node.at(), "`secp256k1Verify` takes a hash, and whoever chooses that can forge a signature", "Work it out here: `secp256k1Verify(sha256(data), signature, key)`.");
-}
-return apply(Primitive.VERIFY_SECP256K1, SourceType.BOOL, hash.term(), body.expect(arguments.get(1), SourceType.ANY_BYTES), body.expect(arguments.get(2), SourceType.ANY_BYTES));
-}
+  private Value verifyHash() {
+    Node node = arguments.getFirst();
+    Value hash = first(it -> it.is(Kind.BYTES), "a hash");
+    if (!isDigest(body, node, hash)) {
+      throw Rejected.invalid(
+          node.at(),
+          "`secp256k1Verify` takes a hash, and whoever chooses that can forge a signature",
+          "Work it out here: `secp256k1Verify(sha256(data), signature, key)`.");
+    }
+    return apply(
+        Primitive.VERIFY_SECP256K1,
+        SourceType.BOOL,
+        hash.term(),
+        body.expect(arguments.get(1), SourceType.ANY_BYTES),
+        body.expect(arguments.get(2), SourceType.ANY_BYTES));
+  }
 
-/** Whether a value is a hash that this routine works out, or 32 bytes that the deployment fixes. */
-static boolean isDigest(Body body, Node node, Value value) {
-return switch (value.term()) {
-case Term.Apply it -> List.of(Primitive.SHA_256, Primitive.KECCAK_256, Primitive.BLAKE2B_256).contains(it.op());
-case Term.Given _ -> value.type().equals(DIGEST);
-default -> body.frame.digests.contains(body.variables.find(node));
-};
-}
+  /**
+   * Whether a value is a hash that this routine works out, or 32 bytes that the deployment fixes.
+   */
+  static boolean isDigest(Body body, Node node, Value value) {
+    return switch (value.term()) {
+      case Term.Apply it ->
+          List.of(Primitive.SHA_256, Primitive.KECCAK_256, Primitive.BLAKE2B_256).contains(it.op());
+      case Term.Given _ -> value.type().equals(DIGEST);
+      default -> body.frame.digests.contains(body.variables.find(node));
+    };
+  }
 
-private Value address() {
+  private Value address() {
     ImportedService service =
         arguments.getFirst() instanceof Name name ? body.globals.imports.get(name.text()) : null;
     if (service == null || service.plain() != null) {

@@ -1,8 +1,8 @@
 package tollgate.compiler;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.service.Declaration;
@@ -38,18 +38,20 @@ final class Calls {
       return new Rows(body, table, call, fallback).compile();
     }
     Declaration.Method own = body.globals.methods.declared.get(call.name());
-Node.Call plain = withoutDot(call);
-return own != null && !meansBuiltin(plain, own) ? own(own, plain)
+    Node.Call plain = withoutDot(call);
+    return own != null && !meansBuiltin(plain, own)
+        ? own(own, plain)
         : new Builtins(body, call, fallback).compile();
   }
 
   /** {@code a.f(b)} is {@code f(a, b)}. */
-static Node.Call withoutDot(Node.Call call) {
-List<Node> all = Stream.concat(Stream.ofNullable(call.receiver()), call.arguments().stream()).toList();
-return new Node.Call(call.at(), null, call.name(), call.asset(), all, call.speaker());
-}
+  static Node.Call withoutDot(Node.Call call) {
+    List<Node> all =
+        Stream.concat(Stream.ofNullable(call.receiver()), call.arguments().stream()).toList();
+    return new Node.Call(call.at(), null, call.name(), call.asset(), all, call.speaker());
+  }
 
-/** A method may be called {@code deposit} or {@code refund}, if its arguments tell it apart. */
+  /** A method may be called {@code deposit} or {@code refund}, if its arguments tell it apart. */
   private boolean meansBuiltin(Node.Call call, Declaration.Method own) {
     int count = call.arguments().size();
     if (!Builtins.takes(call.name(), count)) {
@@ -110,7 +112,9 @@ return new Node.Call(call.at(), null, call.name(), call.asset(), all, call.speak
             "Declare `purse wallet`, and write `atomic as wallet { ... }`.");
       }
       body.effects.change(call, "the method `" + call.name() + "`");
-body.globals.deadlines.dealWith(service.source().name()); } body.effects.mayAbort(call, "a call of another service");
+      body.globals.deadlines.dealWith(service.source().name());
+    }
+    body.effects.mayAbort(call, "a call of another service");
     List<Value> given = values(call, method);
     given.forEach(it -> body.globals.wayOut.paySelf(call.at(), it.type()));
     body.globals.wayOut.paySelf(call.at(), method.result());

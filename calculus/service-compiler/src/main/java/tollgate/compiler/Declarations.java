@@ -1,6 +1,5 @@
 package tollgate.compiler;
 
-import tollgate.syntax.service.Node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.service.Declaration;
+import tollgate.syntax.service.Node;
 import tollgate.syntax.service.Node.Name;
 
 /** Enters a file's and its service's declarations in its {@link Globals}. */
@@ -111,13 +111,16 @@ final class Declarations {
           "Keep anything else in a `cell` or a `let`.");
     }
     globals.values.put(constant.name().text(), value);
-globals.constants.put(constant.name().text(), body.effects); }
+    globals.constants.put(constant.name().text(), body.effects);
+  }
 
-private static Value fitted(Body body, Node node, SourceType type) {
-Value value = body.expressions.expect(node, type);
-return type.hasRangeFor(value.type()) ? value
-: new Value(new Term.Fit(Terms.at(node), type.erased(), value.term(), null), type).withFormula(value.formula());
-}
+  private static Value fitted(Body body, Node node, SourceType type) {
+    Value value = body.expressions.expect(node, type);
+    return type.hasRangeFor(value.type())
+        ? value
+        : new Value(new Term.Fit(Terms.at(node), type.erased(), value.term(), null), type)
+            .withFormula(value.formula());
+  }
 
   private static boolean isFixed(Value value) {
     return value.term() instanceof Term.Given
@@ -126,7 +129,9 @@ return type.hasRangeFor(value.type()) ? value
   }
 
   private static boolean hasNoLocals(Term term) {
-    return term instanceof Term.Given || (term instanceof Term.Fit fit && hasNoLocals(fit.value())) || (term instanceof Term.Apply it
+    return term instanceof Term.Given
+        || (term instanceof Term.Fit fit && hasNoLocals(fit.value()))
+        || (term instanceof Term.Apply it
             && it.operands().stream().allMatch(Declarations::hasNoLocals));
   }
 
@@ -172,7 +177,8 @@ return type.hasRangeFor(value.type()) ? value
       if (!isUpgrade) {
         throw why;
       }
-      var plain = declared.isService() ? null : new ServiceImport.PlainName(ChannelType.PLAIN, false);
+      var plain =
+          declared.isService() ? null : new ServiceImport.PlainName(ChannelType.PLAIN, false);
       ImportedService blank =
           new ImportedService(index, source, new ServiceInterface(List.of()), plain);
       globals.imports.put(name.text(), blank);
@@ -212,7 +218,7 @@ return type.hasRangeFor(value.type()) ? value
     Globals.requireRoom(globals.cells.size(), ServiceLimits.MEMBERS_MAX, "cells", name.at());
     SourceType type = globals.types.field(cell.type()).widened();
     globals.refuseSecondToken(name, type);
-globals.cells.put(
+    globals.cells.put(
         name.text(),
         new Variable.Single(
             name.text(),

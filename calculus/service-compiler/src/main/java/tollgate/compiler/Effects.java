@@ -37,15 +37,15 @@ final class Effects {
   final Set<Integer> collects = new HashSet<>();
 
   /** Whether the code so far has stored or paid anything, which a {@code return} would keep. */
-boolean hasCommitted;
+  boolean hasCommitted;
 
-void change(Node node, String what) {
-hasCommitted = true;
-act(node, what);
-}
+  void change(Node node, String what) {
+    hasCommitted = true;
+    act(node, what);
+  }
 
-/** For what no view may do, though it commits the service to nothing. */
-void act(Node node, String what) {
+  /** For what no view may do, though it commits the service to nothing. */
+  void act(Node node, String what) {
     changes.add(new Site(node.at(), what, ""));
   }
 
@@ -78,19 +78,21 @@ void act(Node node, String what) {
   void include(Node.Call call, Effects callee) {
 
     if (!callee.callers.isEmpty()) {
-      askCaller(call, callee.callers.getFirst().within(call.name())); }
-includeAborts(call, call.name(), callee);
-runs.add(call.name());
-}
+      askCaller(call, callee.callers.getFirst().within(call.name()));
+    }
+    includeAborts(call, call.name(), callee);
+    runs.add(call.name());
+  }
 
-/** A use of a method or a constant can abort wherever its code can. */
-void includeAborts(Node use, String name, Effects callee) {
+  /** A use of a method or a constant can abort wherever its code can. */
+  void includeAborts(Node use, String name, Effects callee) {
     if (!callee.aborts.isEmpty()) {
       Site first = callee.aborts.getFirst();
       mayAbort(use, first.within(name), first.advice());
     }
     if (!callee.tallies.isEmpty()) {
-      tallies.add(new Site(use.at(), callee.tallies.getFirst().within(name), NARROW)); }
+      tallies.add(new Site(use.at(), callee.tallies.getFirst().within(name), NARROW));
+    }
   }
 
   void refuseChanges(Diagnostics errors) {

@@ -1,6 +1,5 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Node;
@@ -215,9 +215,12 @@ final class Expressions {
   private Value tuple(Node.Tuple node, @Nullable SourceType hint) {
     int size = node.items().size();
     if (size == 0) {
-if (hint != null && hint.is(Kind.STACK) && hint.bound() == Type.ANY_ASSET) {
- throw Rejected.type(node.at(), "this empty stack is of no known asset", "Name it first: `let none: Stack<money> = ()`.");
-}
+      if (hint != null && hint.is(Kind.STACK) && hint.bound() == Type.ANY_ASSET) {
+        throw Rejected.type(
+            node.at(),
+            "this empty stack is of no known asset",
+            "Name it first: `let none: Stack<money> = ()`.");
+      }
 
       return hint != null && hint.is(Kind.STACK)
           ? new Value(new Term.Blank(hint.erased()), hint)
@@ -229,7 +232,8 @@ if (hint != null && hint.is(Kind.STACK) && hint.bound() == Type.ANY_ASSET) {
     List<Optional<Value>> tried = new ArrayList<>();
     for (int i = 0; i < size; i++) {
       Node item = node.items().get(i);
-      SourceType column = wanted == null ? null : ColumnNames.columnFor(wanted, i, node.names().get(i), item);
+      SourceType column =
+          wanted == null ? null : ColumnNames.columnFor(wanted, i, node.names().get(i), item);
       tried.add(body.errors.attempt(() -> value(item, column)));
     }
     List<Value> items = tried.stream().map(it -> it.orElseThrow(Rejected::silently)).toList();

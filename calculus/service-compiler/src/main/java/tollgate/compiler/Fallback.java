@@ -52,17 +52,19 @@ final class Fallback {
     return complete(type, operation);
   }
 
-  Value complete(SourceType type, Operation operation) { return complete(type, operation, List.of()); }
+  Value complete(SourceType type, Operation operation) {
+    return complete(type, operation, List.of());
+  }
 
-/** For one that empties some places, unless it fails. */
-Value complete(SourceType type, Operation operation, List<Variable.Single> unpaid) {
+  /** For one that empties some places, unless it fails. */
+  Value complete(SourceType type, Operation operation, List<Variable.Single> unpaid) {
     isTaken = true;
     if (node == null) {
       return new Value(operation.with(null), type);
     }
     Moves moves = body.frame.moves;
     var before = moves.snapshot();
-int rejections = body.errors.rejections();
+    int rejections = body.errors.rejections();
     Value other =
         type.isUnit()
             ? body.statements.statement(node)
@@ -72,9 +74,9 @@ int rejections = body.errors.rejections();
       return new Value(operation.with(other.term()), type);
     }
     if (body.errors.rejections() == rejections) {
-unpaid.forEach(it -> body.errors.passes(() -> moves.requireKept(it, node.at())));
-}
-moves.meet(before);
+      unpaid.forEach(it -> body.errors.passes(() -> moves.requireKept(it, node.at())));
+    }
+    moves.meet(before);
     if (!other.type().matches(type)) {
       throw Rejected.type(
           node.at(),

@@ -22,11 +22,11 @@ final class Frame {
 
   final Moves moves;
 
-/** The locals that hold a stack whose home is the service. */
-final Set<Variable> ownStacks = new HashSet<>();
+  /** The locals that hold a stack whose home is the service. */
+  final Set<Variable> ownStacks = new HashSet<>();
 
-/** The locals that hold a hash which no caller can choose. */
-final Set<Variable> digests = new HashSet<>();
+  /** The locals that hold a hash which no caller can choose. */
+  final Set<Variable> digests = new HashSet<>();
 
   /** Of the locals whose values follow from the deployment's arguments. */
   final Map<Variable, Formula> formulas = new HashMap<>();
@@ -44,7 +44,7 @@ final Set<Variable> digests = new HashSet<>();
   private int slots;
 
   Frame(Globals globals, Effects effects, int firstSlot) {
-this.moves = new Moves(effects);
+    this.moves = new Moves(effects);
     this.globals = globals;
     this.slots = firstSlot;
   }
@@ -73,15 +73,15 @@ this.moves = new Moves(effects);
   }
 
   /** An operand's stack, which was worked out after so many takings. */
-Variable.Single unnamed(SourceType type, Position at, Term.Local slot, int takingsBefore) {
-Variable.Single stack = new Variable.Single("", type, at, slot, Variable.Access.CONSTANT);
-moves.receive(stack, takingsBefore);
-return stack;
-}
+  Variable.Single unnamed(SourceType type, Position at, Term.Local slot, int takingsBefore) {
+    Variable.Single stack = new Variable.Single("", type, at, slot, Variable.Access.CONSTANT);
+    moves.receive(stack, takingsBefore);
+    return stack;
+  }
 
-void declare(Name name, Variable variable) {
+  void declare(Name name, Variable variable) {
     globals.refuseSecondToken(name, variable.type());
-Local outer = locals.get(name.text());
+    Local outer = locals.get(name.text());
     if (globals.has(name.text()) || (outer != null && outer.depth() < depth)) {
       globals.errors.excuse(name.text());
       globals.errors.report(

@@ -26,17 +26,17 @@ final class Globals {
   final Map<String, Value> values = new HashMap<>();
 
   /** What working out each constant can do. Its term is copied to each use. */
-final Map<String, Effects> constants = new HashMap<>();
+  final Map<String, Effects> constants = new HashMap<>();
 
-final Map<String, Variable.Single> cells = new LinkedHashMap<>();
+  final Map<String, Variable.Single> cells = new LinkedHashMap<>();
   final Map<String, Table> tables = new LinkedHashMap<>();
   final Map<String, ImportedService> imports = new LinkedHashMap<>();
   final List<Service.Asset> assets = new ArrayList<>();
   final Methods methods = new Methods(this);
   final WayOut wayOut = new WayOut(this);
   final Deadlines deadlines = new Deadlines(this);
-final Pools pools = new Pools();
-final Draws draws = new Draws(this);
+  final Pools pools = new Pools();
+  final Draws draws = new Draws(this);
 
   boolean isService;
   boolean hasEnd;
@@ -57,9 +57,11 @@ final Draws draws = new Draws(this);
     return declared.containsKey(name);
   }
 
-  Position placeOf(String name) { return declared.getOrDefault(name, Position.START); }
+  Position placeOf(String name) {
+    return declared.getOrDefault(name, Position.START);
+  }
 
-/** Whether it keeps stacks that no end will send home. */
+  /** Whether it keeps stacks that no end will send home. */
   boolean holdsMoneyForGood() {
     return !hasEnd
         && (cells.values().stream().anyMatch(it -> it.type().has(Kind.STACK))
@@ -84,12 +86,17 @@ final Draws draws = new Draws(this);
   }
 
   /** Between {@code <} and {@code >} no variable is seen, so the name would mean two assets. */
-void refuseSecondToken(Name name, SourceType type) {
-if (name.text().equals("token") && type.is(Kind.ASSET)) {
-errors.report(Rejected.invalid(name.at(), "`token` is the network's own asset, as in `Stack<token>`", "Choose another name."));
-}}
+  void refuseSecondToken(Name name, SourceType type) {
+    if (name.text().equals("token") && type.is(Kind.ASSET)) {
+      errors.report(
+          Rejected.invalid(
+              name.at(),
+              "`token` is the network's own asset, as in `Stack<token>`",
+              "Choose another name."));
+    }
+  }
 
-static Rejected twice(Name name) {
+  static Rejected twice(Name name) {
     return Rejected.invalid(name.at(), "`" + name.text() + "` is declared twice", "Rename one.");
   }
 

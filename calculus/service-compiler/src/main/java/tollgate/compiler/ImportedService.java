@@ -25,7 +25,10 @@ record ImportedService(
     ServiceImport.@Nullable PlainName plain,
     SortedMap<Integer, Shape> sent) {
   ImportedService(
-      int index, ServiceImport source, ServiceInterface offers, ServiceImport.@Nullable PlainName plain) {
+      int index,
+      ServiceImport source,
+      ServiceInterface offers,
+      ServiceImport.@Nullable PlainName plain) {
     this(index, source, offers, new ArrayList<>(), plain, new TreeMap<>());
   }
 

@@ -1,12 +1,12 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.Subterms;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Signature;
+import tollgate.kernel.service.Subterms;
 import tollgate.kernel.service.Term;
 
 /**

@@ -23,7 +23,7 @@ final class Lifecycle {
   private final Diagnostics errors;
 
   private Effects ofEnd = new Effects();
-private Effects ofUpgrade = new Effects();
+  private Effects ofUpgrade = new Effects();
 
   Lifecycle(Globals globals) {
     this.globals = globals;
@@ -143,9 +143,9 @@ private Effects ofUpgrade = new Effects();
   }
 
   /** Once all else is compiled. */
-void check(Declaration.Service service) {
-globals.deadlines.check(service, ofEnd);
-ofUpgrade.refuseAborts(globals, "the upgrade", "");
+  void check(Declaration.Service service) {
+    globals.deadlines.check(service, ofEnd);
+    ofUpgrade.refuseAborts(globals, "the upgrade", "");
     ofEnd.refuseAborts(globals, "`on end`", "");
   }
 

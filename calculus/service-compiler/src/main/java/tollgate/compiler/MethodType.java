@@ -32,10 +32,16 @@ record MethodType(Signature signature, List<SourceType> parameters, SourceType r
   }
 
   /** Its parameters and its result, with all their names. */
-SourceType asTuple() { return SourceType.tuple(List.of("", ""), List.of(arguments(), result)); }
+  SourceType asTuple() {
+    return SourceType.tuple(List.of("", ""), List.of(arguments(), result));
+  }
 
-@Override public String toString() { return name() + arguments(); }
+  @Override
+  public String toString() {
+    return name() + arguments();
+  }
 
-private SourceType arguments() { return SourceType.tuple(signature.parameters().stream().map(Field::name).toList(), parameters);
+  private SourceType arguments() {
+    return SourceType.tuple(signature.parameters().stream().map(Field::name).toList(), parameters);
   }
 }

@@ -1,7 +1,5 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.TimedMethods;
-import tollgate.kernel.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,12 +11,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Program;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.TimedMethods;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
@@ -103,31 +103,44 @@ final class Methods {
 
   /** Whether anyone can have this service collect, through any calls and timers. */
   Set<Integer> collectedOnRequest() {
-return collectedBy(compiled.values().stream().filter(it -> it.type().signature().isPublic()).map(Compiled::effects).toList());
-}
+    return collectedBy(
+        compiled.values().stream()
+            .filter(it -> it.type().signature().isPublic())
+            .map(Compiled::effects)
+            .toList());
+  }
 
-/** What some routines collect, through any calls and timers. */
-Set<Integer> collectedBy(List<Effects> routines) {
-List<Effects> reached = new ArrayList<>(routines);
-Set<String> seen = new HashSet<>();
-for (int i = 0; i < reached.size(); i++) {
-reached.get(i).runs.stream().filter(seen::add).map(compiled::get).filter(Objects::nonNull).forEach(it -> reached.add(it.effects()));
-}
-return reached.stream().flatMap(it -> it.collects.stream()).collect(Collectors.toSet());
-}
+  /** What some routines collect, through any calls and timers. */
+  Set<Integer> collectedBy(List<Effects> routines) {
+    List<Effects> reached = new ArrayList<>(routines);
+    Set<String> seen = new HashSet<>();
+    for (int i = 0; i < reached.size(); i++) {
+      reached.get(i).runs.stream()
+          .filter(seen::add)
+          .map(compiled::get)
+          .filter(Objects::nonNull)
+          .forEach(it -> reached.add(it.effects()));
+    }
+    return reached.stream().flatMap(it -> it.collects.stream()).collect(Collectors.toSet());
+  }
 
-/** Timers that earlier code has set will run this code's methods. */
-void checkTimersOf(Program earlier) {
-Set<String> aborting = TimedMethods.aborting(earlier);
-for (String name : TimedMethods.in(earlier)) {
-Compiled method = compiled.get(name);
-if (method == null) { continue; }
-String where = "a timer that earlier code has set";
-method.effects().refuseCallers(globals.errors, where, "Put that in a new method.");
-boolean isTried = timers.stream().anyMatch(it -> it.mayAbort() && it.call().name().equals(name));
-if (!isTried && !aborting.contains(name)) {
-method.effects().refuseAborts(globals, where, " Or put that in a new method.");
-}}}
+  /** Timers that earlier code has set will run this code's methods. */
+  void checkTimersOf(Program earlier) {
+    Set<String> aborting = TimedMethods.aborting(earlier);
+    for (String name : TimedMethods.in(earlier)) {
+      Compiled method = compiled.get(name);
+      if (method == null) {
+        continue;
+      }
+      String where = "a timer that earlier code has set";
+      method.effects().refuseCallers(globals.errors, where, "Put that in a new method.");
+      boolean isTried =
+          timers.stream().anyMatch(it -> it.mayAbort() && it.call().name().equals(name));
+      if (!isTried && !aborting.contains(name)) {
+        method.effects().refuseAborts(globals, where, " Or put that in a new method.");
+      }
+    }
+  }
 
   /** Adds a public method that the source does not have. It gives nothing. */
   void supply(String name, List<Field> parameters, Position at, Term body) {
@@ -179,7 +192,7 @@ method.effects().refuseAborts(globals, where, " Or put that in a new method.");
     Head head = headOf(method);
     Body body = new Body(globals, head.result(), 0);
     body.isPublic = method.kind() == Declaration.Kind.PUBLIC;
-Term term = body.statements.routine(head.parameters(), method.body());
+    Term term = body.statements.routine(head.parameters(), method.body());
     if (head.isView()) {
       body.effects.refuseChanges(errors);
       body.effects.refuseCallers(

@@ -1,17 +1,17 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.Primitive;
-import tollgate.kernel.service.Term;
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
 
@@ -27,23 +27,26 @@ final class Moves {
       @Nullable Position inHand) {}
 
   /**
-* Tokens that the code has taken up.
-*
-* @param isChange whether they may go home at the end of their scope, as what is left after a split does
-*/
-record Taking(Origin origin, boolean isChange) {
-/** The lower, the more the code must say of them. */
-int rank() { return !isChange ? 0 : origin == Origin.CALLER ? 2 : 1; }
-}
+   * Tokens that the code has taken up.
+   *
+   * @param isChange whether they may go home at the end of their scope, as what is left after a
+   *     split does
+   */
+  record Taking(Origin origin, boolean isChange) {
+    /** The lower, the more the code must say of them. */
+    int rank() {
+      return !isChange ? 0 : origin == Origin.CALLER ? 2 : 1;
+    }
+  }
 
-/** Where tokens have come from. */
+  /** Where tokens have come from. */
   enum Origin {
     ROW("the row stays removed", "Test with `get` before you `take`, or `put` the row back."),
     CELL("the cell stays short", "Test before you take from it."),
     MINT("what was minted stays minted", "Test before you mint, or `burn` it."),
     CALL("what the method gave is not kept", "Test before you call it."),
-ARGUMENT("what the method was given is not kept", "Test before you call it."),
-CALLER("what the call has done is kept", "Test before you change anything, or `abort`.");
+    ARGUMENT("what the method was given is not kept", "Test before you call it."),
+    CALLER("what the call has done is kept", "Test before you change anything, or `abort`.");
 
     private final String result;
     private final String advice;
@@ -56,7 +59,8 @@ CALLER("what the call has done is kept", "Test before you change anything, or `a
 
   private Map<Variable.Single, Position> moved = new LinkedHashMap<>();
 
-  /** The locals with tokens that were taken up, and have not been moved since. */ private Map<Variable.Single, Taking> unsettled = new LinkedHashMap<>();
+  /** The locals with tokens that were taken up, and have not been moved since. */
+  private Map<Variable.Single, Taking> unsettled = new LinkedHashMap<>();
 
   /** One for each place so far that takes up such tokens. */
   private final List<Taking> takings = new ArrayList<>();
@@ -66,12 +70,14 @@ CALLER("what the call has done is kept", "Test before you change anything, or `a
 
   private final Set<Variable.Single> used = new HashSet<>();
 
-/** Change that a {@code return} has sent home. It was no change if later code spends it. */
-private final Map<Variable.Single, Rejected> skipped = new HashMap<>();
+  /** Change that a {@code return} has sent home. It was no change if later code spends it. */
+  private final Map<Variable.Single, Rejected> skipped = new HashMap<>();
 
-private final Effects effects;
+  private final Effects effects;
 
-Moves(Effects effects) { this.effects = effects; }
+  Moves(Effects effects) {
+    this.effects = effects;
+  }
 
   void read(Variable.Single stack, Position at) {
     Position where = moved.get(stack);
@@ -84,33 +90,41 @@ Moves(Effects effects) { this.effects = effects; }
     }
   }
 
-/** Takes a part, and leaves the rest. */
-void takeFrom(Variable.Single stack, Position at) {
-unsettled.computeIfPresent(stack, (_, it) -> new Taking(it.origin(), true));
-use(stack, at);
-}
+  /** Takes a part, and leaves the rest. */
+  void takeFrom(Variable.Single stack, Position at) {
+    unsettled.computeIfPresent(stack, (_, it) -> new Taking(it.origin(), true));
+    use(stack, at);
+  }
 
-void move(Variable.Single stack, Position at) {
-use(stack, at);
-unsettled.remove(stack);
-moved.put(stack, at);
-}
+  void move(Variable.Single stack, Position at) {
+    use(stack, at);
+    unsettled.remove(stack);
+    moved.put(stack, at);
+  }
 
-/** Before a refund, which does what an earlier {@code return} did. */
-void allowHome(Variable.Single stack) { skipped.remove(stack); }
+  /** Before a refund, which does what an earlier {@code return} did. */
+  void allowHome(Variable.Single stack) {
+    skipped.remove(stack);
+  }
 
-private void use(Variable.Single stack, Position at) {
-read(stack, at);
-used.add(stack);
-Rejected unpaid = skipped.remove(stack);
-if (unpaid != null) { throw unpaid; }
-if (stack.isCell()) { take(Origin.CELL); }
-Optional.ofNullable(unsettled.get(stack)).ifPresent(takings::add);
-}
+  private void use(Variable.Single stack, Position at) {
+    read(stack, at);
+    used.add(stack);
+    Rejected unpaid = skipped.remove(stack);
+    if (unpaid != null) {
+      throw unpaid;
+    }
+    if (stack.isCell()) {
+      take(Origin.CELL);
+    }
+    Optional.ofNullable(unsettled.get(stack)).ifPresent(takings::add);
+  }
 
   /** For a move that is known to be allowed, though an {@code else} may have made it too. */
   void spend(Variable.Single stack, Position at) {
-    moved.remove(stack); allowHome(stack); move(stack, at);
+    moved.remove(stack);
+    allowHome(stack);
+    move(stack, at);
   }
 
   void fill(Variable.Single stack) {
@@ -123,19 +137,27 @@ Optional.ofNullable(unsettled.get(stack)).ifPresent(takings::add);
   }
 
   void take(Origin origin) {
-    takings.add(new Taking(origin, false)); }
+    takings.add(new Taking(origin, false));
+  }
 
-void enter(Variable.Single parameter, Origin origin) { unsettled.put(parameter, new Taking(origin, true)); }
+  void enter(Variable.Single parameter, Origin origin) {
+    unsettled.put(parameter, new Taking(origin, true));
+  }
 
-/** Whether a {@code return} must not drop what was taken up after so many takings. */
-boolean hasTakenSince(int takingsBefore) { return since(takingsBefore).filter(this::matters).isPresent(); }
+  /** Whether a {@code return} must not drop what was taken up after so many takings. */
+  boolean hasTakenSince(int takingsBefore) {
+    return since(takingsBefore).filter(this::matters).isPresent();
+  }
 
-private Optional<Taking> since(int takingsBefore) {
-return takings.subList(takingsBefore, takings()).reversed().stream().min(Comparator.comparingInt(Taking::rank));
-}
+  private Optional<Taking> since(int takingsBefore) {
+    return takings.subList(takingsBefore, takings()).reversed().stream()
+        .min(Comparator.comparingInt(Taking::rank));
+  }
 
-/** A call that has done nothing yet may just decline its caller's stack. */
-private boolean matters(Taking taking) { return taking.origin() != Origin.CALLER || effects.hasCommitted; }
+  /** A call that has done nothing yet may just decline its caller's stack. */
+  private boolean matters(Taking taking) {
+    return taking.origin() != Origin.CALLER || effects.hasCommitted;
+  }
 
   int takings() {
     return takings.size();
@@ -145,9 +167,8 @@ private boolean matters(Taking taking) { return taking.origin() != Origin.CALLER
   void receive(Variable place, int takingsBefore) {
     if (place instanceof Variable.Columns row) {
       row.columns().forEach(it -> receive(it, takingsBefore));
-    } else if (place instanceof Variable.Single it
-        && it.type().is(Kind.STACK)
-        && !it.isCell()) { since(takingsBefore).ifPresent(taking -> unsettled.put(it, taking));
+    } else if (place instanceof Variable.Single it && it.type().is(Kind.STACK) && !it.isCell()) {
+      since(takingsBefore).ifPresent(taking -> unsettled.put(it, taking));
     }
   }
 
@@ -160,40 +181,55 @@ private boolean matters(Taking taking) { return taking.origin() != Origin.CALLER
     }
   }
 
-/** Where its scope ends, kept tokens must not go home unsaid. */
-void requireSettled(Variable.Single stack, Position at) {
-Taking taking = unsettled.remove(stack);
-if (taking != null && !taking.isChange()) { throw dropped(stack, taking.origin(), at); }
-}
+  /** Where its scope ends, kept tokens must not go home unsaid. */
+  void requireSettled(Variable.Single stack, Position at) {
+    Taking taking = unsettled.remove(stack);
+    if (taking != null && !taking.isChange()) {
+      throw dropped(stack, taking.origin(), at);
+    }
+  }
 
-/** The same at a {@code return}. */
-void leave(Variable.Single stack, Position exit) {
-Taking taking = unsettled.get(stack);
-requireSettled(stack, exit);
-if (taking != null && matters(taking)) { skipped.putIfAbsent(stack, dropped(stack, taking.origin(), exit)); }
-}
+  /** The same at a {@code return}. */
+  void leave(Variable.Single stack, Position exit) {
+    Taking taking = unsettled.get(stack);
+    requireSettled(stack, exit);
+    if (taking != null && matters(taking)) {
+      skipped.putIfAbsent(stack, dropped(stack, taking.origin(), exit));
+    }
+  }
 
-private static Rejected dropped(Variable.Single stack, Origin origin, Position at) {
-return Rejected.stack(at, "on this path %s, and `%s` would go back to its home".formatted(origin.result, stack.name()),
-"%s If you mean it, write `refund(%s)`.".formatted(origin.advice, stack.name()));
-}
+  private static Rejected dropped(Variable.Single stack, Origin origin, Position at) {
+    return Rejected.stack(
+        at,
+        "on this path %s, and `%s` would go back to its home"
+            .formatted(origin.result, stack.name()),
+        "%s If you mean it, write `refund(%s)`.".formatted(origin.advice, stack.name()));
+  }
 
-/** After the {@code else} of a payment that failed, the code goes on as if it had been made. */
-void requireKept(Variable.Single stack, Position at) {
-if (unsettled.remove(stack) != null) {
-throw Rejected.stack(at, "after this `else`, the stack that was not paid would go back to its home",
-stack.name().isEmpty() ? "Name it first, as in `let due = ...`, and keep or `refund` it in the `else`."
-: "Keep it in a cell or a row, or say so with `refund(%s)`.".formatted(stack.name()));
-}}
+  /** After the {@code else} of a payment that failed, the code goes on as if it had been made. */
+  void requireKept(Variable.Single stack, Position at) {
+    if (unsettled.remove(stack) != null) {
+      throw Rejected.stack(
+          at,
+          "after this `else`, the stack that was not paid would go back to its home",
+          stack.name().isEmpty()
+              ? "Name it first, as in `let due = ...`, and keep or `refund` it in the `else`."
+              : "Keep it in a cell or a row, or say so with `refund(%s)`.".formatted(stack.name()));
+    }
+  }
 
   /** Where {@code count(stack) == 0} holds, nothing of it can go home. */
-void assume(Term condition) {
-if (condition instanceof Term.Apply test && test.op() == Primitive.EQUAL && test.operands().getLast().equals(Value.of(0).term())
-&& test.operands().getFirst() instanceof Term.Apply count && count.op() == Primitive.COUNT) {
-unsettled.keySet().removeIf(it -> it.place().equals(count.operands().getFirst()));
-}}
+  void assume(Term condition) {
+    if (condition instanceof Term.Apply test
+        && test.op() == Primitive.EQUAL
+        && test.operands().getLast().equals(Value.of(0).term())
+        && test.operands().getFirst() instanceof Term.Apply count
+        && count.op() == Primitive.COUNT) {
+      unsettled.keySet().removeIf(it -> it.place().equals(count.operands().getFirst()));
+    }
+  }
 
-/** An abort puts every row back. */
+  /** An abort puts every row back. */
   void abort() {
     unsettled.clear();
   }
@@ -219,7 +255,9 @@ unsettled.keySet().removeIf(it -> it.place().equals(count.operands().getFirst())
 
   /** Where two paths meet, a local is moved if either moved it, and a cell if both did. */
   void meet(Path other) {
-    other.unsettled().forEach((stack, it) -> unsettled.merge(stack, it, (a, b) -> a.rank() < b.rank() ? a : b));
+    other
+        .unsettled()
+        .forEach((stack, it) -> unsettled.merge(stack, it, (a, b) -> a.rank() < b.rank() ? a : b));
     moved.keySet().removeIf(it -> it.isCell() && !other.moved().containsKey(it));
     other
         .moved()

@@ -68,8 +68,8 @@ final class Operators {
   private Value logic(Node.Binary node) {
     Term left = body.expect(node.left(), SourceType.BOOL);
     Moves.Path skipped = body.frame.moves.snapshot();
-Term right = body.expect(node.right(), SourceType.BOOL);
-body.frame.moves.meet(skipped);
+    Term right = body.expect(node.right(), SourceType.BOOL);
+    body.frame.moves.meet(skipped);
     return new Value(
         node.operator().equals("and")
             ? new Term.If(Terms.at(node), left, right, Value.of(false).term())

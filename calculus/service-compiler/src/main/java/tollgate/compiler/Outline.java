@@ -73,11 +73,13 @@ public record Outline(List<Method> methods, List<Named> cells, List<Table> table
   }
 
   /** The same for one of a program's parameters. */
-public static Named parameterOf(String name, Type type, String source) {
-return type.parts().isEmpty() ? Named.of(type) : namedLike(name, type, ServiceCompiler.globalsIn(source).parameters.get(name));
-}
+  public static Named parameterOf(String name, Type type, String source) {
+    return type.parts().isEmpty()
+        ? Named.of(type)
+        : namedLike(name, type, ServiceCompiler.globalsIn(source).parameters.get(name));
+  }
 
-private static Method method(MethodType method) {
+  private static Method method(MethodType method) {
     List<String> names = method.signature().parameters().stream().map(Field::name).toList();
     return new Method(
         method.name(),

@@ -24,22 +24,30 @@ final class Pools {
     return switch (stack) {
       case Term.Blank _ -> true;
       case Term.Block it -> !it.terms().isEmpty() && isOwn(it.terms().getLast());
-      case Term.Apply it when it.op() == Primitive.REHOME || it.op() == Primitive.JOIN -> Terms.is(it.operands().getLast(), Primitive.SELF);
+      case Term.Apply it when it.op() == Primitive.REHOME || it.op() == Primitive.JOIN ->
+          Terms.is(it.operands().getLast(), Primitive.SELF);
       default -> Terms.is(stack, Primitive.COLLECT);
     };
   }
 
   void add(Node.Send send, Shape shape, boolean hasOneHome) {
     messages.add(new Message(send.name().text(), shape.arity()));
-    if (!hasOneHome) { ofAnyHome.add(send); }
+    if (!hasOneHome) {
+      ofAnyHome.add(send);
+    }
   }
 
   /** Once all else is compiled. */
   void check(Diagnostics errors) {
     if (messages.size() > 1) {
-      ofAnyHome.forEach(send -> errors.report(Rejected.stack(send.at(),
-        "`%s` pools all that this service sends as one party's, so it may pay one user in another's tokens".formatted(send.name().text()),
-        "Send `rehome(stack, self())`, and `collect` what comes back.")));
+      ofAnyHome.forEach(
+          send ->
+              errors.report(
+                  Rejected.stack(
+                      send.at(),
+                      "`%s` pools all that this service sends as one party's, so it may pay one user in another's tokens"
+                          .formatted(send.name().text()),
+                      "Send `rehome(stack, self())`, and `collect` what comes back.")));
     }
   }
 }

@@ -1,9 +1,9 @@
 package tollgate.compiler;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.ArrayList;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.service.Node;
@@ -125,11 +125,11 @@ final class Rows {
           "Give the table a key such as `(Address, Nat)`.");
     }
     List<Term> terms = new ArrayList<>();
-for (int i = 0; i < items.size(); i++) {
-String label = prefix instanceof Node.Tuple tuple ? tuple.names().get(i) : "";
-SourceType column = ColumnNames.columnFor(table.key(), i, label, items.get(i));
-terms.add(body.expressions.matching(items.get(i), column).term());
-}
-return terms;
+    for (int i = 0; i < items.size(); i++) {
+      String label = prefix instanceof Node.Tuple tuple ? tuple.names().get(i) : "";
+      SourceType column = ColumnNames.columnFor(table.key(), i, label, items.get(i));
+      terms.add(body.expressions.matching(items.get(i), column).term());
+    }
+    return terms;
   }
 }

@@ -1,8 +1,8 @@
 package tollgate.compiler;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Shape;
 import tollgate.kernel.Sort;
@@ -24,7 +24,7 @@ final class Sends {
 
   private boolean hasOneHome = true;
 
-Sends(Body body, Node.Send send, Fallback fallback) {
+  Sends(Body body, Node.Send send, Fallback fallback) {
     this.body = body;
     this.send = send;
     this.fallback = fallback;
@@ -43,7 +43,8 @@ Sends(Body body, Node.Send send, Fallback fallback) {
     Globals.requireRoom(
         send.fields().size() - 1, Limits.ARITY_MAX, "fields in a message", send.at());
     Shape shape = target.plain().type().shape(send.fields().size());
-    if (!target.plain().type().shapes().isEmpty() && !target.plain().type().shapes().contains(shape)) {
+    if (!target.plain().type().shapes().isEmpty()
+        && !target.plain().type().shapes().contains(shape)) {
       throw Rejected.type(
           send.at(),
           "`" + name + "` takes no message of " + shape.arity() + " fields",
@@ -57,11 +58,13 @@ Sends(Body body, Node.Send send, Fallback fallback) {
           "A service sends only for a constant toll.");
     }
     boolean isAtStart = body.mayDraw;
-if (!fallback.isPresent() && !isAtStart) { body.globals.wayOut.mustSend(send); }
+    if (!fallback.isPresent() && !isAtStart) {
+      body.globals.wayOut.mustSend(send);
+    }
     target.sent().put(shape.arity(), shape);
     body.effects.change(send, "a send");
     boolean hasPools = target.plain().hasPools();
-return body.frame.scoped(() -> sent(target.index(), shape, hasPools));
+    return body.frame.scoped(() -> sent(target.index(), shape, hasPools));
   }
 
   private Value sent(int name, Shape shape, boolean hasPools) {
@@ -69,11 +72,21 @@ return body.frame.scoped(() -> sent(target.index(), shape, hasPools));
     for (Node field : send.fields()) {
       fields.add(placeOf(field, shape.fields().get(fields.size())));
     }
-    if (hasPools) { body.globals.pools.add(send, shape, hasOneHome); }
-stacks.forEach(it -> body.frame.moves.read(it, send.at()));
-    if (!fallback.isPresent()) { body.effects.mayAbort(send, "a send with no `else`"); }
-Value value = fallback.complete(SourceType.UNIT, otherwise -> new Term.Send(Terms.at(send), name, fields, otherwise), stacks);
-    stacks.stream().filter(it -> !it.name().isEmpty()).forEach(it -> body.frame.moves.spend(it, send.at()));
+    if (hasPools) {
+      body.globals.pools.add(send, shape, hasOneHome);
+    }
+    stacks.forEach(it -> body.frame.moves.read(it, send.at()));
+    if (!fallback.isPresent()) {
+      body.effects.mayAbort(send, "a send with no `else`");
+    }
+    Value value =
+        fallback.complete(
+            SourceType.UNIT,
+            otherwise -> new Term.Send(Terms.at(send), name, fields, otherwise),
+            stacks);
+    stacks.stream()
+        .filter(it -> !it.name().isEmpty())
+        .forEach(it -> body.frame.moves.spend(it, send.at()));
     return Value.statement(Terms.sequence(temporaries, value.term()));
   }
 
@@ -83,18 +96,21 @@ Value value = fallback.complete(SourceType.UNIT, otherwise -> new Term.Send(Term
         && stack.type().equals(SourceType.TOKENS)
         && !stacks.contains(stack)) {
       stacks.add(stack);
-hasOneHome &= body.frame.ownStacks.contains(stack);
+      hasOneHome &= body.frame.ownStacks.contains(stack);
       return stack.place();
     }
     int takings = body.frame.moves.takings();
-Set<Integer> collected = Set.copyOf(body.effects.collects);
-Term value = valueOf(field, sort).term();
-// Once the name has retired, what is collected only to be sent has no way out.
-body.effects.collects.retainAll(collected);
+    Set<Integer> collected = Set.copyOf(body.effects.collects);
+    Term value = valueOf(field, sort).term();
+    // Once the name has retired, what is collected only to be sent has no way out.
+    body.effects.collects.retainAll(collected);
     Term.Local held = body.frame.newSlot(field.at());
     temporaries.add(new Term.Let(new Binder.Bind(held.slot()), value));
-    if (sort == Sort.Basic.STACK) { hasOneHome &= Pools.isOwn(value); stacks.add(body.frame.unnamed(SourceType.TOKENS, field.at(), held, takings)); }
-return held;
+    if (sort == Sort.Basic.STACK) {
+      hasOneHome &= Pools.isOwn(value);
+      stacks.add(body.frame.unnamed(SourceType.TOKENS, field.at(), held, takings));
+    }
+    return held;
   }
 
   private Value valueOf(Node field, Sort sort) {

@@ -36,7 +36,10 @@ public final class ServiceCompiler {
 
   private final List<Program> earlier;
 
-private ServiceCompiler( ServiceSource source, ServiceImport.Resolver resolver, List<Program> earlier) { this.earlier = earlier; this.last = earlier.isEmpty() ? null : earlier.getLast();
+  private ServiceCompiler(
+      ServiceSource source, ServiceImport.Resolver resolver, List<Program> earlier) {
+    this.earlier = earlier;
+    this.last = earlier.isEmpty() ? null : earlier.getLast();
     this.source = source;
     this.errors = new Diagnostics(source);
     this.globals = new Globals(errors);
@@ -51,11 +54,12 @@ private ServiceCompiler( ServiceSource source, ServiceImport.Resolver resolver, 
 
   /**
    * The same for the code that is to replace a service's, which keeps the costs published there.
-*
-* @param earlier the programs that the service is known to have run, the one in force last
+   *
+   * @param earlier the programs that the service is known to have run, the one in force last
    */
   public static Compilation compileUpgrade(
-      String text, ServiceImport.Resolver resolver, List<Program> earlier) { return new ServiceCompiler(ServiceParser.parse(text), resolver, earlier).compile();
+      String text, ServiceImport.Resolver resolver, List<Program> earlier) {
+    return new ServiceCompiler(ServiceParser.parse(text), resolver, earlier).compile();
   }
 
   /** The types of a source's methods, without their costs. They do not depend on its imports. */
@@ -96,7 +100,9 @@ private ServiceCompiler( ServiceSource source, ServiceImport.Resolver resolver, 
       Program priced =
           Checker.price(new Program(header(), code.orElseThrow(), ""), upgradability::stated);
       String difference = last == null ? null : Succession.difference(last, priced);
-if (last != null && difference == null) { difference = Succession.harm(earlier, priced); }
+      if (last != null && difference == null) {
+        difference = Succession.harm(earlier, priced);
+      }
       if (difference != null) {
         throw Rejected.of(
             "unfit-upgrade",
@@ -167,11 +173,15 @@ if (last != null && difference == null) { difference = Succession.harm(earlier, 
     errors.passes(
         () ->
             globals.wayOut.provide(
-                service.at(), heir == null ? null : lifecycle.given(heir, SourceType.ADDRESS), birth));
+                service.at(),
+                heir == null ? null : lifecycle.given(heir, SourceType.ADDRESS),
+                birth));
     lifecycle.check(service);
-globals.pools.check(errors);
-earlier.forEach(globals.methods::checkTimersOf);
-if (last != null) { upgradability.requireNames(globalsIn(last.source())); }
+    globals.pools.check(errors);
+    earlier.forEach(globals.methods::checkTimersOf);
+    if (last != null) {
+      upgradability.requireNames(globalsIn(last.source()));
+    }
     globals.methods.checkTimers();
     declarations.reportUnknownImports();
     if (errors.rejections() == 0) {

@@ -20,13 +20,13 @@ public record ServiceImport(String name, String label, int suffixParameter, @Nul
   }
 
   /**
-* What is known of a plain name.
-*
-* @param hasPools whether its program both joins and splits stacks
-*/
-public record PlainName(ChannelType type, boolean hasPools) {}
+   * What is known of a plain name.
+   *
+   * @param hasPools whether its program both joins and splits stacks
+   */
+  public record PlainName(ChannelType type, boolean hasPools) {}
 
-/** There is no such service. */
+  /** There is no such service. */
   public static final class NotFoundException extends Exception {
     private static final long serialVersionUID = 1;
 

@@ -1,12 +1,12 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.Signature;
-import tollgate.kernel.Program;
-import java.util.Optional;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import tollgate.kernel.Program;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Signature;
 
 /** The methods of a service that other programs may call. */
 public final class ServiceInterface {
@@ -31,14 +31,24 @@ public final class ServiceInterface {
     return offers;
   }
 
-/** What a built program assumes of an import. Its bytes name parameters, but no columns. */
-public static ServiceInterface assumed(List<Signature> methods) { return new ServiceInterface(methods.stream().map(MethodType::of).toList()); }
+  /** What a built program assumes of an import. Its bytes name parameters, but no columns. */
+  public static ServiceInterface assumed(List<Signature> methods) {
+    return new ServiceInterface(methods.stream().map(MethodType::of).toList());
+  }
 
-/** How its names contradict those of the program that really runs, in words. */
-public Optional<String> contradiction(Program running) {
-Service service = running.service();
-if (service == null) { return Optional.empty(); }
-return of(service, running.source()).methods.values().stream()
-.flatMap(real -> ColumnNames.contradiction(real.asTuple(), methods.getOrDefault(real.name(), real).asTuple()).map(how -> "in `" + real.name() + "`, " + how).stream()).findFirst();
-}
+  /** How its names contradict those of the program that really runs, in words. */
+  public Optional<String> contradiction(Program running) {
+    Service service = running.service();
+    if (service == null) {
+      return Optional.empty();
+    }
+    return of(service, running.source()).methods.values().stream()
+        .flatMap(
+            real ->
+                ColumnNames.contradiction(
+                    real.asTuple(), methods.getOrDefault(real.name(), real).asTuple())
+                    .map(how -> "in `" + real.name() + "`, " + how)
+                    .stream())
+        .findFirst();
+  }
 }

@@ -127,7 +127,8 @@ record SourceType(Type erased, List<String> names, List<SourceType> parts, Range
     }
     return parts.size() == other.parts.size()
         && IntStream.range(0, parts.size()).allMatch(i -> parts.get(i).matches(other.parts.get(i)))
-        && IntStream.range(0, names.size()).noneMatch(i -> ColumnNames.isElsewhere(this, other.names.get(i), i));
+        && IntStream.range(0, names.size())
+            .noneMatch(i -> ColumnNames.isElsewhere(this, other.names.get(i), i));
   }
 
   /** Whether no text, bytes or list of a type that matches is too long for this one. */

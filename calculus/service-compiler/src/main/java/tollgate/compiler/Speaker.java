@@ -1,8 +1,8 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.Subterms;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Subterms;
 import tollgate.kernel.service.Term;
 import tollgate.syntax.service.Node;
 

@@ -30,8 +30,10 @@ final class Stacks {
 
   Value compile() {
     if (!List.of("count", "home").contains(call.name())) {
-      body.effects.act(call, "`" + call.name() + "`"); } Value value = body.frame.scoped(this::operation);
-body.effects.hasCommitted |= List.of("deposit", "burn").contains(call.name());
+      body.effects.act(call, "`" + call.name() + "`");
+    }
+    Value value = body.frame.scoped(this::operation);
+    body.effects.hasCommitted |= List.of("deposit", "burn").contains(call.name());
     return new Value(Terms.sequence(temporaries, value.term()), value.type());
   }
 
@@ -65,7 +67,7 @@ body.effects.hasCommitted |= List.of("deposit", "burn").contains(call.name());
       return stack;
     }
     int takings = body.frame.moves.takings();
-Value value = body.expressions.value(node, SourceType.TOKENS);
+    Value value = body.expressions.value(node, SourceType.TOKENS);
     if (!value.type().is(Kind.STACK)) {
       Expressions.requireMatch(value.type(), SourceType.TOKENS, node.at());
     }
@@ -100,12 +102,12 @@ Value value = body.expressions.value(node, SourceType.TOKENS);
   }
 
   private Value refund() {
-Variable.Single stack = place(0);
-body.frame.moves.allowHome(stack);
-return Value.statement(Terms.dropped(Terms.apply(call, Primitive.MOVE, moved(stack, 0))));
-}
+    Variable.Single stack = place(0);
+    body.frame.moves.allowHome(stack);
+    return Value.statement(Terms.dropped(Terms.apply(call, Primitive.MOVE, moved(stack, 0))));
+  }
 
-private Value split() {
+  private Value split() {
     Variable.Single stack = named();
     Term amount = body.expressions.matching(arguments.getLast(), SourceType.NAT).term();
     body.frame.moves.takeFrom(stack, arguments.getFirst().at());
@@ -155,7 +157,12 @@ private Value split() {
           call,
           what,
           "A party may be frozen. In an `else` you still have the stack: keep it in a row to be claimed later, or `refund` it. A `return` there would skip the payments that follow.");
-if (op == Primitive.DEPOSIT && !body.mayDraw && !Terms.is(others[0], Primitive.CALLER) && !isIssuedHere(stacks.getFirst())) { body.globals.deadlines.mayBeFrozen(call); }
+      if (op == Primitive.DEPOSIT
+          && !body.mayDraw
+          && !Terms.is(others[0], Primitive.CALLER)
+          && !isIssuedHere(stacks.getFirst())) {
+        body.globals.deadlines.mayBeFrozen(call);
+      }
     }
     Value value = fallback.complete(result, apply(op, operands), stacks);
     for (int i = 0; i < stacks.size(); i++) {
@@ -166,9 +173,11 @@ if (op == Primitive.DEPOSIT && !body.mayDraw && !Terms.is(others[0], Primitive.C
     return value;
   }
 
-  private boolean isIssuedHere(Variable.Single stack) { return stack.type().bound() >= Type.FIRST_NAMED_ASSET + body.globals.parameters.size(); }
+  private boolean isIssuedHere(Variable.Single stack) {
+    return stack.type().bound() >= Type.FIRST_NAMED_ASSET + body.globals.parameters.size();
+  }
 
-private Value burn() {
+  private Value burn() {
     Variable.Single stack = place(0);
     if (!isIssuedHere(stack)) {
       throw Assets.notIssued(arguments.getFirst());

@@ -41,8 +41,13 @@ final class Statements {
                           name,
                           body.frame.newLocal(
                               name.text(), type, name.at(), Variable.Access.CONSTANT)));
-              body.frame.stacks().forEach(it -> body.frame.moves.enter(it, body.isPublic ? Moves.Origin.CALLER : Moves.Origin.ARGUMENT));
-return sequence(result == null || hasResult ? returning(block) : block, Use.NONE);
+              body.frame
+                  .stacks()
+                  .forEach(
+                      it ->
+                          body.frame.moves.enter(
+                              it, body.isPublic ? Moves.Origin.CALLER : Moves.Origin.ARGUMENT));
+              return sequence(result == null || hasResult ? returning(block) : block, Use.NONE);
             });
     boolean givesValue = hasResult || body.returned.stream().anyMatch(it -> !it.isUnit());
     if (givesValue && !value.exits() && body.errors.rejections() == rejectionsBefore) {

@@ -33,5 +33,7 @@ final class Terms {
     return sequence(List.of(term), Term.UNIT);
   }
 
-static boolean is(Term term, Primitive op) { return term instanceof Term.Apply it && it.op() == op; }
+  static boolean is(Term term, Primitive op) {
+    return term instanceof Term.Apply it && it.op() == op;
+  }
 }

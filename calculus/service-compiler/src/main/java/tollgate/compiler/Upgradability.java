@@ -1,8 +1,8 @@
 package tollgate.compiler;
 
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Field;
@@ -64,28 +64,47 @@ final class Upgradability {
   }
 
   /** Stored values and callers know a column by its place, so its name must stay there. */
-void requireNames(Globals before) {
-Map<String, SourceType> now = namedTypes(globals);
-namedTypes(before).forEach((name, was) -> requireNames(name, globals.placeOf(name), was, now.getOrDefault(name, was)));
-before.methods.compiled.forEach((name, was) -> {
-Declaration.Method method = globals.methods.declared.get(name);
-if (method != null) {
-requireNames(name, method.name().at(), was.type().asTuple(), globals.methods.compiled.getOrDefault(name, was).type().asTuple());
-}});
-}
+  void requireNames(Globals before) {
+    Map<String, SourceType> now = namedTypes(globals);
+    namedTypes(before)
+        .forEach(
+            (name, was) ->
+                requireNames(name, globals.placeOf(name), was, now.getOrDefault(name, was)));
+    before.methods.compiled.forEach(
+        (name, was) -> {
+          Declaration.Method method = globals.methods.declared.get(name);
+          if (method != null) {
+            requireNames(
+                name,
+                method.name().at(),
+                was.type().asTuple(),
+                globals.methods.compiled.getOrDefault(name, was).type().asTuple());
+          }
+        });
+  }
 
-private void requireNames(String name, Position place, SourceType was, SourceType now) {
-ColumnNames.change(was, now).ifPresent(how -> globals.errors.report(Rejected.of("unfit-upgrade", place, "in `" + name + "`, " + how, "Keep each column's name and place.")));
-}
+  private void requireNames(String name, Position place, SourceType was, SourceType now) {
+    ColumnNames.change(was, now)
+        .ifPresent(
+            how ->
+                globals.errors.report(
+                    Rejected.of(
+                        "unfit-upgrade",
+                        place,
+                        "in `" + name + "`, " + how,
+                        "Keep each column's name and place.")));
+  }
 
-private static Map<String, SourceType> namedTypes(Globals of) {
-Map<String, SourceType> types = new LinkedHashMap<>(of.parameters);
-of.cells.forEach((name, it) -> types.put(name, it.type()));
-of.tables.forEach((name, it) -> types.put(name, SourceType.tuple(List.of("", ""), List.of(it.key(), it.row()))));
-return types;
-}
+  private static Map<String, SourceType> namedTypes(Globals of) {
+    Map<String, SourceType> types = new LinkedHashMap<>(of.parameters);
+    of.cells.forEach((name, it) -> types.put(name, it.type()));
+    of.tables.forEach(
+        (name, it) ->
+            types.put(name, SourceType.tuple(List.of("", ""), List.of(it.key(), it.row()))));
+    return types;
+  }
 
-/** What to publish for a method or {@code on end}, whose signature has the cost that it needs. */
+  /** What to publish for a method or {@code on end}, whose signature has the cost that it needs. */
   Cost stated(Signature least) {
     Cost need = least.cost();
     Routine before = before(least.name());

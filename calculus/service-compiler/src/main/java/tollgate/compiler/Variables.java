@@ -1,8 +1,8 @@
 package tollgate.compiler;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +34,10 @@ final class Variables {
     Variable variable = find(name);
     Value value = variable != null ? read(variable, name) : body.globals.values.get(name.text());
     if (value != null) {
-Optional.ofNullable(body.globals.constants.get(name.text())).ifPresent(it -> body.effects.includeAborts(name, name.text(), it));
-return value; }
+      Optional.ofNullable(body.globals.constants.get(name.text()))
+          .ifPresent(it -> body.effects.includeAborts(name, name.text(), it));
+      return value;
+    }
     if (name.text().equals("token")) {
       return Value.TOKEN;
     }
@@ -170,11 +172,15 @@ return value; }
     if (!let.isVariable() && variable != null && value.formula() != null) {
       body.frame.formulas.put(variable, value.formula());
     }
-    if (!let.isVariable() && variable instanceof Variable.Single it && Builtins.isDigest(body, let.value(), value)) {
-body.frame.digests.add(it);
-}
-if (variable != null && Pools.isOwn(value.term())) { body.frame.ownStacks.add(variable); }
-boolean isTested = stated != null || (let.isVariable() && !type.isNumber());
+    if (!let.isVariable()
+        && variable instanceof Variable.Single it
+        && Builtins.isDigest(body, let.value(), value)) {
+      body.frame.digests.add(it);
+    }
+    if (variable != null && Pools.isOwn(value.term())) {
+      body.frame.ownStacks.add(variable);
+    }
+    boolean isTested = stated != null || (let.isVariable() && !type.isNumber());
     return new Term.Let(
         binder,
         isTested ? new Term.Fit(Terms.at(let), type.erased(), value.term(), null) : value.term());
@@ -203,10 +209,16 @@ boolean isTested = stated != null || (let.isVariable() && !type.isNumber());
             "Write a name, or `_`, for each column.");
       }
       for (int i = 0; i < size; i++) {
-if (tuple.items().get(i) instanceof Name it && ColumnNames.isElsewhere(type, it.text(), i)) {
-throw Rejected.type(it.at(), "`%s` is another column of %s".formatted(it.text(), type), "Name the columns in the declared order.");
-}}
-return new Binder.Fields( IntStream.range(0, size)
+        if (tuple.items().get(i) instanceof Name it
+            && ColumnNames.isElsewhere(type, it.text(), i)) {
+          throw Rejected.type(
+              it.at(),
+              "`%s` is another column of %s".formatted(it.text(), type),
+              "Name the columns in the declared order.");
+        }
+      }
+      return new Binder.Fields(
+          IntStream.range(0, size)
               .mapToObj(i -> bind(tuple.items().get(i), type.parts().get(i), access))
               .toList());
     }
@@ -335,7 +347,7 @@ return new Binder.Fields( IntStream.range(0, size)
   private Term fitted(Variable.Single variable, Value value, Node at) {
     SourceType type = variable.type();
     body.frame.moves.fill(variable);
-body.frame.ownStacks.remove(variable);
+    body.frame.ownStacks.remove(variable);
     if (variable.isCell()) {
       body.effects.change(at, "assigning a cell");
       body.frame.blankCells.remove(variable.name());

@@ -1,8 +1,5 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.Routine;
-import tollgate.syntax.service.Node;
-import tollgate.kernel.service.Subterms;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Subterms;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
+import tollgate.syntax.service.Node;
 import tollgate.syntax.service.Node.Name;
 
 /**
@@ -30,9 +30,10 @@ public final class WayOut {
   private static final String PAY_HEIR = "payHeir";
 
   /** The operations whose value may hold an address that an operand held. */
-private static final Set<Primitive> CARRIERS = Set.of(Primitive.TUPLE, Primitive.LIST, Primitive.CONCAT, Primitive.SLICE, Primitive.NTH);
+  private static final Set<Primitive> CARRIERS =
+      Set.of(Primitive.TUPLE, Primitive.LIST, Primitive.CONCAT, Primitive.SLICE, Primitive.NTH);
 
-private record Collected(Position at, SourceType stack, Term asset) {}
+  private record Collected(Position at, SourceType stack, Term asset) {}
 
   private record Payment(Position at, SourceType stack) {}
 
@@ -44,11 +45,11 @@ private record Collected(Position at, SourceType stack, Term asset) {}
   private final List<Payment> ownPayments = new ArrayList<>();
 
   /** Those to an address that is worked out, and so may be the service's own. */
-private final List<Payment> otherPayments = new ArrayList<>();
+  private final List<Payment> otherPayments = new ArrayList<>();
 
-private final List<Node.Send> sendsWithoutElse = new ArrayList<>();
+  private final List<Node.Send> sendsWithoutElse = new ArrayList<>();
 
-WayOut(Globals globals) {
+  WayOut(Globals globals) {
     this.globals = globals;
   }
 
@@ -77,45 +78,66 @@ WayOut(Globals globals) {
   }
 
   /** Here the service pays an address, or makes it a home. */
-void pay(Position at, SourceType stack, Term address) {
-if (Terms.is(address, Primitive.SELF)) { paySelf(at, stack); }
-else if (!(address instanceof Term.Given) && !Terms.is(address, Primitive.CALLER)) { otherPayments.add(new Payment(at, stack)); }
-}
+  void pay(Position at, SourceType stack, Term address) {
+    if (Terms.is(address, Primitive.SELF)) {
+      paySelf(at, stack);
+    } else if (!(address instanceof Term.Given) && !Terms.is(address, Primitive.CALLER)) {
+      otherPayments.add(new Payment(at, stack));
+    }
+  }
 
-/** Here a call aborts, once a plain name has retired. */
-void mustSend(Node.Send send) { sendsWithoutElse.add(send); }
+  /** Here a call aborts, once a plain name has retired. */
+  void mustSend(Node.Send send) {
+    sendsWithoutElse.add(send);
+  }
 
-/** Whether code lets {@code self()} into a variable, a row, an argument or a result. */
-private static boolean passesSelf(Term term, boolean isKept) {
-if (!(term instanceof Term.Apply it)) {
-boolean keeps = !(term instanceof Term.Lookup || term instanceof Term.Invoke || term instanceof Term.Scan);
-return Subterms.parts(term).stream().anyMatch(part -> passesSelf(part, keeps));
-}
-boolean keeps = isKept && CARRIERS.contains(it.op());
-return (isKept && it.op() == Primitive.SELF) || it.operands().stream().anyMatch(part -> passesSelf(part, keeps))
-|| (it.otherwise() != null && passesSelf(it.otherwise(), isKept));
-}
+  /** Whether code lets {@code self()} into a variable, a row, an argument or a result. */
+  private static boolean passesSelf(Term term, boolean isKept) {
+    if (!(term instanceof Term.Apply it)) {
+      boolean keeps =
+          !(term instanceof Term.Lookup
+              || term instanceof Term.Invoke
+              || term instanceof Term.Scan);
+      return Subterms.parts(term).stream().anyMatch(part -> passesSelf(part, keeps));
+    }
+    boolean keeps = isKept && CARRIERS.contains(it.op());
+    return (isKept && it.op() == Primitive.SELF)
+        || it.operands().stream().anyMatch(part -> passesSelf(part, keeps))
+        || (it.otherwise() != null && passesSelf(it.otherwise(), isKept));
+  }
 
-private void requireElse(Node.Send send) {
-globals.errors.report(Rejected.of("missing-else", send.at(),
-"a send needs an `else` here, since `%s` may retire and this service holds money for good".formatted(send.name().text()),
-"Follow it with an `else` that keeps or refunds its stacks, or with `else abort \"why\"` if no money leaves by this call."));
-}
+  private void requireElse(Node.Send send) {
+    globals.errors.report(
+        Rejected.of(
+            "missing-else",
+            send.at(),
+            "a send needs an `else` here, since `%s` may retire and this service holds money for good"
+                .formatted(send.name().text()),
+            "Follow it with an `else` that keeps or refunds its stacks, or with `else abort \"why\"` if no money leaves by this call."));
+  }
 
-/** Once all else is compiled. */
-void provide(Position at, Term.@Nullable Given heir, Routine start) {
+  /** Once all else is compiled. */
+  void provide(Position at, Term.@Nullable Given heir, Routine start) {
     if (globals.hasEnd) {
       return;
     }
     boolean isWhole = globals.errors.rejections() == 0;
     ownPayments.forEach(this::requireCollected);
-if (passesSelf(start.body(), true) || globals.methods.compiled.values().stream().anyMatch(it -> passesSelf(it.routine().body(), true))) {
-otherPayments.forEach(this::requireCollected);
-}
-if (globals.holdsMoneyForGood() || !collected.isEmpty()) { sendsWithoutElse.forEach(this::requireElse); }
-if (heir == null && globals.holdsMoneyForGood() && !collected.isEmpty()) {
-globals.errors.report(Rejected.stack(at, "this service keeps money and is paid at its address, and its publisher would get every other asset that comes there", "Say who does: `ends never to HEIR`."));
-}
+    if (passesSelf(start.body(), true)
+        || globals.methods.compiled.values().stream()
+            .anyMatch(it -> passesSelf(it.routine().body(), true))) {
+      otherPayments.forEach(this::requireCollected);
+    }
+    if (globals.holdsMoneyForGood() || !collected.isEmpty()) {
+      sendsWithoutElse.forEach(this::requireElse);
+    }
+    if (heir == null && globals.holdsMoneyForGood() && !collected.isEmpty()) {
+      globals.errors.report(
+          Rejected.stack(
+              at,
+              "this service keeps money and is paid at its address, and its publisher would get every other asset that comes there",
+              "Say who does: `ends never to HEIR`."));
+    }
     Set<Integer> onRequest = globals.methods.collectedOnRequest();
     for (Collected each : collected.values()) {
       if (isWhole && !onRequest.contains(each.stack().bound())) {

@@ -103,13 +103,17 @@ final class Agenda {
   }
 
   /** Gives a {@link KeptLabel} a light turn, for which {@link #dueAt} will give its key. */
-void fileLabel(Hash labelKey, long turnMs) {
-byte[] key = new Encoder().fixed64(turnMs).fixed64(records.takeSerial()).u8(0).toArray(); turns[0].put(key, labelKey.toBytes()); }
+  void fileLabel(Hash labelKey, long turnMs) {
+    byte[] key = new Encoder().fixed64(turnMs).fixed64(records.takeSerial()).u8(0).toArray();
+    turns[0].put(key, labelKey.toBytes());
+  }
 
-/** Removes the turn of the label that {@link #dueAt} has just given. */
-void removeDueLabel() { turns[0].remove(Objects.requireNonNull(turns[0].first()).key()); }
+  /** Removes the turn of the label that {@link #dueAt} has just given. */
+  void removeDueLabel() {
+    turns[0].remove(Objects.requireNonNull(turns[0].first()).key());
+  }
 
-void remove(Deployed service) {
+  void remove(Deployed service) {
     byte[] old = service.state().get(Layout.TURN_KEY);
     if (old != null) {
       turns[weightOf(old)].remove(old);

@@ -31,7 +31,8 @@ record KeptLabel(Hash labelKey, Hash service, Hash payer) {
 
   /** A record does not tell its key, but this one starts with what leads back to it. */
   static Optional<KeptLabel> in(Records records, byte[] record) {
-    return record.length < Hash.BYTES ? Optional.empty()
+    return record.length < Hash.BYTES
+        ? Optional.empty()
         : find(records, Hash.read(record, 0)).filter(it -> Arrays.equals(it.toBytes(), record));
   }
 
@@ -45,7 +46,8 @@ record KeptLabel(Hash labelKey, Hash service, Hash payer) {
     cut.services.agenda.removeDueLabel();
     cut.services.records.remove(Family.KEPT_LABEL.key(labelKey));
     cut.count(Prices.rowTicks(0));
-    return Turn.prepaid(cut, service, service, payer, new Cost(0, UNITS, 0)).finish(Progress.Phase.LATER);
+    return Turn.prepaid(cut, service, service, payer, new Cost(0, UNITS, 0))
+        .finish(Progress.Phase.LATER);
   }
 
   private byte[] toBytes() {

@@ -35,7 +35,7 @@ final class Recount {
         count(services.find(id).orElseThrow());
       }
       KeptLabel.in(services.records, record).ifPresent(it -> add(it.payer(), 0, KeptLabel.UNITS));
-assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
+      assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
     }
     assets.check();
     return new Census(

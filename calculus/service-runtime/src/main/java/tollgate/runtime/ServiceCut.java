@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -115,9 +115,15 @@ public final class ServiceCut {
     for (Hash id = agenda.dueAt(timeMs, lightest, heaviest);
         id != null && ticks() < ticksMax && !hasFullReceipt;
         id = agenda.dueAt(timeMs, lightest, heaviest)) {
-Optional<KeptLabel> label = has(KeptLabel.OUTLASTS_AN_EARLY_END) ? KeptLabel.find(services.records, id) : Optional.empty();
-if (label.isPresent()) { results.add(label.get().free(this)); continue; }
-Deployed service = Objects.requireNonNull(services.catalog.find(id));
+      Optional<KeptLabel> label =
+          has(KeptLabel.OUTLASTS_AN_EARLY_END)
+              ? KeptLabel.find(services.records, id)
+              : Optional.empty();
+      if (label.isPresent()) {
+        results.add(label.get().free(this));
+        continue;
+      }
+      Deployed service = Objects.requireNonNull(services.catalog.find(id));
       if (mustWaitToSend(service)) {
         countLoad(service);
         count(Prices.rowTicks(0));

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Gate;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -12,6 +11,7 @@ import tollgate.codec.Hash;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Type;
+import tollgate.machine.edition.Gate;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Functions;
 import tollgate.runtime.value.Stack;
@@ -23,9 +23,8 @@ import tollgate.runtime.value.ValueCodec;
  * can be rolled back. Cells and the end are read once, and written at the commit.
  */
 final class ServiceState {
-/** Earlier rules let an end go back before timers that were due, and no late timer move it. */
-private static final Gate SPARES_DUE_TIMERS = Gate.since(7);
-
+  /** Earlier rules let an end go back before timers that were due, and no late timer move it. */
+  private static final Gate SPARES_DUE_TIMERS = Gate.since(7);
 
   /** A cell that has been read. A stack in it shrinks in place. */
   private static final class Cell {
@@ -129,14 +128,15 @@ private static final Gate SPARES_DUE_TIMERS = Gate.since(7);
     return movedEndMs.orElse(storedEndMs);
   }
 
-/** Once {@code on end} has begun, the end is final. */
-void endAt(Value time) {
-long nowMs = transaction.cut.timeMs;
-boolean sparesTimers = transaction.cut.has(SPARES_DUE_TIMERS);
-if (nowMs < storedEndMs || (sparesTimers && map.get(Layout.WINDING_UP_KEY) == null)) {
-long soonestMs = sparesTimers ? Math.min(nowMs, storedEndMs) : 0;
-movedEndMs = OptionalLong.of(Functions.clamp(time, soonestMs, deployed.charter().latestMs()));
-}}
+  /** Once {@code on end} has begun, the end is final. */
+  void endAt(Value time) {
+    long nowMs = transaction.cut.timeMs;
+    boolean sparesTimers = transaction.cut.has(SPARES_DUE_TIMERS);
+    if (nowMs < storedEndMs || (sparesTimers && map.get(Layout.WINDING_UP_KEY) == null)) {
+      long soonestMs = sparesTimers ? Math.min(nowMs, storedEndMs) : 0;
+      movedEndMs = OptionalLong.of(Functions.clamp(time, soonestMs, deployed.charter().latestMs()));
+    }
+  }
 
   void commit() {
     for (int i = 0; i < cells.length; i++) {

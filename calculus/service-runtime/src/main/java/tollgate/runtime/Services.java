@@ -128,9 +128,13 @@ public final class Services {
   }
 
   /** Whether a service has the label, or had it and ended early. */
-public boolean isTaken(Hash labelKey) { return listing(labelKey) != null || (edition.has(KeptLabel.OUTLASTS_AN_EARLY_END) && KeptLabel.find(records, labelKey).isPresent()); }
+  public boolean isTaken(Hash labelKey) {
+    return listing(labelKey) != null
+        || (edition.has(KeptLabel.OUTLASTS_AN_EARLY_END)
+            && KeptLabel.find(records, labelKey).isPresent());
+  }
 
-/** A hint that these labels, and the services with these ids, will soon be asked for. */
+  /** A hint that these labels, and the services with these ids, will soon be asked for. */
   public void prefetch(List<Hash> labelKeys, List<Hash> ids) {
     catalog.prefetch(labelKeys, ids);
   }

@@ -138,26 +138,31 @@ final class Turn {
 
   /** The service's own deposit opens the heir's purse and accounts, if it must. */
   private Result leave() {
-boolean keepsLabel = cut.has(KeptLabel.OUTLASTS_AN_EARLY_END) && cut.timeMs < charter.latestMs();
-long units = charter.units() - (keepsLabel ? KeptLabel.UNITS : 0);
-    Transaction transaction =
-        prepaid(service.id(), charter.payer(), new Cost(0, units, 0));
+    boolean keepsLabel =
+        cut.has(KeptLabel.OUTLASTS_AN_EARLY_END) && cut.timeMs < charter.latestMs();
+    long units = charter.units() - (keepsLabel ? KeptLabel.UNITS : 0);
+    Transaction transaction = prepaid(service.id(), charter.payer(), new Cost(0, units, 0));
     transaction.payHeir(Stack.TOKEN, charter.address(), charter.heir());
     namedAssets().forEach(asset -> transaction.payHeir(asset, charter.address(), charter.heir()));
     new Upgrades(transaction, service).refundLast();
     state.remove(Layout.END_KEY);
     state.remove(Layout.WINDING_UP_KEY);
     cut.services.catalog.remove(service, cut.timeMs);
-if (keepsLabel) { new KeptLabel(charter.labelKey(), service.id(), charter.payer()).keep(cut.services, charter.latestMs()); }
+    if (keepsLabel) {
+      new KeptLabel(charter.labelKey(), service.id(), charter.payer())
+          .keep(cut.services, charter.latestMs());
+    }
     cut.count(Prices.rowTicks(0));
     cut.countLoad(service);
     return transaction.finish(Progress.Phase.LATER);
   }
 
   /** A transaction with fuel and room that the service has held for it. */
-  private Transaction prepaid(Hash cause, Hash payer, Cost held) { return prepaid(cut, service.id(), cause, payer, held); }
+  private Transaction prepaid(Hash cause, Hash payer, Cost held) {
+    return prepaid(cut, service.id(), cause, payer, held);
+  }
 
-static Transaction prepaid(ServiceCut cut, Hash service, Hash cause, Hash payer, Cost held) {
+  static Transaction prepaid(ServiceCut cut, Hash service, Hash cause, Hash payer, Cost held) {
     Transaction transaction = new Transaction(cut, cause, payer, held);
     transaction.accounts.holdFuel(payer, -held.steps(), service);
     transaction.accounts.holdDeposit(payer, -held.room(), service);

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Gate;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,14 +18,14 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Succession;
 import tollgate.kernel.service.Term;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.value.Value;
 
 /** Posts, withdraws and applies one service's upgrades. */
 record Upgrades(Transaction transaction, Deployed service) {
-/** Earlier rules let new code reset live cells, and abort the timers that were waiting. */
-private static final Gate SPARES_WHAT_IS_STORED = Gate.since(7);
-
+  /** Earlier rules let new code reset live cells, and abort the timers that were waiting. */
+  private static final Gate SPARES_WHAT_IS_STORED = Gate.since(7);
 
   /** It aborts the call unless the admin posts a fit program, or none. */
   void post(byte[] code, @Nullable Hash caller, Scope scope) {
@@ -64,8 +63,8 @@ private static final Gate SPARES_WHAT_IS_STORED = Gate.since(7);
     forget(due);
     transaction.attempt(
         () -> {
-requireHarmless(program.program()); // Earlier rules may have let it be posted.
-refundLast();
+          requireHarmless(program.program()); // Earlier rules may have let it be posted.
+          refundLast();
           transaction.setAside(0, due.units(), service.id());
           Scope scope = transaction.visit(catalog.upgrade(service, due, program));
           Value[] noDraws = code.draws().stream().map(scope::blank).toArray(Value[]::new);
@@ -104,14 +103,19 @@ refundLast();
       throw unfit(difference);
     }
     requireHarmless(next.program());
-requireImports(next.program()); return next; }
+    requireImports(next.program());
+    return next;
+  }
 
-private void requireHarmless(Program next) {
-if (transaction.cut.has(SPARES_WHAT_IS_STORED)) {
-Program first = transaction.cut.services.firstProgram(service).program();
-String harm = Succession.harm(List.of(first, service.program().program()), next);
-if (harm != null) { throw unfit(harm); }
-}}
+  private void requireHarmless(Program next) {
+    if (transaction.cut.has(SPARES_WHAT_IS_STORED)) {
+      Program first = transaction.cut.services.firstProgram(service).program();
+      String harm = Succession.harm(List.of(first, service.program().program()), next);
+      if (harm != null) {
+        throw unfit(harm);
+      }
+    }
+  }
 
   /** What the merge asks of a new service. An import that has gone aborts every call anyway. */
   private void requireImports(Program next) {

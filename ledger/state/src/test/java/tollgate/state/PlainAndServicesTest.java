@@ -305,8 +305,13 @@ class PlainAndServicesTest {
   @Test
   void whatIsCollectedNeedsAWayOutThatCannotRetire() {
     Published till = story.deployPlain("till", TILL);
-    for (String sweep : List.of("till!(1, collect())", "till!(1, collect()) else ()", "let all = collect(); till!(1, all)")) {
-      assertThatThrownBy(() -> story.draft("box", "ends never { method sweep() { " + sweep + " } }", till))
+    for (String sweep :
+        List.of(
+            "till!(1, collect())",
+            "till!(1, collect()) else ()",
+            "let all = collect(); till!(1, all)")) {
+      assertThatThrownBy(
+              () -> story.draft("box", "ends never { method sweep() { " + sweep + " } }", till))
           .hasMessageFindingMatch("may retire|would be locked");
     }
   }
@@ -330,17 +335,22 @@ class PlainAndServicesTest {
     assertThatThrownBy(() -> story.entry(0, till)).hasMessageContaining("may be 0");
   }
 
-@Test
-void tryCatchesASecondViewForWhichNoWorkIsLeft() {
-Published prices = story.deploy("prices", PRICES.replace("1800", "1000"));
-assertThat(story.run(reading(prices, "heavy()")).effects().output()).containsExactly("0");
-String twice = "heavy() + service(\"%s\".hexToBytes()).heavy()".formatted(prices.entry().authorized().id());
-assertThat(story.run(reading(prices, twice)).effects().output()).containsExactly("\"none\"");
-}
+  @Test
+  void tryCatchesASecondViewForWhichNoWorkIsLeft() {
+    Published prices = story.deploy("prices", PRICES.replace("1800", "1000"));
+    assertThat(story.run(reading(prices, "heavy()")).effects().output()).containsExactly("0");
+    String twice =
+        "heavy() + service(\"%s\".hexToBytes()).heavy()"
+            .formatted(prices.entry().authorized().id());
+    assertThat(story.run(reading(prices, twice)).effects().output()).containsExactly("\"none\"");
+  }
 
-@Test
-void aTellerGivesAPoolOneHome() {
-Published bank = story.deployPlain("bank", """
+  @Test
+  void aTellerGivesAPoolOneHome() {
+    Published bank =
+        story.deployPlain(
+            "bank",
+            """
             new bank, state in {
               publish bank | state!(()) |
               contract bank(@money: Stack) = { for (@pot <- state) { state!(join(pot, money)) } } |
@@ -352,11 +362,14 @@ Published bank = story.deployPlain("bank", """
               }
             }
             """);
-String service = "ends by 2000000 to owner { method put(pay: Stack) { bank!(PAY) }\n method get() { bank!(caller(), 5) } }";
-assertThatThrownBy(() -> story.draft("teller", service.replace("PAY", "pay"), bank)).hasMessageContaining("pools all");
-story.draft("teller", service.replace("PAY", "rehome(pay, self())"), bank);
+    String service =
+        "ends by 2000000 to owner { method put(pay: Stack) { bank!(PAY) }\n method get() { bank!(caller(), 5) } }";
+    assertThatThrownBy(() -> story.draft("teller", service.replace("PAY", "pay"), bank))
+        .hasMessageContaining("pools all");
+    story.draft("teller", service.replace("PAY", "rehome(pay, self())"), bank);
 
-String plain = """
+    String plain =
+        """
         import bank from "bank.rho"
         new put, get in {
           publish put | publish get |
@@ -364,7 +377,8 @@ String plain = """
           contract get(@to: Address) = { asDeployer(bank!(to, 5)) }
         }
         """;
-assertThatThrownBy(() -> story.entry(0, plain.replace("PAY", "pay"), bank)).hasMessageContaining("pools all");
-story.entry(0, plain.replace("PAY", "rehome(pay, deployer())"), bank);
-}
+    assertThatThrownBy(() -> story.entry(0, plain.replace("PAY", "pay"), bank))
+        .hasMessageContaining("pools all");
+    story.entry(0, plain.replace("PAY", "rehome(pay, deployer())"), bank);
+  }
 }

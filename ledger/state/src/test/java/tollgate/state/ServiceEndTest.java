@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -156,40 +155,48 @@ class ServiceEndTest {
   void noOtherCodeTakesALabelBeforeItsDeclaredEnd() {
     story.call(0, "clock.close(0)", story.deploy("clock", ENDS + CLOCK));
     IntStream.range(0, 3).forEach(_ -> exchange.cut());
-    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry()))).containsExactly("label-taken");
-String plain = "new a in { publish a as \"clock\" | contract a() = { retire() } }";
-assertThat(Exchange.faults(story.run(story.entry(0, plain)))).containsExactly("label-taken");
+    assertThat(Exchange.faults(story.run(story.draft("clock", BANK).entry())))
+        .containsExactly("label-taken");
+    String plain = "new a in { publish a as \"clock\" | contract a() = { retire() } }";
+    assertThat(Exchange.faults(story.run(story.entry(0, plain)))).containsExactly("label-taken");
 
-exchange.nowMs = 2_000_000;
-exchange.cut();
-assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
-story.deploy("clock", BANK);
-}
+    exchange.nowMs = 2_000_000;
+    exchange.cut();
+    assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
+    story.deploy("clock", BANK);
+  }
 
-@Test
-void anEndInThePastDropsNoTimerThatWasDue() {
-story.call(1, "clock.set(7, now(), draw(wallet, 50)); clock.close(0)", story.deploy("clock", ENDS + CLOCK));
-exchange.runOut();
-assertThat(exchange.money(1)).isEqualTo(MONEY - 50);
-}
+  @Test
+  void anEndInThePastDropsNoTimerThatWasDue() {
+    story.call(
+        1,
+        "clock.set(7, now(), draw(wallet, 50)); clock.close(0)",
+        story.deploy("clock", ENDS + CLOCK));
+    exchange.runOut();
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 50);
+  }
 
-@Test
-void aTimerThatWasDueMovesTheEndHoweverLateItRuns() {
-Published lease = story.deploy("lease", ENDS + """
+  @Test
+  void aTimerThatWasDueMovesTheEndHoweverLateItRuns() {
+    Published lease =
+        story.deploy(
+            "lease",
+            ENDS
+                + """
                 {
                   on start { endAt(now() + 9000); renew() at now() + 5000 }
                   private method renew() { endAt(1900000) }
                   view until(): Int { return endsAt() }
                   on end { endAt(2000000) }
                 }""");
-Query until = new Query.View("until", List.of());
-exchange.nowMs += 20_000;
-exchange.cut();
-assertThat(story.read(lease, until)).isEqualTo("1900000");
-exchange.nowMs = 1_900_000;
-IntStream.range(0, 3).forEach(_ -> exchange.cut());
-assertThat(exchange.ledger.published(lease.name())).isEmpty();
-}
+    Query until = new Query.View("until", List.of());
+    exchange.nowMs += 20_000;
+    exchange.cut();
+    assertThat(story.read(lease, until)).isEqualTo("1900000");
+    exchange.nowMs = 1_900_000;
+    IntStream.range(0, 3).forEach(_ -> exchange.cut());
+    assertThat(exchange.ledger.published(lease.name())).isEmpty();
+  }
 
   @Test
   void aServiceThatNeverEndsCannotImportOneThatEnds() {
@@ -250,8 +257,9 @@ assertThat(exchange.ledger.published(lease.name())).isEmpty();
           .isInstanceOf(Refusal.ImportRetired.class);
     }
 
-exchange.runOut();
-assertNothingIsLeft(); story.deploy("clock", ENDS + CLOCK);
+    exchange.runOut();
+    assertNothingIsLeft();
+    story.deploy("clock", ENDS + CLOCK);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.state.Exchange.MONEY;
 
@@ -10,6 +9,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Program;
 import tollgate.kernel.Tariff;
@@ -227,43 +227,50 @@ class ServiceUpgradeTest {
   }
 
   @Test
-void codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell() {
-byte[] late = successor(SECOND.replace("return 2", "return 3")).bytes();
-post(0, successor(SECOND).bytes());
-pass(NOTICE_MS);
-assertThat(Exchange.faults(post(0, late))).containsExactly("wrong-type");
-assertThat(Exchange.faults(post(0, successor(SECOND).bytes()))).isEmpty();
-}
+  void codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell() {
+    byte[] late = successor(SECOND.replace("return 2", "return 3")).bytes();
+    post(0, successor(SECOND).bytes());
+    pass(NOTICE_MS);
+    assertThat(Exchange.faults(post(0, late))).containsExactly("wrong-type");
+    assertThat(Exchange.faults(post(0, successor(SECOND).bytes()))).isEmpty();
+  }
 
-@Test
-void aMethodThatTimersMayBeWaitingForStaysFitForThem() {
-String untimed = FIRST.replace("ring(n) at due", "ring(n)");
-VerifiedProgram fit = successor(untimed);
-for (String body : List.of("emit(caller())", "require n > 0")) {
-String unfit = untimed.replace("emit((\"old\", n))", body);
-assertThat(story.successor(service, unfit).toString()).contains("earlier code");
-byte[] code = Prover.proveUpgrade(story.sourceOf("s", unfit), Options.DEFAULT, fit.program()).orThrow().program().bytes();
-assertThat(Exchange.faults(post(0, code))).containsExactly("wrong-type");
-}
-assertThat(Exchange.faults(post(0, fit.bytes()))).isEmpty();
-}
+  @Test
+  void aMethodThatTimersMayBeWaitingForStaysFitForThem() {
+    String untimed = FIRST.replace("ring(n) at due", "ring(n)");
+    VerifiedProgram fit = successor(untimed);
+    for (String body : List.of("emit(caller())", "require n > 0")) {
+      String unfit = untimed.replace("emit((\"old\", n))", body);
+      assertThat(story.successor(service, unfit).toString()).contains("earlier code");
+      byte[] code =
+          Prover.proveUpgrade(story.sourceOf("s", unfit), Options.DEFAULT, fit.program())
+              .orThrow()
+              .program()
+              .bytes();
+      assertThat(Exchange.faults(post(0, code))).containsExactly("wrong-type");
+    }
+    assertThat(Exchange.faults(post(0, fit.bytes()))).isEmpty();
+  }
 
-@Test
-@ExpectedToFail(value = "journal/bugs/upgrade-aborts-a-waiting-timer.md", withExceptions = AssertionError.class)
-void soDoesOneThatOnlyAVersionInBetweenSetTimersFor() {
-String timed = SECOND.replace("view version", "method plan() { added(admin) at 4000000 }\n view version");
-String untimed = timed.replace(" at 4000000", "");
-post(0, successor(timed).bytes());
-pass(NOTICE_MS);
-story.draft("s", timed);
-story.call(1, "s.plan()", service);
-post(0, successor(untimed).bytes());
-pass(NOTICE_MS);
-byte[] unfit = successor(untimed.replace("emit(a)", "emit(caller())")).bytes();
-assertThat(Exchange.faults(post(0, unfit))).isNotEmpty();
-}
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgrade-aborts-a-waiting-timer.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatOnlyAVersionInBetweenSetTimersFor() {
+    String timed =
+        SECOND.replace("view version", "method plan() { added(admin) at 4000000 }\n view version");
+    String untimed = timed.replace(" at 4000000", "");
+    post(0, successor(timed).bytes());
+    pass(NOTICE_MS);
+    story.draft("s", timed);
+    story.call(1, "s.plan()", service);
+    post(0, successor(untimed).bytes());
+    pass(NOTICE_MS);
+    byte[] unfit = successor(untimed.replace("emit(a)", "emit(caller())")).bytes();
+    assertThat(Exchange.faults(post(0, unfit))).isNotEmpty();
+  }
 
-private VerifiedProgram successor(String rest) {
+  private VerifiedProgram successor(String rest) {
     return story.successor(service, rest).orThrow().program();
   }
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-
 /** Walks checked code. */
 public final class Subterms {
   private Subterms() {}

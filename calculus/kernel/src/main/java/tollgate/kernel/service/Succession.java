@@ -1,8 +1,8 @@
 package tollgate.kernel.service;
 
-import java.util.Set;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.Header;
@@ -48,35 +48,40 @@ public final class Succession {
   }
 
   /**
-* The first way in which a program with no {@link #difference} would undo what is stored, or null.
-*
-* @param earlier programs that the service has run, the one in force last
-*/
-public static @Nullable String harm(List<Program> earlier, Program next) {
-int cells = Objects.requireNonNull(earlier.getLast().service()).cells().size();
-if (!fillsOnly(Objects.requireNonNull(next.direct()).entry().body(), cells)) {
-return "it does more than give new cells their first values, so it was not built to follow the code in force";
-}
-Set<String> needingCaller = TimedMethods.needingCaller(next);
-Set<String> aborting = TimedMethods.aborting(next);
-for (Program each : earlier) {
-Set<String> tried = TimedMethods.aborting(each);
-for (String name : TimedMethods.in(each)) {
-if (needingCaller.contains(name) || (aborting.contains(name) && !tried.contains(name))) {
-return "a timer may be waiting for `" + name + "`, which could now abort or ask for its caller";
-}}}
-return null;
-}
+   * The first way in which a program with no {@link #difference} would undo what is stored, or
+   * null.
+   *
+   * @param earlier programs that the service has run, the one in force last
+   */
+  public static @Nullable String harm(List<Program> earlier, Program next) {
+    int cells = Objects.requireNonNull(earlier.getLast().service()).cells().size();
+    if (!fillsOnly(Objects.requireNonNull(next.direct()).entry().body(), cells)) {
+      return "it does more than give new cells their first values, so it was not built to follow the code in force";
+    }
+    Set<String> needingCaller = TimedMethods.needingCaller(next);
+    Set<String> aborting = TimedMethods.aborting(next);
+    for (Program each : earlier) {
+      Set<String> tried = TimedMethods.aborting(each);
+      for (String name : TimedMethods.in(each)) {
+        if (needingCaller.contains(name) || (aborting.contains(name) && !tried.contains(name))) {
+          return "a timer may be waiting for `"
+              + name
+              + "`, which could now abort or ask for its caller";
+        }
+      }
+    }
+    return null;
+  }
 
-private static boolean fillsOnly(Term entry, int firstCell) {
-return switch (entry) {
-case Term.Block it -> it.terms().stream().allMatch(term -> fillsOnly(term, firstCell));
-case Term.Assign it -> it.place() instanceof Term.Cell(int index) && index >= firstCell;
-default -> false;
-};
-}
+  private static boolean fillsOnly(Term entry, int firstCell) {
+    return switch (entry) {
+      case Term.Block it -> it.terms().stream().allMatch(term -> fillsOnly(term, firstCell));
+      case Term.Assign it -> it.place() instanceof Term.Cell(int index) && index >= firstCell;
+      default -> false;
+    };
+  }
 
-private static boolean isKept(Header last, Header next) {
+  private static boolean isKept(Header last, Header next) {
     return last.parameters().equals(next.parameters())
         && last.formulas().equals(next.formulas())
         && last.purses().equals(next.purses())

@@ -12,7 +12,8 @@ import tollgate.kernel.Program;
 /** Which methods a checked service sets timers for, and what in them would stop a timer. */
 public final class TimedMethods {
   /** Those that abort for want of an {@code otherwise}, whatever the assets. */
-  private static final Set<Primitive> FALLIBLE = Set.of(Primitive.SPLIT, Primitive.NTH, Primitive.HOME, Primitive.MINT, Primitive.ESTATE);
+  private static final Set<Primitive> FALLIBLE =
+      Set.of(Primitive.SPLIT, Primitive.NTH, Primitive.HOME, Primitive.MINT, Primitive.ESTATE);
 
   private TimedMethods() {}
 
@@ -21,21 +22,31 @@ public final class TimedMethods {
     Service service = Objects.requireNonNull(program.service());
     List<Routine> routines = new ArrayList<>(service.methods());
     routines.add(Objects.requireNonNull(program.direct()).entry());
-    if (service.ending() != null) { routines.add(service.ending().onEnd()); }
+    if (service.ending() != null) {
+      routines.add(service.ending().onEnd());
+    }
     Set<String> names = new TreeSet<>();
     for (Routine routine : routines) {
       for (Term term : Subterms.of(routine.body())) {
-        if (term instanceof Term.Schedule it) { names.add(service.methods().get(it.method()).signature().name()); }
+        if (term instanceof Term.Schedule it) {
+          names.add(service.methods().get(it.method()).signature().name());
+        }
       }
     }
     return names;
   }
 
   /** The methods that may abort whatever their numbers' ranges, which only the compiler knows. */
-  public static Set<String> aborting(Program program) { return reaching(program, TimedMethods::aborts); }
+  public static Set<String> aborting(Program program) {
+    return reaching(program, TimedMethods::aborts);
+  }
 
   static Set<String> needingCaller(Program program) {
-    return reaching(program, term -> term instanceof Term.Apply it && (it.op() == Primitive.CALLER || it.op() == Primitive.UPGRADE));
+    return reaching(
+        program,
+        term ->
+            term instanceof Term.Apply it
+                && (it.op() == Primitive.CALLER || it.op() == Primitive.UPGRADE));
   }
 
   private static boolean aborts(Term term) {
@@ -43,7 +54,9 @@ public final class TimedMethods {
       case Term.Abort _, Term.Invoke _ -> true;
       case Term.Send it -> it.otherwise() == null;
       case Term.Apply it when it.op() == Primitive.DIVIDE || it.op() == Primitive.REMAINDER ->
-          it.otherwise() == null && !(it.operands().getLast() instanceof Term.Literal || it.operands().getLast() instanceof Term.WideLiteral);
+          it.otherwise() == null
+              && !(it.operands().getLast() instanceof Term.Literal
+                  || it.operands().getLast() instanceof Term.WideLiteral);
       case Term.Apply it -> it.otherwise() == null && FALLIBLE.contains(it.op());
       default -> false;
     };
@@ -55,7 +68,8 @@ public final class TimedMethods {
     BitSet found = new BitSet();
     Set<String> names = new TreeSet<>();
     for (int i = 0; i < methods.size(); i++) {
-      if (Subterms.of(methods.get(i).body()).stream().anyMatch(isSought.or(term -> term instanceof Term.Call it && found.get(it.method())))) {
+      if (Subterms.of(methods.get(i).body()).stream()
+          .anyMatch(isSought.or(term -> term instanceof Term.Call it && found.get(it.method())))) {
         found.set(i);
         names.add(methods.get(i).signature().name());
       }

@@ -20,7 +20,7 @@ public final class Meter {
   private static final int GRACE_TICKS = 1 << 18;
 
   private long ticks;
-private long startTicks;
+  private long startTicks;
   private boolean hasHadGrace;
   private long limitTicks = Long.MAX_VALUE;
 
@@ -45,7 +45,7 @@ private long startTicks;
   /** Lets {@link #charge} take so many more ticks, until further notice. Only rules 3 do so. */
   public void allow(long moreTicks) {
     startTicks = ticks;
-limitTicks = ticks + moreTicks;
+    limitTicks = ticks + moreTicks;
     hasHadGrace = false;
   }
 
@@ -59,9 +59,11 @@ limitTicks = ticks + moreTicks;
   }
 
   /** Those charged since the present limit was set. */
-public long usedTicks() { return ticks - startTicks; }
+  public long usedTicks() {
+    return ticks - startTicks;
+  }
 
-/** Charges for visiting each node of values that weigh so much. */
+  /** Charges for visiting each node of values that weigh so much. */
   public void chargeWalk(long weightBytes) {
     charge(weightBytes / Limits.NODE_BYTES);
   }

@@ -61,8 +61,8 @@ final class Homes {
 
   final List<Passing> passings = new ArrayList<>();
 
-/** The sends of a stack that may be another party's each time. */
-final List<Proc.Send> forwardings = new ArrayList<>();
+  /** The sends of a stack that may be another party's each time. */
+  final List<Proc.Send> forwardings = new ArrayList<>();
 
   /** A piece that goes home where it stands: under a wildcard, or as a funding slot's change. */
   @Nullable Piece dropped;
@@ -86,7 +86,8 @@ final List<Proc.Send> forwardings = new ArrayList<>();
       hasChanged = false;
       holders.clear();
       carriers.clear();
-      passings.clear(); forwardings.clear();
+      passings.clear();
+      forwardings.clear();
       walk(flow.draft().body());
     }
   }
@@ -165,8 +166,11 @@ final List<Proc.Send> forwardings = new ArrayList<>();
         int key = party instanceof Expr.Var ? send.arguments().indexOf(party) : -1;
         home = key < 0 || key == i ? new Each() : new Keyed(key);
       }
-      if (home instanceof Each || home instanceof Keyed) { forwardings.add(send); }
-if (home instanceof Piece piece) { carriers.add(new Carrier(send, piece));
+      if (home instanceof Each || home instanceof Keyed) {
+        forwardings.add(send);
+      }
+      if (home instanceof Piece piece) {
+        carriers.add(new Carrier(send, piece));
       } else if (home instanceof Pool) {
         passings.add(new Passing(send, i));
       }

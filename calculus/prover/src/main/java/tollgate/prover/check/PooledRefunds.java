@@ -53,8 +53,15 @@ final class PooledRefunds {
   }
 
   static void check(Flow flow, Routes routes, Publishers publishers) {
-    boolean isTeller = flow.sends().stream().filter(it -> goesToAPool(it, flow, publishers)).map(routes::of).distinct().count() > 1;
-if (!isTeller && !flow.uses(Op.STACK_JOIN)
+    boolean isTeller =
+        flow.sends().stream()
+                .filter(it -> goesToAPool(it, flow, publishers))
+                .map(routes::of)
+                .distinct()
+                .count()
+            > 1;
+    if (!isTeller
+        && !flow.uses(Op.STACK_JOIN)
         && flow.successions().upgraded.isEmpty()
         && flow.procs.stream().noneMatch(Proc.Split.class::isInstance)) {
       return;
@@ -68,19 +75,31 @@ if (!isTeller && !flow.uses(Op.STACK_JOIN)
     homes.carriers.forEach(refunds::checkKept);
     refunds.checkEnds();
     homes.passings.forEach(refunds::checkPassing);
-if (isTeller) { homes.forwardings.forEach(refunds::checkForwarding); }
-}
+    if (isTeller) {
+      homes.forwardings.forEach(refunds::checkForwarding);
+    }
+  }
 
-private static boolean goesToAPool(Proc.Send send, Flow flow, Publishers publishers) {
-return flow.values(send.channel()).stream().anyMatch(it -> it instanceof Value.Name(int name) && flow.isImport(name) && publishers.is(name, Publisher::hasPools));
-}
+  private static boolean goesToAPool(Proc.Send send, Flow flow, Publishers publishers) {
+    return flow.values(send.channel()).stream()
+        .anyMatch(
+            it ->
+                it instanceof Value.Name(int name)
+                    && flow.isImport(name)
+                    && publishers.is(name, Publisher::hasPools));
+  }
 
-/** For a program that both pays into another's pool and has other dealings with it. */
-private void checkForwarding(Proc.Send send) {
-if (goesToAPool(send, flow, publishers)) {
-throw new Objection("pool-refund", send.at(), "`%s` pools all that this program sends as one party's, so it may pay one of these parties in another's tokens".formatted(routes.of(send).name()),
-"Give every stack one owner first, with `rehome(stack, deployer())`. Or let each party call it directly.");
-}}
+  /** For a program that both pays into another's pool and has other dealings with it. */
+  private void checkForwarding(Proc.Send send) {
+    if (goesToAPool(send, flow, publishers)) {
+      throw new Objection(
+          "pool-refund",
+          send.at(),
+          "`%s` pools all that this program sends as one party's, so it may pay one of these parties in another's tokens"
+              .formatted(routes.of(send).name()),
+          "Give every stack one owner first, with `rehome(stack, deployer())`. Or let each party call it directly.");
+    }
+  }
 
   private void checkMoved(Homes.Holder holder, Proc proc) {
     if (Terms.isUnreachable(proc) || Terms.moves(Proc.operandsOf(proc), holder.variable())) {

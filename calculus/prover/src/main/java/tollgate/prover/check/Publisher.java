@@ -86,9 +86,11 @@ public final class Publisher {
     return found;
   }
 
-  public boolean hasPools() { return hasPools; }
+  public boolean hasPools() {
+    return hasPools;
+  }
 
-/** The variables that stand in one place after {@code keeps}, in any of its contracts. */
+  /** The variables that stand in one place after {@code keeps}, in any of its contracts. */
   private List<Integer> keptAt(int place) {
     return flow.successions().handovers.stream()
         .filter(it -> place < it.arguments().size())

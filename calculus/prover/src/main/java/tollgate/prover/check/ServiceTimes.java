@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import tollgate.kernel.service.Subterms;
 import tollgate.kernel.Data;
 import tollgate.kernel.Formula;
 import tollgate.kernel.Header;
@@ -12,6 +11,7 @@ import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Subterms;
 import tollgate.kernel.service.Term;
 
 /** The parameters that a service or a block takes for times: its end, timers and tests of now(). */

@@ -35,14 +35,15 @@ public final class Trust {
       case Expr.Apply(_, Op op, List<Expr> operands) ->
           operands.isEmpty()
               ? op == Op.DEPLOYER || op == Op.SIGNERS
-              : op != Op.VIEW && operands.stream()
-                  .allMatch(
-                      it ->
-                          it instanceof Expr.Var
-                              ? !(flow.nesting().resolve(it) instanceof Expr.Apply inner
-                                      && !inner.operands().isEmpty())
-                                  && isFixed(it)
-                              : isFixed(it));
+              : op != Op.VIEW
+                  && operands.stream()
+                      .allMatch(
+                          it ->
+                              it instanceof Expr.Var
+                                  ? !(flow.nesting().resolve(it) instanceof Expr.Apply inner
+                                          && !inner.operands().isEmpty())
+                                      && isFixed(it)
+                                  : isFixed(it));
       case Expr.Const _ -> true;
       case Expr.Matches _, Expr.Quote _ -> false;
     };

@@ -181,8 +181,10 @@ final class Activation {
       case SELF -> Values.of(party.address);
       case ENDS_AT -> BigInteger.valueOf(newEnds.getOrDefault(party, party.endMs));
       case END_AT -> {
-        if (!party.isEnding) { long soonestMs = Math.min(model.timeMs, party.endMs);
-newEnds.put(party, Math.max(soonestMs, Values.clamp(values.getFirst(), party.latestMs())));
+        if (!party.isEnding) {
+          long soonestMs = Math.min(model.timeMs, party.endMs);
+          newEnds.put(
+              party, Math.max(soonestMs, Values.clamp(values.getFirst(), party.latestMs())));
         }
         yield Values.UNIT;
       }

@@ -49,7 +49,7 @@ final class Model {
     final List<Timer> timers = new ArrayList<>();
     long endMs;
     boolean isEnding;
-boolean isGone;
+    boolean isGone;
 
     Party(DirectCall call, Hash address) {
       this.call = call;
@@ -105,7 +105,7 @@ boolean isGone;
       copy.timers.addAll(timers);
       copy.endMs = endMs;
       copy.isEnding = isEnding;
-copy.isGone = isGone;
+      copy.isGone = isGone;
       return copy;
     }
   }
@@ -146,7 +146,6 @@ copy.isGone = isGone;
   Map<Holder, Long> balances() {
     Map<Holder, Long> free = new HashMap<>(worth);
     services.values().stream()
-        
         .flatMap(party -> held(party).stream())
         .flatMap(Values::stacks)
         .forEach(coins -> free.merge(coins.holder(), -coins.count(), Long::sum));
@@ -181,7 +180,9 @@ copy.isGone = isGone;
   }
 
   private List<Object> held(Party party) {
-if (party.isGone) { return List.of(Coins.tokens(labelDeposit(party), party.payer())); }
+    if (party.isGone) {
+      return List.of(Coins.tokens(labelDeposit(party), party.payer()));
+    }
     List<Object> held = new ArrayList<>(party.cells);
     held.add(Coins.tokens(party.prepaid(), party.payer()));
     for (int i = 0; i < party.tables.size(); i++) {
@@ -198,9 +199,11 @@ if (party.isGone) { return List.of(Coins.tokens(labelDeposit(party), party.payer
   }
 
   /** What keeps the label of a service that has ended, until its latest end. */
-long labelDeposit(Party gone) { return timeMs < gone.latestMs() ? Market.UNIT_TOKENS : 0; }
+  long labelDeposit(Party gone) {
+    return timeMs < gone.latestMs() ? Market.UNIT_TOKENS : 0;
+  }
 
-static Hash address(Hash id, long birth, Hash heir) {
+  static Hash address(Hash id, long birth, Hash heir) {
     return new Encoder().u8('S').hash(id).nat(birth).hash(heir).digest();
   }
 
@@ -216,7 +219,7 @@ static Hash address(Hash id, long birth, Hash heir) {
         attempt(party, next.method(), next.arguments(), next.payer());
       } else {
         if (timeMs >= party.endMs) {
-party.isEnding = true;
+          party.isEnding = true;
           attempt(party, party.service.ending().onEnd(), List.of(), party.payer());
           services.get(id).isGone = true;
         }

@@ -5,7 +5,8 @@ import java.util.regex.Pattern;
 
 /** What a backslash means in a service's text. In plain Rholang it stays as it is written. */
 public final class Escapes {
-  public static final String RULE = "a string's escapes are \\\", \\\\, \\n and \\t; for a backslash, write two";
+  public static final String RULE =
+      "a string's escapes are \\\", \\\\, \\n and \\t; for a backslash, write two";
 
   private static final Pattern KNOWN = Pattern.compile("(?:[^\\\\]++|\\\\[\"\\\\nt])*+");
 
@@ -13,6 +14,8 @@ public final class Escapes {
 
   /** The text that stands so between quotes, unless it breaks {@link #RULE}. */
   public static Optional<String> resolve(String written) {
-    return KNOWN.matcher(written).matches() ? Optional.of(written.translateEscapes()) : Optional.empty();
+    return KNOWN.matcher(written).matches()
+        ? Optional.of(written.translateEscapes())
+        : Optional.empty();
   }
 }

@@ -4,9 +4,9 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tollgate.syntax.Cursor;
@@ -36,8 +36,8 @@ final class ValueParser {
   private final Recovery recovery;
   private final StatementParser statements;
 
-/** Whether no statement can start here. */
-private boolean isInBrackets;
+  /** Whether no statement can start here. */
+  private boolean isInBrackets;
 
   ValueParser(Cursor cursor, Recovery recovery, StatementParser statements) {
     this.cursor = cursor;
@@ -92,9 +92,12 @@ private boolean isInBrackets;
     while (level() >= loosest) {
       int level = level();
       if (cursor.at("-") && cursor.startsLine() && !isInBrackets) {
-throw new SyntaxException(cursor.here(), "this `-` can be read in two ways; to subtract, end the line before with it, and for a negative value, end that line with `;`");
-}
-Token operator = cursor.next(); if (operator.is("++") && !operator.spaced() && statements.atStatementEnd()) {
+        throw new SyntaxException(
+            cursor.here(),
+            "this `-` can be read in two ways; to subtract, end the line before with it, and for a negative value, end that line with `;`");
+      }
+      Token operator = cursor.next();
+      if (operator.is("++") && !operator.spaced() && statements.atStatementEnd()) {
         throw new SyntaxException(
             operator.at(), "`++` joins texts or lists; to count, write `+= 1`");
       }
@@ -215,12 +218,16 @@ Token operator = cursor.next(); if (operator.is("++") && !operator.spaced() && s
   }
 
   private <T> T within(boolean isBracket, Supplier<T> part) {
-boolean outer = isInBrackets;
-isInBrackets = isBracket;
-try { return part.get(); } finally { isInBrackets = outer; }
-}
+    boolean outer = isInBrackets;
+    isInBrackets = isBracket;
+    try {
+      return part.get();
+    } finally {
+      isInBrackets = outer;
+    }
+  }
 
-private <T> List<T> columns(List<String> names, Supplier<T> column) {
+  private <T> List<T> columns(List<String> names, Supplier<T> column) {
     return bracketed(
         "(",
         ")",
@@ -249,10 +256,12 @@ private <T> List<T> columns(List<String> names, Supplier<T> column) {
 
   String text(String what) {
     Position at = cursor.here();
-Optional<String> text = Escapes.resolve(cursor.expect(Kind.STRING, what));
-if (text.isEmpty()) { recovery.report(at, Escapes.RULE); }
-return text.orElse("");
-}
+    Optional<String> text = Escapes.resolve(cursor.expect(Kind.STRING, what));
+    if (text.isEmpty()) {
+      recovery.report(at, Escapes.RULE);
+    }
+    return text.orElse("");
+  }
 
   private BigInteger number() {
     Position at = cursor.here();

@@ -1,9 +1,5 @@
 package tollgate.cli.language;
 
-import tollgate.protocol.Call;
-import tollgate.kernel.Data;
-import tollgate.prover.ImportSpec;
-import tollgate.schema.Terms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.InvalidPathException;
@@ -14,12 +10,16 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tollgate.cli.Failure;
 import tollgate.cli.OwnFormat;
+import tollgate.kernel.Data;
 import tollgate.kernel.Program;
+import tollgate.protocol.Call;
 import tollgate.prover.Attempt;
+import tollgate.prover.ImportSpec;
 import tollgate.prover.Options;
 import tollgate.prover.Proof;
 import tollgate.prover.Prover;
 import tollgate.prover.Unproved;
+import tollgate.schema.Terms;
 import tollgate.schema.TextFile;
 
 /** A program in a user's file. */
@@ -48,16 +48,22 @@ public record SourceFile(Path path, String text) {
 
   /** The same for the code that is to replace a service's. */
   public Proof proveUpgrade(Options options, Terms birth, Program last) {
-Proof proof = proved(Prover.proveUpgrade(text, withSiblings(options), birth.program().program(), last));
-List<Data> arguments = Call.of(birth.intent(), birth.program()).orThrow().instance().arguments();
-// No program's bytes have an import's label: the service keeps what it pinned at its birth.
-for (int i = 0; i < proof.imports().size(); i++) {
-ImportSpec written = proof.imports().get(i);
-String pinned = birth.intent().imports().get(i).name().label();
-if (!written.label(arguments).equals(pinned)) {
-throw Failure.of("unfit-upgrade", "the import `%s` is pinned to \"%s\" for good, so new code must give that label".formatted(written.name(), pinned));
-}}
-return proof;
+    Proof proof =
+        proved(Prover.proveUpgrade(text, withSiblings(options), birth.program().program(), last));
+    List<Data> arguments =
+        Call.of(birth.intent(), birth.program()).orThrow().instance().arguments();
+    // No program's bytes have an import's label: the service keeps what it pinned at its birth.
+    for (int i = 0; i < proof.imports().size(); i++) {
+      ImportSpec written = proof.imports().get(i);
+      String pinned = birth.intent().imports().get(i).name().label();
+      if (!written.label(arguments).equals(pinned)) {
+        throw Failure.of(
+            "unfit-upgrade",
+            "the import `%s` is pinned to \"%s\" for good, so new code must give that label"
+                .formatted(written.name(), pinned));
+      }
+    }
+    return proof;
   }
 
   private Options withSiblings(Options options) {

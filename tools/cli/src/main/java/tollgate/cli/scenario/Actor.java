@@ -95,13 +95,17 @@ final class Actor {
               + " takes "
               + method.parameters().stream().map(it -> it.name() + ": " + it.type()).toList());
     }
-Outline.Method named = stage.outline(call.service()).methods().stream().filter(it -> it.name().equals(method.name())).findFirst().orElseThrow();
-List<Data> arguments = new ArrayList<>();
-for (Phrase argument : call.arguments()) {
-Outline.Named type = named.parameters().get(arguments.size()).counted();
-arguments.add(Expression.valueAs(stage, argument, type).data());
-}
-result = named.result().counted();
+    Outline.Method named =
+        stage.outline(call.service()).methods().stream()
+            .filter(it -> it.name().equals(method.name()))
+            .findFirst()
+            .orElseThrow();
+    List<Data> arguments = new ArrayList<>();
+    for (Phrase argument : call.arguments()) {
+      Outline.Named type = named.parameters().get(arguments.size()).counted();
+      arguments.add(Expression.valueAs(stage, argument, type).data());
+    }
+    result = named.result().counted();
     invoke(call.party(), call.service(), method, arguments);
   }
 
@@ -111,7 +115,12 @@ result = named.result().counted();
     Options options = Options.DEFAULT.withImports(sandbox.imports(sandbox::find));
     try {
       Proof next =
-          SourceFile.read(scenario.resolveSibling(upgrade.file())).proveUpgrade(options, birthOf(upgrade.service()).orElseThrow(() -> new Expression.Ended(upgrade.service())), last);
+          SourceFile.read(scenario.resolveSibling(upgrade.file()))
+              .proveUpgrade(
+                  options,
+                  birthOf(upgrade.service())
+                      .orElseThrow(() -> new Expression.Ended(upgrade.service())),
+                  last);
       Data code = new Data.Blob(Bytes.wrap(next.program().bytes()));
       invoke(upgrade.party(), upgrade.service(), post, List.of(code));
     } catch (IOException e) {
@@ -120,11 +129,14 @@ result = named.result().counted();
   }
 
   /** Empty once the service has gone. */
-private Optional<Terms> birthOf(String service) {
-return sandbox.ledger().intent(stage.service(service).pinned().pin()).map(it -> new Terms(it, sandbox.ledger().storedProgram(it.program()).orElseThrow()));
-}
+  private Optional<Terms> birthOf(String service) {
+    return sandbox
+        .ledger()
+        .intent(stage.service(service).pinned().pin())
+        .map(it -> new Terms(it, sandbox.ledger().storedProgram(it.program()).orElseThrow()));
+  }
 
-private Signature method(String service, String name) {
+  private Signature method(String service, String name) {
     List<Signature> methods = stage.declared(service).published();
     return methods.stream()
         .filter(it -> it.name().equals(name))
@@ -143,7 +155,7 @@ private Signature method(String service, String name) {
             List.of(stage.service(service).program().hash(), method.name()),
             VerifiedProgram.class,
             () -> new ServiceMethod(pinned, method).program());
-    
+
     List<Data> all = new ArrayList<>(arguments);
     // A call to a service that has ended is refused, whatever it draws.
     Function<Type, Hash> assetOf =
@@ -170,7 +182,13 @@ private Signature method(String service, String name) {
       if (given == null && !(direct == null && LedgerParameter.is(parameter))) {
         throw new Unmet(deploy.file() + " needs `with " + parameter.name() + " = ...`");
       }
-      Outline.Named type = direct == null ? null : Outline.parameterOf(parameter.name(), direct.parameters().get(arguments.size()), proof.program().program().source());
+      Outline.Named type =
+          direct == null
+              ? null
+              : Outline.parameterOf(
+                  parameter.name(),
+                  direct.parameters().get(arguments.size()),
+                  proof.program().program().source());
       arguments.add(
           given == null ? LedgerParameter.LEFT_OUT : Expression.valueAs(stage, given, type).data());
     }

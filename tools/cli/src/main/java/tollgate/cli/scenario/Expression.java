@@ -90,10 +90,12 @@ final class Expression {
   }
 
   /** With the type that is wanted, if one is. */
-static Value valueOf(Stage stage, Phrase phrase, @Nullable Type type) { return valueAs(stage, phrase, type == null ? null : Outline.Named.of(type)); }
+  static Value valueOf(Stage stage, Phrase phrase, @Nullable Type type) {
+    return valueAs(stage, phrase, type == null ? null : Outline.Named.of(type));
+  }
 
-/** The same for a type whose columns have names, which the compiler then compares. */
-static Value valueAs(Stage stage, Phrase phrase, Outline.@Nullable Named type) {
+  /** The same for a type whose columns have names, which the compiler then compares. */
+  static Value valueAs(Stage stage, Phrase phrase, Outline.@Nullable Named type) {
     Value known =
         SMALL_NUMBER.matcher(phrase.text()).matches()
             ? Value.of(Long.parseLong(phrase.text()))

@@ -1,6 +1,5 @@
 package tollgate.cli.scenario;
 
-import tollgate.compiler.Outline;
 import java.io.UncheckedIOException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.stream.Collectors;
 import tollgate.cli.Failure;
 import tollgate.cli.language.Sandbox;
 import tollgate.codec.MalformedException;
+import tollgate.compiler.Outline;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Type;
 
@@ -137,8 +137,10 @@ final class Trial {
     if (parts.isEmpty() || parts.size() > 2) {
       throw new Unmet("write emit(value) or emit(address, value), with several values in a tuple");
     }
-    if (Phrase.unquoted(parts.getLast().text()).contains(":")) { throw new Unmet("an event's columns have no names to compare. Give them in order, with none"); }
-Data value = dataOf(parts.getLast());
+    if (Phrase.unquoted(parts.getLast().text()).contains(":")) {
+      throw new Unmet("an event's columns have no names to compare. Give them in order, with none");
+    }
+    Data value = dataOf(parts.getLast());
     Optional<Data> topic =
         parts.size() == 1 ? Optional.empty() : Optional.of(dataOf(parts.getFirst()));
     List<Outcome.Event> events = last.events();
@@ -164,9 +166,13 @@ Data value = dataOf(parts.getLast());
       return new Value(new Data.Tuple(List.of()), Type.UNIT);
     }
     try {
-      return Expression.valueAs(stage, phrase, type); } catch (Unmet misnamed) { Value other = Expression.valueOf(stage, phrase, null);
-if (!type.parts().isEmpty() && other.fits(type.type())) { throw misnamed; }
-return other;
+      return Expression.valueAs(stage, phrase, type);
+    } catch (Unmet misnamed) {
+      Value other = Expression.valueOf(stage, phrase, null);
+      if (!type.parts().isEmpty() && other.fits(type.type())) {
+        throw misnamed;
+      }
+      return other;
     }
   }
 

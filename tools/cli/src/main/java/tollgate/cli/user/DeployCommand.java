@@ -61,8 +61,9 @@ final class DeployCommand implements Action {
       linking.addTo(draft, built, target, party.caller(), signing.recipients);
       Deployment deployment = draft.build();
       Call call = Call.of(deployment.intent(), built.program()).orThrow();
-      linking.requireNames(call.program().program(), call.intent().imports(), signing.out == null, target);
-signing.recipients.add(linking.payableHex(call, file), digests, call);
+      linking.requireNames(
+          call.program().program(), call.intent().imports(), signing.out == null, target);
+      signing.recipients.add(linking.payableHex(call, file), digests, call);
       linking.fuel.check(call, built.markup());
       boolean isChecked = !linking.proving.allowsFaults;
       if (isChecked) {

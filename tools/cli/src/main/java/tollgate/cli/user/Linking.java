@@ -1,7 +1,5 @@
 package tollgate.cli.user;
 
-import tollgate.prover.Inspection;
-import tollgate.kernel.service.Direct;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -26,11 +24,13 @@ import tollgate.codec.Hash;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
+import tollgate.prover.Inspection;
 import tollgate.prover.Prover;
 import tollgate.schema.TextFile;
 
@@ -60,11 +60,17 @@ final class Linking {
   BuiltProgram load(Path file, Target target, @Nullable Hash caller) throws IOException {
     Function<ImportSpec, Optional<Published>> published =
         once(spec -> lookUp(spec, file, target, caller));
-    Function<ImportSpec, Optional<Published>> behindFile = once(spec -> serviceBehind(spec, file, target, caller));
-Imports onNetwork =
+    Function<ImportSpec, Optional<Published>> behindFile =
+        once(spec -> serviceBehind(spec, file, target, caller));
+    Imports onNetwork =
         Imports.NONE
             .orLookup(spec -> published.apply(spec).map(Published::type))
-            .withPublishers(spec -> published.apply(spec).or(() -> behindFile.apply(spec)).flatMap(Published::running))
+            .withPublishers(
+                spec ->
+                    published
+                        .apply(spec)
+                        .or(() -> behindFile.apply(spec))
+                        .flatMap(Published::running))
             .withOpenNames(once(name -> typeBy(target, each -> each.openName(name))))
             .withRegistry(once(uri -> typeBy(target, each -> each.registered(uri))));
     return BuiltProgram.load(file, proving.with(target.isGiven() ? onNetwork : Imports.NONE));
@@ -91,7 +97,7 @@ Imports onNetwork =
    */
   List<String> warningsAbout(Import wanted, boolean mayLookUp, Target target) throws IOException {
     Optional<Published> found = pinned(wanted, mayLookUp, target);
-return found.isPresent()
+    return found.isPresent()
         ? Review.warningsAbout(wanted.name().label(), found.get(), target.session())
         : List.of();
   }
@@ -142,37 +148,56 @@ return found.isPresent()
 
   private Optional<Published> lookUp(
       ImportSpec spec, Path file, Target target, @Nullable Hash caller) throws IOException {
-    return spec.file() != null ? Optional.empty() : Optional.of(published(nameOf(spec, file, caller), target));
-}
+    return spec.file() != null
+        ? Optional.empty()
+        : Optional.of(published(nameOf(spec, file, caller), target));
+  }
 
-/** The service that a {@code from} file stands for, if this command is to pin the present one. */
-private Optional<Published> serviceBehind(ImportSpec spec, Path file, Target target, @Nullable Hash caller) throws IOException {
-boolean isPinned = publishers.getOrDefault(spec.name(), "").split(BEFORE_PIN, 2).length == 2;
-if (caller == null || isPinned) { return Optional.empty(); }
-Name name = nameOf(spec, file, caller);
-return TollProbe.published(name, target.session().client()).filter(it -> it.running().map(code -> code.program().service()).isPresent()).map(it -> names.computeIfAbsent(name, _ -> it));
-}
+  /** The service that a {@code from} file stands for, if this command is to pin the present one. */
+  private Optional<Published> serviceBehind(
+      ImportSpec spec, Path file, Target target, @Nullable Hash caller) throws IOException {
+    boolean isPinned = publishers.getOrDefault(spec.name(), "").split(BEFORE_PIN, 2).length == 2;
+    if (caller == null || isPinned) {
+      return Optional.empty();
+    }
+    Name name = nameOf(spec, file, caller);
+    return TollProbe.published(name, target.session().client())
+        .filter(it -> it.running().map(code -> code.program().service()).isPresent())
+        .map(it -> names.computeIfAbsent(name, _ -> it));
+  }
 
-/** Refuses a program that calls an import's parameters by other names than the import has. */
-void requireNames(Program program, List<Import> imports, boolean mayLookUp, Target target) throws IOException {
-Direct code = program.direct();
-for (int i = 0; code != null && i < imports.size(); i++) {
-var assumed = code.imports().get(i);
-Optional<String> how = pinned(imports.get(i), mayLookUp, target).flatMap(Published::running).flatMap(it -> Inspection.contradiction(assumed, it.program()));
-if (how.isPresent()) {
-throw Failure.of("unknown-import", "this was built for another \"%s\": %s".formatted(imports.get(i).name().label(), how.get()));
-}}}
+  /** Refuses a program that calls an import's parameters by other names than the import has. */
+  void requireNames(Program program, List<Import> imports, boolean mayLookUp, Target target)
+      throws IOException {
+    Direct code = program.direct();
+    for (int i = 0; code != null && i < imports.size(); i++) {
+      var assumed = code.imports().get(i);
+      Optional<String> how =
+          pinned(imports.get(i), mayLookUp, target)
+              .flatMap(Published::running)
+              .flatMap(it -> Inspection.contradiction(assumed, it.program()));
+      if (how.isPresent()) {
+        throw Failure.of(
+            "unknown-import",
+            "this was built for another \"%s\": %s"
+                .formatted(imports.get(i).name().label(), how.get()));
+      }
+    }
+  }
 
-private Optional<Published> pinned(Import wanted, boolean mayLookUp, Target target) throws IOException {
-if (!names.containsKey(wanted.name()) && mayLookUp) {
-TollProbe.published(wanted.name(), target.session().client()).ifPresent(it -> names.put(wanted.name(), it));
-}
-return Optional.ofNullable(names.get(wanted.name())).filter(it -> it.deployment().equals(wanted.pin()));
-}
+  private Optional<Published> pinned(Import wanted, boolean mayLookUp, Target target)
+      throws IOException {
+    if (!names.containsKey(wanted.name()) && mayLookUp) {
+      TollProbe.published(wanted.name(), target.session().client())
+          .ifPresent(it -> names.put(wanted.name(), it));
+    }
+    return Optional.ofNullable(names.get(wanted.name()))
+        .filter(it -> it.deployment().equals(wanted.pin()));
+  }
 
-private Name nameOf(ImportSpec spec, Path file, @Nullable Hash caller) throws IOException {
-List<String> parameters = Prover.parameterNames(TextFile.read(file));
-return nameOf(BuiltProgram.Label.of(spec, parameters), caller);
+  private Name nameOf(ImportSpec spec, Path file, @Nullable Hash caller) throws IOException {
+    List<String> parameters = Prover.parameterNames(TextFile.read(file));
+    return nameOf(BuiltProgram.Label.of(spec, parameters), caller);
   }
 
   /** Asked once, so that the pin is that of the code which the proof was made against. */

@@ -77,7 +77,10 @@ final class UpgradeCommand implements Action {
       if (file != null) {
         Program last = found.running().orElseThrow().program();
         Options options = Options.DEFAULT.withImports(importsOf(found, last, target.session()));
-        VerifiedProgram next = SourceFile.read(file).proveUpgrade(options, found.terms().orElseThrow(), last).program();
+        VerifiedProgram next =
+            SourceFile.read(file)
+                .proveUpgrade(options, found.terms().orElseThrow(), last)
+                .program();
         console.progress(ReceiptText.row("posts", "program " + next.hash()));
         code = Bytes.wrap(next.bytes());
       }

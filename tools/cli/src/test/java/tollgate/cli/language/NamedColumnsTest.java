@@ -1,6 +1,5 @@
 package tollgate.cli.language;
 
-import tollgate.codec.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.cli.Call;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.service.Type;
 
@@ -50,7 +50,10 @@ class NamedColumnsTest {
           ann: desk.book((ann, bob)); expect emit((seller: ann, buyer: bob))
           """)
   void aScenarioHeedsNames(String lines) throws IOException {
-    assertThat(run("ann: desk.book((buyer: ann, seller: bob)) returns (broker: 100, carrier: 900)").exitCode()).isZero();
+    assertThat(
+            run("ann: desk.book((buyer: ann, seller: bob)) returns (broker: 100, carrier: 900)")
+                .exitCode())
+        .isZero();
     Call call = run(lines.replace("; ", "\n"));
     assertThat(call.exitCode()).isOne();
     assertThat(call.out() + call.err()).containsAnyOf("in the place of", "but found", "no names");
@@ -77,8 +80,12 @@ class NamedColumnsTest {
 
   @Test
   void aFromFileMustAgreeWithWhatRuns() throws IOException {
-    Files.writeString(folder.resolve("copy.rho"), "service \"desk\" ends never { method settle(wage: Nat, fee: Nat) { emit(fee - wage) } }");
-    Files.writeString(folder.resolve("pay.rho"), "purse wallet\nimport service desk from \"copy.rho\"\natomic as wallet { desk.settle(9, 1) }");
+    Files.writeString(
+        folder.resolve("copy.rho"),
+        "service \"desk\" ends never { method settle(wage: Nat, fee: Nat) { emit(fee - wage) } }");
+    Files.writeString(
+        folder.resolve("pay.rho"),
+        "purse wallet\nimport service desk from \"copy.rho\"\natomic as wallet { desk.settle(9, 1) }");
     Call call = run("bob: deploy \"pay.rho\"");
     assertThat(call.out() + call.err()).contains("`wage` stands in the place of `fee`");
   }
@@ -88,12 +95,15 @@ class NamedColumnsTest {
     Type texts = Type.list(Type.text(16), 2);
     assertThat(TypedArguments.read(texts, "[\"12\\\" \\\\\"]", NO_NAMES))
         .isEqualTo(new Data.ListOf(List.of(new Data.Text("12\" \\"))));
-    assertThatThrownBy(() -> TypedArguments.read(texts, "[\"\\q\"]", NO_NAMES)).hasMessageContaining("escapes");
+    assertThatThrownBy(() -> TypedArguments.read(texts, "[\"\\q\"]", NO_NAMES))
+        .hasMessageContaining("escapes");
   }
 
   private Call run(String lines) throws IOException {
     Files.writeString(folder.resolve("desk.rho"), DESK);
-    Files.writeString(folder.resolve("tariff.rho"), "param year: String<4>\nservice \"tariff/\" ++ year ends never { }");
+    Files.writeString(
+        folder.resolve("tariff.rho"),
+        "param year: String<4>\nservice \"tariff/\" ++ year ends never { }");
     String opening =
         """
         party ann, bob

@@ -119,9 +119,11 @@ final class Escrow {
   }
 
   /** A service that ends early keeps a part of its deposit, for its label, until it is due. */
-boolean keepsLabelAt(long timeMs) { return contracts == Contracts.SERVICES && held > 0 && timeMs < dueMs; }
+  boolean keepsLabelAt(long timeMs) {
+    return contracts == Contracts.SERVICES && held > 0 && timeMs < dueMs;
+  }
 
-boolean closedUnaskedBefore(long timeMs) {
+  boolean closedUnaskedBefore(long timeMs) {
     return closedBefore(timeMs) && !wasAskedToClose;
   }
 

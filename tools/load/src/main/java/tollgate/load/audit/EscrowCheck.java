@@ -99,7 +99,11 @@ final class EscrowCheck implements Check {
           // A service sends its stacks home after its last word, with its deposits.
           boolean isWindingUp = subject.usesServices() && escrow.isClosed() && escrow.held() != 0;
           late.judge(!isWindingUp, isOverdue, () -> judge(name, opening, escrow));
-          if (escrow.isClosed() && !escrow.keepsLabelAt(timeMs)) { late.judge(escrow.held() == 0, isOverdue && !escrow.keepsLabelAt(timeMs - OVERDUE_MS), () -> checkAllWentHome(name, escrow));
+          if (escrow.isClosed() && !escrow.keepsLabelAt(timeMs)) {
+            late.judge(
+                escrow.held() == 0,
+                isOverdue && !escrow.keepsLabelAt(timeMs - OVERDUE_MS),
+                () -> checkAllWentHome(name, escrow));
           }
         } else if (sent.answer() != null && !sent.answer().refused() && !refused.has(sent.id())) {
           findings.broke(Promise.RIGHT_WINNER, subject.describe(sent.id()) + " published nothing");
@@ -113,7 +117,8 @@ final class EscrowCheck implements Check {
     late.await(
         () -> {
           judge(name, opening, escrow);
-          if (escrow.isClosed() && !escrow.keepsLabelAt(timeMs - OVERDUE_MS)) { checkAllWentHome(name, escrow);
+          if (escrow.isClosed() && !escrow.keepsLabelAt(timeMs - OVERDUE_MS)) {
+            checkAllWentHome(name, escrow);
           }
         });
   }
