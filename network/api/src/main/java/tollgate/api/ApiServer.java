@@ -1,5 +1,6 @@
 package tollgate.api;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
@@ -115,6 +116,8 @@ public final class ApiServer implements AutoCloseable {
             .channel(options.transport().channelType())
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
+            // A pooled buffer pins its whole chunk, which no limit counts.
+            .childOption(ChannelOption.ALLOCATOR, UnpooledByteBufAllocator.DEFAULT)
             .handler(http.entrance(tls.isPresent()))
             .childHandler(initializer(tls, options, http))
             .bind(options.listen())

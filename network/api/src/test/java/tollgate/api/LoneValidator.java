@@ -61,7 +61,11 @@ final class LoneValidator implements AutoCloseable {
   }
 
   LoneValidator(Optional<ApiServer.Tls> tls, Limits limits) throws IOException {
-    NetworkFile.Seat seat = new NetworkFile.Seat(key.toMember("here"), "", URI.create("http://x"));
+    this(tls, limits, URI.create("http://x"));
+  }
+
+  LoneValidator(Optional<ApiServer.Tls> tls, Limits limits, URI listedApi) throws IOException {
+    NetworkFile.Seat seat = new NetworkFile.Seat(key.toMember("here"), "", listedApi);
     network =
         new NetworkFile(
             Hash.ofText("network"),

@@ -1,93 +1,104 @@
 package tollgate.node;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import tollgate.schema.BaseUrl;
+import tollgate.client.http.Call;
+import tollgate.client.http.Endpoint;
+import tollgate.client.http.Response;
+import tollgate.client.http.Transport;
+import tollgate.schema.ErrorCode;
 import tollgate.schema.JsonValue;
-import tollgate.schema.MediaType;
 
-/** Asks the API of a validator that no link reaches. Nothing that it says is verified here. */
+/**
+ * Asks the API of a validator that no link reaches. The transport bounds each answer's bytes and
+ * time, and nothing that it says is verified here.
+ */
 final class ApiQuery {
   private static final int STATUS_BYTES_MAX = 1 << 20;
 
-  private final URI api;
-  private final Optional<String> authorization;
-  private final int silenceMsMax;
+  /** More than the callers together ask of one API at a time. */
+  private static final int CONNECTIONS_MAX = 256;
 
-  ApiQuery(URI api, Duration silenceMax) {
-    this.api = BaseUrl.of(api);
-    this.authorization = BaseUrl.authorization(api);
-    this.silenceMsMax = Math.toIntExact(silenceMax.toMillis());
+  private static final Transport TRANSPORT = Transport.unpooled("queries");
+
+  /** One for each API that a committee or the config has named. */
+  private static final Map<URI, Endpoint> ENDPOINTS = new ConcurrentHashMap<>();
+
+  /** Some requests to one API, and what is made of their answers. */
+  interface Conversation<T> {
+    T with(ApiQuery api) throws IOException;
   }
 
-  /**
-   * A connection's timeouts are for each read, so a liar could drip its answer for ever. What ends
-   * that is interrupting a virtual thread, which closes its socket.
-   */
-  static <T> T within(Duration timeMax, Callable<T> queries) throws IOException {
-    FutureTask<T> answer = new FutureTask<>(queries);
-    Thread.ofVirtual().start(answer);
+  private final Endpoint endpoint;
+  private final long deadlineNanos;
+  private final Duration silenceMax;
+
+  ApiQuery(URI api, Duration timeMax) {
+    this(api, timeMax, timeMax);
+  }
+
+  /** {@code timeMax} runs from now, for all of its requests together. */
+  ApiQuery(URI api, Duration timeMax, Duration silenceMax) {
+    this.endpoint = ENDPOINTS.computeIfAbsent(api, _ -> TRANSPORT.endpoint(api, CONNECTIONS_MAX));
+    this.deadlineNanos = System.nanoTime() + timeMax.toNanos();
+    this.silenceMax = silenceMax;
+  }
+
+  /** An answer that cannot be read fails as one that never came does. */
+  <T> T hold(Conversation<T> conversation) throws IOException {
     try {
-      return answer.get(timeMax.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException | InterruptedException e) {
-      throw new IOException("no answer: " + e, e);
-    } finally {
-      answer.cancel(/* mayInterruptIfRunning= */ true);
+      return conversation.with(this);
+    } catch (RuntimeException e) {
+      throw new IOException("a bad answer: " + e, e);
     }
   }
 
   /** It comes with an error's code unless the validator has caught up. */
   JsonValue status() throws IOException {
-    HttpURLConnection http = open("/v1/status", MediaType.JSON);
-    boolean isError = http.getResponseCode() >= HttpURLConnection.HTTP_BAD_REQUEST;
-    try (InputStream body = isError ? http.getErrorStream() : http.getInputStream()) {
-      return JsonValue.parse(body == null ? new byte[0] : body.readNBytes(STATUS_BYTES_MAX));
-    }
-  }
-
-  private HttpURLConnection open(String path, String mediaType) throws IOException {
-    var http = (HttpURLConnection) URI.create(api + path).toURL().openConnection();
-    http.setInstanceFollowRedirects(false);
-    http.setConnectTimeout(silenceMsMax);
-    http.setReadTimeout(silenceMsMax);
-    http.setRequestProperty("Accept", mediaType);
-    authorization.ifPresent(it -> http.setRequestProperty("Authorization", it));
-    return http;
+    return JsonValue.parse(fetch(Call.get("/v1/status").forJson(), STATUS_BYTES_MAX).body().array());
   }
 
   /** The binary answer to a binary request. Throws at any error. */
   byte[] post(String path, byte[] request, int bytesMax) throws IOException {
-    HttpURLConnection http = open(path, MediaType.BINARY);
-    http.setRequestProperty("Content-Type", MediaType.BINARY);
-    http.setDoOutput(true);
-    try (OutputStream body = http.getOutputStream()) {
-      body.write(request);
-    }
-    try (InputStream body = http.getInputStream()) {
-      return body.readNBytes(bytesMax);
-    }
+    return bodyOf(fetch(Call.post(path, request), bytesMax));
   }
 
   /** The binary answer, or none if the validator says that it lacks it. */
   Optional<byte[]> get(String path, int bytesMax) throws IOException {
-    HttpURLConnection http = open(path, MediaType.BINARY);
-    int code = http.getResponseCode();
-    if (code == HttpURLConnection.HTTP_GONE || code == HttpURLConnection.HTTP_NOT_FOUND) {
-      http.disconnect();
-      return Optional.empty();
+    Response response = fetch(Call.get(path), bytesMax);
+    int status = response.status();
+    return status == ErrorCode.PRUNED.httpStatus() || status == ErrorCode.UNKNOWN.httpStatus()
+        ? Optional.empty()
+        : Optional.of(bodyOf(response));
+  }
+
+  private Response fetch(Call call, int bytesMax) throws IOException {
+    long leftMs = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+    if (leftMs <= 0) {
+      throw new IOException(new TimeoutException("its answers took too long"));
     }
-    try (InputStream body = http.getInputStream()) {
-      return Optional.of(body.readNBytes(bytesMax));
+    try {
+      return endpoint.fetch(call.within(bytesMax, silenceMax.toMillis()), leftMs).get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
     }
+  }
+
+  private static byte[] bodyOf(Response response) throws IOException {
+    if (!response.isOk()) {
+      throw new IOException("it answered with HTTP status " + response.status());
+    }
+    return response.body().array();
   }
 }

@@ -14,8 +14,6 @@ final class HandoverQuery {
 
   static List<Handover> ask(URI api, long afterEpoch, Duration timeMax) throws IOException {
     String path = "/v1/handovers?afterEpoch=" + afterEpoch;
-    ApiQuery query = new ApiQuery(api, timeMax.multipliedBy(2));
-    return ApiQuery.within(
-        timeMax, () -> query.get(path, ANSWER_BYTES_MAX).map(Handover::listFrom).orElse(List.of()));
+    return new ApiQuery(api, timeMax).hold(query -> query.get(path, ANSWER_BYTES_MAX).map(Handover::listFrom).orElse(List.of()));
   }
 }

@@ -1,5 +1,6 @@
 package tollgate.node;
 
+import tollgate.schema.BaseUrl;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
@@ -126,7 +127,7 @@ final class LeaverApi implements Leaver {
     Duration timeMax = WINDOW_TIME_MAX.plus(silenceMax.multipliedBy(2));
     try {
       List<CutRecord> records =
-          ApiQuery.within(timeMax, () -> highestIn(new ApiQuery(api, silenceMax), wanted));
+          new ApiQuery(api, timeMax, silenceMax).hold(query -> highestIn(query, wanted));
       failsHandshake = false;
       return Optional.of(records);
     } catch (IOException silence) {
@@ -135,7 +136,7 @@ final class LeaverApi implements Leaver {
               .anyMatch(SSLException.class::isInstance);
       LOG.log(
           isTls && !failsHandshake ? Level.WARNING : Level.DEBUG,
-          () -> api + " gave no history: " + silence);
+          () -> BaseUrl.of(api) + " gave no history: " + silence);
       failsHandshake = isTls;
       windowHeights = Math.max(1, windowHeights / 2);
       return Optional.empty();

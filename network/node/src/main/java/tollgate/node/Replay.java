@@ -30,7 +30,7 @@ public final class Replay {
     JsonValue status;
     try {
       status =
-          ApiQuery.within(SOURCE_SILENCE_MAX, new ApiQuery(source, SOURCE_SILENCE_MAX)::status);
+          new ApiQuery(source, SOURCE_SILENCE_MAX).hold(ApiQuery::status);
     } catch (IOException _) {
       throw new SetupException("unreachable", BaseUrl.of(source) + " gives no status");
     }

@@ -150,12 +150,8 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
     IntStream.range(0, sources.size()).filter(this::isLinked).forEach(it -> send(it, frame));
   }
 
-  private interface Query<T> {
-    T ask(ApiQuery api) throws IOException;
-  }
-
   private <T> void post(
-      Source source, Duration timeMax, Query<T> query, Consumer<Optional<T>> done) {
+      Source source, Duration timeMax, ApiQuery.Conversation<T> query, Consumer<Optional<T>> done) {
     if (source.requests == REQUESTS_EACH_MAX) {
       loop.after(0, () -> done.accept(Optional.empty()));
       return;
@@ -166,7 +162,7 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
             () -> {
               try {
                 T answer =
-                    ApiQuery.within(timeMax, () -> query.ask(new ApiQuery(source.api, timeMax)));
+                    new ApiQuery(source.api, timeMax).hold(query);
                 loop.after(0, () -> onAnswer(source, () -> done.accept(Optional.of(answer))));
               } catch (IOException failure) {
                 loop.after(

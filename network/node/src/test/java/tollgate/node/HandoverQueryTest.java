@@ -55,4 +55,34 @@ class HandoverQueryTest {
       }
     }
   }
+
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n|X: PAD\r\n",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n|1;x=PAD\r\na\r\n",
+        "HTTP/1.1 503 Busy\r\n\r\n|PAD",
+        "|HTTP/1.1 103 Early Hints\r\nX: PAD\r\n\r\n"
+      })
+  void anAnswerOfEndlessPaddingIsCutOff(String script) throws Exception {
+    String[] parts = script.replace("PAD", "x".repeat(1_000)).split("\\|", -1);
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      URI api = URI.create("http://127.0.0.1:" + server.getLocalPort());
+      var asked = new FutureTask<>(() -> HandoverQuery.ask(api, 0, Duration.ofMinutes(5)));
+      Thread.ofPlatform().daemon().start(asked);
+      try (Socket client = server.accept()) {
+        assertThat(client.getInputStream().read()).isEqualTo('G');
+        client.getOutputStream().write(parts[0].getBytes(US_ASCII));
+        assertThatThrownBy(
+                () -> {
+                  for (int i = 0; i < 24_000; i++) {
+                    client.getOutputStream().write(parts[1].getBytes(US_ASCII));
+                  }
+                })
+            .isInstanceOf(IOException.class);
+      }
+      assertThatThrownBy(asked::get).hasCauseInstanceOf(IOException.class);
+    }
+  }
 }

@@ -33,8 +33,11 @@ public final class BaseUrl {
 
   /** The form that may be shown, and to which a path, with its own first slash, is added. */
   public static URI of(URI api) {
-    return URI.create(
-        api.toString().replaceFirst("//[^/]*@", "//").replaceFirst("/*([?#].*)?$", ""));
+    return URI.create(withoutLogin(api).toString().replaceFirst("/*([?#].*)?$", ""));
+  }
+
+  static URI withoutLogin(URI api) {
+    return URI.create(api.toString().replaceFirst("//[^/]*@", "//"));
   }
 
   /** The value of the {@code Authorization} header, if the URL names a user. */

@@ -118,6 +118,12 @@ public record Moves(Map<Seat, Seat> targets) {
     return new Moves(left);
   }
 
+  Moves withoutLogins() {
+    Map<Seat, Seat> shown = new HashMap<>();
+    targets.forEach((from, to) -> shown.put(from.withoutLogin(), to.withoutLogin()));
+    return new Moves(shown);
+  }
+
   List<Seat> applyTo(List<Seat> certified) {
     return certified.stream().map(seat -> targets.getOrDefault(seat, seat)).toList();
   }

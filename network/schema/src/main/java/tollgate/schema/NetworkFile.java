@@ -26,7 +26,7 @@ import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
 
 /**
- * The public description of a network. It holds no secret, and is all that a client trusts.
+ * The public description of a network, which is all that a client trusts.
  *
  * @param tariff absent in the file of a network that was founded before rules 4
  * @param epoch the first, which is the one that users sign
@@ -82,6 +82,11 @@ public record NetworkFile(
               json.get("possession").hex(),
               json.get("region").text());
       return new Seat(member, json.get("peer").text(), json.get("api").textAs(BaseUrl::parse));
+    }
+
+    /** The form that may be shown. */
+    public Seat withoutLogin() {
+      return new Seat(member, peer, BaseUrl.withoutLogin(api));
     }
 
     public Map<String, @Nullable Object> toJson() {
@@ -233,6 +238,12 @@ public record NetworkFile(
   private NetworkFile withMoves(Moves others) {
     return new NetworkFile(
         networkId, epoch, funding, tariff, firstRules, founders, remoteRegions, handovers, others);
+  }
+
+  /** The form that may be shown, since a private copy's URLs may have passwords. */
+  public NetworkFile withoutLogins() {
+    return withValidators(founders.stream().map(Seat::withoutLogin).toList())
+        .withMoves(moves.withoutLogins());
   }
 
   public NetworkFile atFounding() {

@@ -38,9 +38,9 @@ final class ArchitectureTest {
       consensus: crypto host
       validator: consensus rules3
       api: validator schema
-      node: api
-      launch: node
       client: schema prover
+      node: api client
+      launch: node
       load: client hostile prover state
       sim: validator load
       bench: load
@@ -89,6 +89,19 @@ final class ArchitectureTest {
                     JavaClass.Predicates.resideInAnyPackage(packages(reach.stream()))
                         .or(JavaClass.Predicates.resideOutsideOfPackage("tollgate..")))
                 .check(CODE));
+  }
+
+  /** The JDK's clients keep or scan whatever a server sends around a body. */
+  @Test
+  void aNodeAsksOnlyThroughTheClientsTransport() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("tollgate.node..", "tollgate.api..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.net\\.(http\\..*|.*URLConnection)|tollgate\\.(client\\.(?!http\\.)|prover|compiler|syntax).*")
+        .check(CODE);
   }
 
   @Test

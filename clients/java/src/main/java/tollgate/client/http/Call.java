@@ -1,5 +1,6 @@
 package tollgate.client.http;
 
+import java.util.OptionalLong;
 import tollgate.codec.Bytes;
 import tollgate.schema.MediaType;
 
@@ -8,8 +9,14 @@ import tollgate.schema.MediaType;
  *
  * @param target a path and query, below the endpoint's base
  * @param accepts the media type wanted in return
+ * @param answerBytesMax a longer answer fails the call
+ * @param silenceMsMax and so does this long a wait for its next byte
  */
-public record Call(String target, Bytes body, String accepts) {
+public record Call(String target, Bytes body, String accepts, int answerBytesMax, OptionalLong silenceMsMax) {
+  public Call(String target, Bytes body, String accepts) {
+    this(target, body, accepts, Link.RESPONSE_BYTES_MAX, OptionalLong.empty());
+  }
+
   public static Call get(String target) {
     return new Call(target, Bytes.EMPTY, MediaType.BINARY);
   }
@@ -19,6 +26,10 @@ public record Call(String target, Bytes body, String accepts) {
   }
 
   public Call forJson() {
-    return new Call(target, body, MediaType.JSON);
+    return new Call(target, body, MediaType.JSON, answerBytesMax, silenceMsMax);
+  }
+
+  public Call within(int answerBytes, long silenceMs) {
+    return new Call(target, body, accepts, answerBytes, OptionalLong.of(silenceMs));
   }
 }

@@ -25,10 +25,8 @@ import tollgate.schema.MediaType;
 
 /** One server, and the connections that are kept open to it. */
 public final class Endpoint {
-  /**
-   * Of responses that are still coming, over all connections. One server must not fill the heap.
-   */
-  private static final int BUFFERED_BYTES_MAX = 48 << 20;
+  /** Responses that are still coming may take this much together, or 1.5 of the longest allowed. */
+  private static final int ROOM_BYTES_MIN = 16 << 20;
 
   private record Queued(Call call, long deadlineNanos, Listener listener) {}
 
@@ -96,7 +94,7 @@ public final class Endpoint {
   public void send(Call call, long timeoutMs, Listener listener) {
     if (!idle.isEmpty()) {
       Link link = idle.removeLast();
-      link.begin(listener, timeoutMs);
+      link.begin(call, listener, timeoutMs);
       link.write(toRequest(call));
     } else if (connections < connectionsMax) {
       connect(call, timeoutMs, listener);
@@ -117,9 +115,9 @@ public final class Endpoint {
   }
 
   /** Notes a change in what a connection holds, and says whether all are within the limit. */
-  boolean buffer(int moreBytes) {
+  boolean buffer(int moreBytes, int answerBytesMax) {
     bufferedBytes += moreBytes;
-    return bufferedBytes <= BUFFERED_BYTES_MAX;
+    return bufferedBytes <= Math.max(ROOM_BYTES_MIN, 3L * answerBytesMax / 2);
   }
 
   /** Later, since the connection's last listener has yet to hear of its end. */
@@ -144,7 +142,7 @@ public final class Endpoint {
   private void connect(Call call, long timeoutMs, Listener listener) {
     connections++;
     Link link = new Link(this, transport.loop(), transport.clock(), transport.idleMs());
-    link.begin(listener, timeoutMs);
+    link.begin(call, listener, timeoutMs);
     Future<Channel> connected = connector.connect(timeoutMs);
     connected.addListener(
         _ -> {
@@ -164,6 +162,7 @@ public final class Endpoint {
             .pipeline()
             .addFirst(transport.tls().newHandler(channel.alloc(), base.getHost(), port()));
       }
+      channel.pipeline().addFirst(new SocketMeter(link));
       link.write(toRequest(call));
     } catch (SSLException | IllegalArgumentException e) {
       link.fail(e);

@@ -1,5 +1,8 @@
 package tollgate.client.http;
 
+import io.netty.handler.codec.http.HttpStatusClass;
+import java.util.concurrent.TimeoutException;
+import java.util.OptionalLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -24,6 +27,12 @@ import tollgate.codec.Bytes;
 final class Link extends SimpleChannelInboundHandler<HttpObject> {
   static final int RESPONSE_BYTES_MAX = 32 << 20;
 
+  /** Callers parse an error on the transport's thread. */
+  private static final int ERROR_BYTES_MAX = 256 << 10;
+
+  /** Heads, interim responses, chunks and TLS may take this much, and as much again as the body. */
+  private static final int FRAMING_BYTES_MAX = 256 << 10;
+
   private final Endpoint endpoint;
   private final EventLoop loop;
   private final Clock clock;
@@ -31,6 +40,9 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Channel channel;
   private @Nullable Listener listener;
   private @Nullable Future<?> deadline;
+  private @Nullable Future<?> silence;
+  private OptionalLong silenceMsMax = OptionalLong.empty();
+  private long allowedBytes;
   private ByteBuf received = Unpooled.EMPTY_BUFFER;
   private int bufferedBytes;
   private int status;
@@ -44,10 +56,22 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
     this.loop = loop;
   }
 
-  void begin(Listener next, long timeoutMs) {
+  void begin(Call call, Listener next, long timeoutMs) {
     listener = next;
-    received = Unpooled.buffer(0, RESPONSE_BYTES_MAX);
+    received = Unpooled.buffer(0, call.answerBytesMax());
+    allowedBytes = FRAMING_BYTES_MAX;
+    silenceMsMax = call.silenceMsMax();
     failAfter(timeoutMs);
+    timeSilence();
+  }
+
+  /** So many bytes have come from the socket, and have been decoded. */
+  void onRead(int bytes) {
+    allowedBytes -= bytes;
+    if (allowedBytes < 0) {
+      fail(new IOException("the answer is mostly padding"));
+    }
+    timeSilence();
   }
 
   void write(FullHttpRequest request) {
@@ -94,6 +118,9 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
       status = head.status().code();
       keepAlive = HttpUtil.isKeepAlive(head);
     }
+    if (HttpStatusClass.INFORMATIONAL.contains(status)) {
+      return;
+    }
     if (part instanceof HttpContent content) {
       append(current, content.content());
     }
@@ -103,9 +130,14 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void append(Listener current, ByteBuf piece) {
-    if (piece.readableBytes() > received.maxWritableBytes()) {
-      throw new IllegalStateException("the answer is over " + RESPONSE_BYTES_MAX + " bytes");
+    int bytesMax = received.maxCapacity();
+    if (!HttpStatusClass.SUCCESS.contains(status)) {
+      bytesMax = Math.min(bytesMax, ERROR_BYTES_MAX);
     }
+    if (piece.readableBytes() > bytesMax - received.writerIndex()) {
+      throw new IllegalStateException("the answer is over " + bytesMax + " bytes");
+    }
+    allowedBytes += 2L * piece.readableBytes();
     received.writeBytes(piece);
     if (status == HttpResponseStatus.OK.code()) {
       current.onData(received);
@@ -119,7 +151,7 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
   private boolean buffer(int bytes) {
     int moreBytes = bytes - bufferedBytes;
     bufferedBytes = bytes;
-    return endpoint.buffer(moreBytes);
+    return endpoint.buffer(moreBytes, received.maxCapacity());
   }
 
   private void end(Listener current) {
@@ -137,18 +169,27 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void failAfter(long delayMs) {
-    cancelDeadline();
-    deadline =
-        clock.schedule(
-            loop,
-            () -> fail(new IOException("no answer in " + delayMs + " ms")),
-            delayMs,
-            TimeUnit.MILLISECONDS);
+    cancel(deadline);
+    deadline = timeOutAfter(delayMs);
   }
 
-  private void cancelDeadline() {
-    if (deadline != null) {
-      deadline.cancel(false);
+  private void timeSilence() {
+    cancel(silence);
+    silence = listener == null || silenceMsMax.isEmpty() ? null : timeOutAfter(silenceMsMax.getAsLong());
+  }
+
+  private Future<?> timeOutAfter(long delayMs) {
+    Runnable timeOut =
+        () -> {
+          String message = "no answer in " + delayMs + " ms";
+          fail(new IOException(message, new TimeoutException(message)));
+        };
+    return clock.schedule(loop, timeOut, delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  private static void cancel(@Nullable Future<?> timer) {
+    if (timer != null) {
+      timer.cancel(false);
     }
   }
 
@@ -160,7 +201,8 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
     received = Unpooled.EMPTY_BUFFER;
     buffer(0);
     listener = null;
-    cancelDeadline();
+    cancel(deadline);
+    cancel(silence);
     endpoint.onClosed(this);
     if (channel != null) {
       channel.close();

@@ -1,5 +1,7 @@
 package tollgate.client.http;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -26,6 +28,7 @@ public final class Transport implements AutoCloseable {
   private final Resolvers resolvers;
   private final Optional<Path> authorities;
   private @Nullable SslContext tls;
+  private ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
 
   public Transport(String threadName) {
     this(threadName, Optional.empty());
@@ -56,6 +59,13 @@ public final class Transport implements AutoCloseable {
             1, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
   }
 
+  /** For a process with little direct memory: a pooled buffer that is kept pins its whole chunk. */
+  public static Transport unpooled(String threadName) {
+    Transport transport = new Transport(threadName);
+    transport.allocator = UnpooledByteBufAllocator.DEFAULT;
+    return transport;
+  }
+
   public Endpoint endpoint(URI base, int connectionsMax) {
     return new Endpoint(this, base, connectionsMax);
   }
@@ -72,6 +82,10 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(_ -> resolvers.close());
+  }
+
+  ByteBufAllocator allocator() {
+    return allocator;
   }
 
   Resolvers resolvers() {

@@ -1,5 +1,8 @@
 package tollgate.client.http;
 
+import tollgate.codec.Bytes;
+import java.net.Socket;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
@@ -124,6 +127,20 @@ class EndpointTest {
         });
     URI base = URI.create("http://alive.invalid:" + server.getAddress().getPort() + "/a/");
     assertThat(fetch(transport.endpoint(base, 1), "/teapot").join().status()).isEqualTo(418);
+  }
+
+  @Test
+  void anInterimResponseIsNotTheAnswer() throws IOException {
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      URI base = URI.create("http://alive.invalid:" + proxy.getLocalPort());
+      CompletableFuture<Response> asked = fetch(transport.endpoint(base, 1), "/");
+      try (Socket client = proxy.accept()) {
+        assertThat(client.getInputStream().read()).isEqualTo('G');
+        String both = "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+        client.getOutputStream().write(Bytes.ofText(both).array());
+        assertThat(asked.join()).isEqualTo(new Response(200, Bytes.ofText("ok")));
+      }
+    }
   }
 
   private Endpoint endpoint(String host, int connectionsMax) {

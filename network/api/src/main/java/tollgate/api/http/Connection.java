@@ -56,7 +56,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private Budget reads;
   private long refusedMicros;
   private boolean isSkippingBody;
-  private boolean isEndless;
   private boolean isMultiplexed;
   private boolean reading;
   private boolean closed;
@@ -76,6 +75,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     if (tls != null) {
       channel.pipeline().addFirst(new TlsMeter(tls, this::onTlsHeld));
+      // Netty would keep every byte that follows.
+      tls.sslCloseFuture().addListener(_ -> cutOff());
     }
     if (!isShared()) {
       channel.pipeline().addLast(new ResponseEncoder());
@@ -152,6 +153,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     pay(crowd.waste(), debtMicros, proceed);
   }
 
+  /** For waste that shows after its exchange has ended, and so can have no turn. */
+  void settleLate(long wastedMicros) {
+    crowd.waste().tryTake(account.settle(0, wastedMicros));
+  }
+
   /** Runs {@code proceed} once a read has been paid for. */
   void payForRead(long costMicros, Runnable proceed) {
     long handicapMicros = refusedMicros;
@@ -174,9 +180,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     reads = own;
   }
 
-  /** No request can follow an endless response, so the buffers that parsed this one can go. */
-  void onEndless() {
-    isEndless = true;
+  /** Frees the buffers that parsed a request, which has been read to its end. */
+  void renewReader() {
+    ByteBuf unread = requests.surrender();
+    requests = new RequestReader(crowd.limits().bodyBytesMax());
+    requests.add(unread);
   }
 
   Crowd crowd() {
@@ -232,6 +240,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       crowd.removeStream(false);
     }
     requests.clear();
+    renewReader();
     leaveQueue();
     if (exchange != null) {
       exchange.abandon();
@@ -300,10 +309,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     reading = false;
-    if (isEndless && exchange != null && !requests.hasUnread()) {
-      isEndless = false;
-      requests = new RequestReader(crowd.limits().bodyBytesMax());
-    }
     timeRequest();
     long before = readerBytes;
     readerBytes = requests.heldBytes();

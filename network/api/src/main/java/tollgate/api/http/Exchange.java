@@ -56,6 +56,7 @@ public final class Exchange {
   private final Connection connection;
   private final HttpRequest head;
   private final List<Runnable> cleanups = new ArrayList<>(2);
+  private Map<String, List<String>> parameters = Map.of();
   private Map<String, String> extraHeaders = Map.of();
   private @Nullable ScheduledFuture<?> timer;
   private @Nullable Rendering rendering;
@@ -116,7 +117,7 @@ public final class Exchange {
     usefulMicros += isUseful ? costMicros : 0;
     wastedMicros += isUseful ? 0 : costMicros;
     if (finished && !isUseful) {
-      connection.settle(0, costMicros, () -> {});
+      connection.settleLate(costMicros);
     }
   }
 
@@ -137,7 +138,9 @@ public final class Exchange {
 
   /** Starts a read that is dearer than its bytes suggest, once its estimate has been paid for. */
   public void afterPaying(long costMicros, Runnable read) {
-    connection.payForRead(costMicros, () -> run(read));
+    if (!finished) {
+      connection.payForRead(costMicros, () -> run(read));
+    }
   }
 
   /** Charges for work that took longer than its estimate, even if the client has left. */
@@ -177,8 +180,8 @@ public final class Exchange {
       return false;
     }
     onFinish(() -> crowd.removeStream(isShared));
-    head.setUri("/").headers().clear();
-    connection.onEndless();
+    forgetHead();
+    connection.renewReader();
     // A stream reads the disk only when it is behind.
     connection.payFrom(crowd.pushes(Lag.BEHIND));
     return true;
@@ -367,8 +370,16 @@ public final class Exchange {
     return head;
   }
 
-  long source() {
-    return connection.number();
+  /** What was asked, for as long as the exchange keeps its head. */
+  Request toRequest(Map<String, List<String>> given) {
+    parameters = given;
+    return new Request(() -> parameters, head.headers(), connection.number());
+  }
+
+  /** A head stops counting here, and the validator's queues may keep the exchange much longer. */
+  private void forgetHead() {
+    head.setUri("/").headers().clear();
+    parameters = Map.of();
   }
 
   int bodyBytes() {
@@ -425,6 +436,7 @@ public final class Exchange {
   private void finish() {
     if (!finished) {
       finished = true;
+      forgetHead();
       forgetBody();
       cancelTimer();
       stopRendering();

@@ -72,7 +72,7 @@ public final class Router {
       if (route.method.equals(method)) {
         route.requests++;
         Map<String, List<String>> parameters = parameters(route.segments, segments, target);
-        route.handler.accept(new Request(parameters, head.headers(), exchange.source()), exchange);
+        route.handler.accept(exchange.toRequest(parameters), exchange);
         return;
       }
       allowed.add(route.method.name());

@@ -1,5 +1,6 @@
 package tollgate.api.http;
 
+import tollgate.schema.ErrorCode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -26,6 +27,7 @@ final class Bench {
 
   final List<Exchange> waiting = new ArrayList<>();
   final List<byte[]> keptBodies = new ArrayList<>();
+  final List<Request> keptRequests = new ArrayList<>();
   final HttpServer server;
   int submissionsRead;
 
@@ -53,6 +55,9 @@ final class Bench {
                         () -> {});
                   }
                 })
+            .get("/kept", (request, _) -> keptRequests.add(request))
+            .get("/refused-stream", (_, exchange) -> {
+              if (exchange.becomeStream()) { exchange.fail(ErrorCode.NOT_READY, "stale"); } })
             .get("/status", (_, exchange) -> exchange.asStatus().replyJson("ready"))
             .get("/health", (_, exchange) -> exchange.asProbe().replyJson("alive"))
             .get("/bug", (_, _) -> List.of().getFirst())

@@ -194,4 +194,34 @@ class HttpServerTest {
     streams.getFirst().channel.close();
     assertThat(bench.connect().get("/stream").received()).contains("200 OK");
   }
+
+
+  @Test
+  void aBodyAfterARefusedStreamIsStillABody() {
+    Socket socket = bench.connect();
+    assertThat(socket.get("/refused-stream").received()).contains("503");
+    String body = "GET /echo/hidden HTTP/1.1\r\n\r\n";
+    socket.send(Bench.head("/good", body.length())).send(body);
+    assertThat(socket.received()).contains("\"bytes\":" + body.length());
+  }
+
+  @Test
+  void aRequestThatHasEndedKeepsNothingOfItsHead() {
+    bench.connect().send("GET /kept?a=1 HTTP/1.1\r\nB: 2\r\n\r\n").channel.close();
+    assertThat(bench.keptRequests.getFirst().find("a", text -> text)).isEmpty();
+    assertThat(bench.keptRequests.getFirst().header("B")).isEmpty();
+  }
+
+  @Test
+  void aRequestThatHasEndedTakesNoTurnFromTheNext() {
+    Socket socket = bench.connect().get("/wait");
+    Exchange ended = bench.waiting.getFirst();
+    ended.replyJson("1st");
+    bench.server.crowd().reads().take(100_000);
+    socket.get("/echo/2nd");
+    ended.book(100, false);
+    ended.afterPaying(100, () -> {});
+    bench.advanceMs(1_000);
+    assertThat(socket.received()).containsSubsequence("1st", "2nd");
+  }
 }

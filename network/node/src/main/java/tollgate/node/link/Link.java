@@ -105,6 +105,8 @@ final class Link extends ChannelInboundHandlerAdapter {
 
   void start() {
     channel.closeFuture().addListener(_ -> close("the connection closed"));
+    // Netty would keep every byte that follows.
+    tls.sslCloseFuture().addListener(_ -> close("the connection closed"));
     tls.handshakeFuture().addListener(_ -> flush());
     channel.pipeline().addLast(throttle, tls, this);
   }

@@ -1,5 +1,6 @@
 package tollgate.node.link;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -123,6 +124,8 @@ final class Sockets {
   }
 
   private void configure(EpollSocketChannelConfig config) {
+    // A pooled buffer that a peer leaves unread pins its whole chunk, which no limit counts.
+    config.setAllocator(UnpooledByteBufAllocator.DEFAULT);
     config.setTcpNoDelay(true);
     config.setTcpUserTimeout(deadlines.silenceMillis());
     config.setKeepAlive(true);

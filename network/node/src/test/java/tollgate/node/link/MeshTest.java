@@ -1,5 +1,10 @@
 package tollgate.node.link;
 
+import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBuf;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -240,6 +245,37 @@ class MeshTest {
     socket.getOutputStream().write(Bytes.ofText("GET / HTTP/1.1\r\n\r\n").array());
     assertThat(isClosedByPeer(socket)).isTrue();
     assertThat(station.halt).isNotDone();
+  }
+
+  @Test
+  void theEndOfTlsIsTheEndOfItsSocket() throws Exception {
+    Roster roster = Station.roster(2);
+    station(roster, 0).start();
+    Socket socket = connect(roster.addresses().get(0));
+    SslHandler tls = new Tls().newHandler(true, ByteBufAllocator.DEFAULT);
+    EmbeddedChannel client = new EmbeddedChannel(tls);
+    byte[] bytes = new byte[5 + 0x4000];
+    while (!tls.handshakeFuture().isDone()) {
+      relay(client, socket);
+      client.writeInbound(Unpooled.copiedBuffer(bytes, 0, socket.getInputStream().read(bytes)));
+    }
+    tls.closeOutbound();
+    relay(client, socket);
+
+    System.arraycopy(new byte[] {23, 3, 3, 0x40, 0}, 0, bytes, 0, 5);
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 2_000; i++) {
+                socket.getOutputStream().write(bytes);
+              }
+            })
+        .isInstanceOf(IOException.class);
+  }
+
+  private static void relay(EmbeddedChannel from, Socket to) throws IOException {
+    for (ByteBuf next; (next = from.readOutbound()) != null; next.release()) {
+      next.readBytes(to.getOutputStream(), next.readableBytes());
+    }
   }
 
   @Test

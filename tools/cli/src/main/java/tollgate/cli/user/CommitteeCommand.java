@@ -285,7 +285,7 @@ final class CommitteeCommand {
   }
 
   private static void show(NetworkFile network, Console console) {
-    List<Seat> seats = network.validators();
+    List<Seat> seats = network.withoutLogins().validators();
     network.handovers().stream()
         .filter(it -> it.next().isRecovery())
         .forEach(
@@ -305,6 +305,6 @@ final class CommitteeCommand {
 
   private static String textOf(Seat seat) {
     return "%s %s %s %s"
-        .formatted(seat.member().identity(), seat.member().region(), seat.peer(), seat.api());
+        .formatted(seat.member().identity(), seat.member().region(), seat.peer(), seat.withoutLogin().api());
   }
 }
