@@ -1,7 +1,7 @@
 package tollgate.api;
 
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelFuture;

@@ -49,7 +49,8 @@ final class StatusRoutes {
     NetworkFile network = validator.network();
     long bytes =
         CommitteeRoutes.SEAT_BYTES * network.validators().size() * (1 + network.handovers().size());
-    exchange.reply(Replies.json(Weight.of(network, bytes, bytes), () -> network.withoutLogins().toJson()));
+    exchange.reply(
+        Replies.json(Weight.of(network, bytes, bytes), () -> network.withoutLogins().toJson()));
   }
 
   private void ready(Exchange exchange) {

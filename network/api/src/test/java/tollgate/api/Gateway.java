@@ -33,7 +33,9 @@ final class Gateway implements AutoCloseable {
     client.init(null, new TrustManager[] {own.toTrustManager()}, null);
     validator =
         new LoneValidator(
-            Optional.of(files).filter(_ -> isTls), Limits.DEFAULT, URI.create("http://ops:sesame@x"));
+            Optional.of(files).filter(_ -> isTls),
+            Limits.DEFAULT,
+            URI.create("http://ops:sesame@x"));
   }
 
   Socket connect() throws IOException {
@@ -54,7 +56,8 @@ final class Gateway implements AutoCloseable {
 
   SSLSocket secure(Socket bare, boolean closesBare) throws IOException {
     var socket =
-        (SSLSocket) client.getSocketFactory().createSocket(bare, null, validator.port(), closesBare);
+        (SSLSocket)
+            client.getSocketFactory().createSocket(bare, null, validator.port(), closesBare);
     socket.startHandshake();
     return socket;
   }

@@ -63,7 +63,8 @@ final class ApiQuery {
 
   /** It comes with an error's code unless the validator has caught up. */
   JsonValue status() throws IOException {
-    return JsonValue.parse(fetch(Call.get("/v1/status").forJson(), STATUS_BYTES_MAX).body().array());
+    return JsonValue.parse(
+        fetch(Call.get("/v1/status").forJson(), STATUS_BYTES_MAX).body().array());
   }
 
   /** The binary answer to a binary request. Throws at any error. */

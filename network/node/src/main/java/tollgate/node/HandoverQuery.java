@@ -14,6 +14,7 @@ final class HandoverQuery {
 
   static List<Handover> ask(URI api, long afterEpoch, Duration timeMax) throws IOException {
     String path = "/v1/handovers?afterEpoch=" + afterEpoch;
-    return new ApiQuery(api, timeMax).hold(query -> query.get(path, ANSWER_BYTES_MAX).map(Handover::listFrom).orElse(List.of()));
+    return new ApiQuery(api, timeMax)
+        .hold(query -> query.get(path, ANSWER_BYTES_MAX).map(Handover::listFrom).orElse(List.of()));
   }
 }

@@ -1,6 +1,5 @@
 package tollgate.node;
 
-import tollgate.schema.BaseUrl;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
@@ -26,6 +25,7 @@ import tollgate.host.Loop;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.Cuts;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;

@@ -29,8 +29,7 @@ public final class Replay {
   public static long heightOf(URI source, NetworkFile network) {
     JsonValue status;
     try {
-      status =
-          new ApiQuery(source, SOURCE_SILENCE_MAX).hold(ApiQuery::status);
+      status = new ApiQuery(source, SOURCE_SILENCE_MAX).hold(ApiQuery::status);
     } catch (IOException _) {
       throw new SetupException("unreachable", BaseUrl.of(source) + " gives no status");
     }

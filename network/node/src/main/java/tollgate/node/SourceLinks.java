@@ -161,8 +161,7 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
         .start(
             () -> {
               try {
-                T answer =
-                    new ApiQuery(source.api, timeMax).hold(query);
+                T answer = new ApiQuery(source.api, timeMax).hold(query);
                 loop.after(0, () -> onAnswer(source, () -> done.accept(Optional.of(answer))));
               } catch (IOException failure) {
                 loop.after(

@@ -56,7 +56,6 @@ class HandoverQueryTest {
     }
   }
 
-
   @ParameterizedTest
   @ValueSource(
       strings = {

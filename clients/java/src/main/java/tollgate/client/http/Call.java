@@ -12,7 +12,8 @@ import tollgate.schema.MediaType;
  * @param answerBytesMax a longer answer fails the call
  * @param silenceMsMax and so does this long a wait for its next byte
  */
-public record Call(String target, Bytes body, String accepts, int answerBytesMax, OptionalLong silenceMsMax) {
+public record Call(
+    String target, Bytes body, String accepts, int answerBytesMax, OptionalLong silenceMsMax) {
   public Call(String target, Bytes body, String accepts) {
     this(target, body, accepts, Link.RESPONSE_BYTES_MAX, OptionalLong.empty());
   }

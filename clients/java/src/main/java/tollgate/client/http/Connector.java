@@ -52,7 +52,7 @@ final class Connector {
             .group(transport.loop())
             .channel(NioSocketChannel.class)
             .disableResolver()
-.option(ChannelOption.ALLOCATOR, transport.allocator())
+            .option(ChannelOption.ALLOCATOR, transport.allocator())
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS,
                 Math.clamp(timeoutMs, 1, isLast ? CONNECT_MS_MAX : TURN_MS))

@@ -1,8 +1,5 @@
 package tollgate.client.http;
 
-import io.netty.handler.codec.http.HttpStatusClass;
-import java.util.concurrent.TimeoutException;
-import java.util.OptionalLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -15,11 +12,14 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 
@@ -175,7 +175,8 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
 
   private void timeSilence() {
     cancel(silence);
-    silence = listener == null || silenceMsMax.isEmpty() ? null : timeOutAfter(silenceMsMax.getAsLong());
+    silence =
+        listener == null || silenceMsMax.isEmpty() ? null : timeOutAfter(silenceMsMax.getAsLong());
   }
 
   private Future<?> timeOutAfter(long delayMs) {

@@ -1,7 +1,7 @@
 package tollgate.client.http;
 
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

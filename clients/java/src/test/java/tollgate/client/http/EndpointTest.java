@@ -1,8 +1,5 @@
 package tollgate.client.http;
 
-import tollgate.codec.Bytes;
-import java.net.Socket;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
@@ -10,6 +7,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tollgate.codec.Bytes;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EndpointTest {
@@ -136,7 +136,8 @@ class EndpointTest {
       CompletableFuture<Response> asked = fetch(transport.endpoint(base, 1), "/");
       try (Socket client = proxy.accept()) {
         assertThat(client.getInputStream().read()).isEqualTo('G');
-        String both = "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+        String both =
+            "HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
         client.getOutputStream().write(Bytes.ofText(both).array());
         assertThat(asked.join()).isEqualTo(new Response(200, Bytes.ofText("ok")));
       }

@@ -1,24 +1,26 @@
 package tollgate.api.http;
 
-import java.util.function.Supplier;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
 import tollgate.schema.MediaType;
 
 /**
- * What a client asked. It is empty once its exchange has ended, or has become a stream. A parameter that does not parse throws {@link MalformedException}.
+ * What a client asked. It is empty once its exchange has ended, or has become a stream. A parameter
+ * that does not parse throws {@link MalformedException}.
  *
  * @param parameters those in the path and those in the query
  * @param source the number of its connection
  */
-public record Request(Supplier<Map<String, List<String>>> parameters, HttpHeaders headers, long source) {
+public record Request(
+    Supplier<Map<String, List<String>>> parameters, HttpHeaders headers, long source) {
   public <T> Optional<T> find(String name, Function<String, T> parse) {
     List<String> values = parameters.get().get(name);
     if (values == null) {

@@ -1,6 +1,5 @@
 package tollgate.api.http;
 
-import tollgate.schema.ErrorCode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.MediaType;
 
@@ -56,8 +56,13 @@ final class Bench {
                   }
                 })
             .get("/kept", (request, _) -> keptRequests.add(request))
-            .get("/refused-stream", (_, exchange) -> {
-              if (exchange.becomeStream()) { exchange.fail(ErrorCode.NOT_READY, "stale"); } })
+            .get(
+                "/refused-stream",
+                (_, exchange) -> {
+                  if (exchange.becomeStream()) {
+                    exchange.fail(ErrorCode.NOT_READY, "stale");
+                  }
+                })
             .get("/status", (_, exchange) -> exchange.asStatus().replyJson("ready"))
             .get("/health", (_, exchange) -> exchange.asProbe().replyJson("alive"))
             .get("/bug", (_, _) -> List.of().getFirst())

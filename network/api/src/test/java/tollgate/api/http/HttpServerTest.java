@@ -195,7 +195,6 @@ class HttpServerTest {
     assertThat(bench.connect().get("/stream").received()).contains("200 OK");
   }
 
-
   @Test
   void aBodyAfterARefusedStreamIsStillABody() {
     Socket socket = bench.connect();

@@ -1,16 +1,16 @@
 package tollgate.node.link;
 
-import io.netty.handler.ssl.SslHandler;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBuf;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.node.link.Station.PATIENCE_SECONDS;
 import static tollgate.node.link.Station.key;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

@@ -305,6 +305,10 @@ final class CommitteeCommand {
 
   private static String textOf(Seat seat) {
     return "%s %s %s %s"
-        .formatted(seat.member().identity(), seat.member().region(), seat.peer(), seat.withoutLogin().api());
+        .formatted(
+            seat.member().identity(),
+            seat.member().region(),
+            seat.peer(),
+            seat.withoutLogin().api());
   }
 }
