@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -403,4 +404,15 @@ class LocksTest {
           contract close() = { for (@seats, @pot <- state) { emit((terms, seats)) | deposit(pot, payer) } } }""";
     assertThat(verdict(source, new Data.Text("x".repeat(length)))).isEqualTo(verdict);
   }
+
+@Test
+@ExpectedToFail(value = "journal/bugs/turnover-overflows.md", withExceptions = AssertionError.class)
+void tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle() {
+String source =
+        """
+        new trade, close, state in { publish trade | publish close | state!(0, draw(payer, 9)) |
+          contract trade(@m: Stack, back) = { for (@n, @pot <- state) { state!(n + count(m) - count(m) / 10, pot) | back!(m) } } |
+          contract close() = { if (caller() == deployer()) { for (@n, @pot <- state) { emit(n * 3) | deposit(pot, deployer()) | retire() } } } }""";
+assertThat(verdict(source)).isNotEqualTo("deploys");
+}
 }

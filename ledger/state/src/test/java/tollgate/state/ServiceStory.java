@@ -39,7 +39,7 @@ final class ServiceStory {
   private final Map<String, String> sources = new HashMap<>();
   private final Map<String, VerifiedProgram> proved = new HashMap<>();
 
-  private final Map<String, Data> assets = new LinkedHashMap<>();
+  private final Map<String, Data> given = new LinkedHashMap<>();
 
   ServiceStory(Exchange exchange) {
     this.exchange = exchange;
@@ -47,16 +47,19 @@ final class ServiceStory {
 
   /** Makes an asset a parameter of every later service and block. */
   Hash name(String parameter, Hash asset) {
-    assets.put(parameter, new Data.Blob(Bytes.wrap(asset.toBytes())));
+    given.put(parameter, new Data.Blob(Bytes.wrap(asset.toBytes())));
     return asset;
   }
 
-  /** The service {@code label rest}, whose {@code owner} is user 0's wallet. */
+  /** The same for a number. */
+void name(String parameter, long number) { given.put(parameter, new Data.Int(number)); }
+
+/** The service {@code label rest}, whose {@code owner} is user 0's wallet. */
   Published draft(String label, String rest, Published... imports) {
     String source = sourceOf(label, rest, imports);
     sources.put(label + ".rho", source);
     proved.clear();
-    return new Published(label, entry(0, source, List.copyOf(assets.values()), imports));
+    return new Published(label, entry(0, source, List.copyOf(given.values()), imports));
   }
 
   Published deploy(String label, String rest, Published... imports) {
@@ -103,7 +106,7 @@ final class ServiceStory {
   /** A block that speaks for a user's {@code wallet}. */
   CheckedCut.Entry block(int user, String body, Published... imports) {
     String source = "purse wallet\n%satomic as wallet { %s }".formatted(importing(imports), body);
-    return entry(user, parameters() + source, List.copyOf(assets.values()), imports);
+    return entry(user, parameters() + source, List.copyOf(given.values()), imports);
   }
 
   Receipt call(int user, String body, Published... imports) {
@@ -153,8 +156,7 @@ final class ServiceStory {
   }
 
   private String parameters() {
-    return assets.keySet().stream()
-        .map("param %s: Asset\n"::formatted)
+    return given.entrySet().stream().map(it -> "param %s: %s\n".formatted(it.getKey(), it.getValue() instanceof Data.Int ? "Nat" : "Asset"))
         .collect(Collectors.joining());
   }
 
