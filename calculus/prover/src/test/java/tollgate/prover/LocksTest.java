@@ -1,12 +1,12 @@
 package tollgate.prover;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Instance;
@@ -405,14 +405,16 @@ class LocksTest {
     assertThat(verdict(source, new Data.Text("x".repeat(length)))).isEqualTo(verdict);
   }
 
-@Test
-@ExpectedToFail(value = "journal/bugs/turnover-overflows.md", withExceptions = AssertionError.class)
-void tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle() {
-String source =
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/turnover-overflows.md",
+      withExceptions = AssertionError.class)
+  void tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle() {
+    String source =
         """
         new trade, close, state in { publish trade | publish close | state!(0, draw(payer, 9)) |
           contract trade(@m: Stack, back) = { for (@n, @pot <- state) { state!(n + count(m) - count(m) / 10, pot) | back!(m) } } |
           contract close() = { if (caller() == deployer()) { for (@n, @pot <- state) { emit(n * 3) | deposit(pot, deployer()) | retire() } } } }""";
-assertThat(verdict(source)).isNotEqualTo("deploys");
-}
+    assertThat(verdict(source)).isNotEqualTo("deploys");
+  }
 }

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.state.Exchange.MONEY;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Steps;
 import tollgate.kernel.Tariff;
@@ -383,13 +383,18 @@ class PlainAndServicesTest {
     story.entry(0, plain.replace("PAY", "rehome(pay, deployer())"), bank);
   }
 
-@Test
-@ExpectedToFail(value = "journal/bugs/upgradable-mark-goes-unseen.md", withExceptions = AssertionError.class)
-void aCallerThatTakesAnUpgradableNameForFinalIsRefused() {
-String source = "new till, log in { publish till | log!(0) | %s contract till(@m: Stack) %s = { deposit(m, deployer()) %s } }";
-Published till = story.deployPlain("till", source.formatted("upgradable<10>", "keeps log", ""));
-story.draftPlain("till", source.formatted("", "", "| emit(1)".repeat(20)).replace("log!(0) |", ""));
-Receipt receipt = story.run(story.entry(1, "import till from \"till.rho\"\ntill!(draw(payer, 50))", till));
-assertThat(receipt.status()).isNotEqualTo(Receipt.Status.EXECUTED);
-}
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/upgradable-mark-goes-unseen.md",
+      withExceptions = AssertionError.class)
+  void aCallerThatTakesAnUpgradableNameForFinalIsRefused() {
+    String source =
+        "new till, log in { publish till | log!(0) | %s contract till(@m: Stack) %s = { deposit(m, deployer()) %s } }";
+    Published till = story.deployPlain("till", source.formatted("upgradable<10>", "keeps log", ""));
+    story.draftPlain(
+        "till", source.formatted("", "", "| emit(1)".repeat(20)).replace("log!(0) |", ""));
+    Receipt receipt =
+        story.run(story.entry(1, "import till from \"till.rho\"\ntill!(draw(payer, 50))", till));
+    assertThat(receipt.status()).isNotEqualTo(Receipt.Status.EXECUTED);
+  }
 }

@@ -1,8 +1,7 @@
 package tollgate.state;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static tollgate.state.Exchange.MONEY;
 import static tollgate.state.Exchange.main;
 import static tollgate.state.Exchange.wallet;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.ChannelType;
@@ -235,7 +235,7 @@ class ServiceCallsTest {
   @Test
   void aFullLedgerStillLetsMoneyLeave() {
     story.call(1, "vault.put(1, \"a\", draw(wallet, 30))", vault);
-fillTheLedger();
+    fillTheLedger();
 
     assertThat(story.call(1, "vault.put(2, \"a\", draw(wallet, 1))", vault).refusal())
         .isInstanceOf(Refusal.NoRoom.class);
@@ -346,29 +346,36 @@ fillTheLedger();
   }
 
   @Test
-@ExpectedToFail(value = "journal/bugs/draw-amount-overflows.md", withExceptions = AssertionError.class)
-void aDrawsAmountIsExactLikeOtherArithmetic() {
-story.name("rate", 500_000_000_000_000_000L);
-assertThatCode(() -> story.call(1, "refund(draw(wallet, 1000 * rate / 1_000_000_000_000_000_000))")).doesNotThrowAnyException();
-}
+  @ExpectedToFail(
+      value = "journal/bugs/draw-amount-overflows.md",
+      withExceptions = AssertionError.class)
+  void aDrawsAmountIsExactLikeOtherArithmetic() {
+    story.name("rate", 500_000_000_000_000_000L);
+    assertThatCode(
+            () -> story.call(1, "refund(draw(wallet, 1000 * rate / 1_000_000_000_000_000_000))"))
+        .doesNotThrowAnyException();
+  }
 
-@Test
-@ExpectedToFail(value = "journal/bugs/full-ledger-and-services.md", withExceptions = AssertionError.class)
-void aFullLedgerPaysAPurseWhoseTokensAreAllInAService() {
-story.call(1, "vault.put(1, \"a\", draw(wallet, %d))".formatted(MONEY), vault);
-fillTheLedger();
-assertThat(story.run(exchange.transfer(3, 1, 5)).status()).isEqualTo(Receipt.Status.EXECUTED);
-}
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-ledger-and-services.md",
+      withExceptions = AssertionError.class)
+  void aFullLedgerPaysAPurseWhoseTokensAreAllInAService() {
+    story.call(1, "vault.put(1, \"a\", draw(wallet, %d))".formatted(MONEY), vault);
+    fillTheLedger();
+    assertThat(story.run(exchange.transfer(3, 1, 5)).status()).isEqualTo(Receipt.Status.EXECUTED);
+  }
 
-private void fillTheLedger() {     Published filler = filler();
+  private void fillTheLedger() {
+    Published filler = filler();
     for (String body : List.of("filler.fill()", "filler.add()", "filler.addSmall()")) {
       for (int i = 0; story.call(2, body, filler).status() == Receipt.Status.EXECUTED; i++) {
         assertThat(i).isLessThan(100);
       }
     }
- }
+  }
 
-private Published filler() {
+  private Published filler() {
     return story.deploy(
         "filler",
         """

@@ -52,9 +52,11 @@ final class ServiceStory {
   }
 
   /** The same for a number. */
-void name(String parameter, long number) { given.put(parameter, new Data.Int(number)); }
+  void name(String parameter, long number) {
+    given.put(parameter, new Data.Int(number));
+  }
 
-/** The service {@code label rest}, whose {@code owner} is user 0's wallet. */
+  /** The service {@code label rest}, whose {@code owner} is user 0's wallet. */
   Published draft(String label, String rest, Published... imports) {
     String source = sourceOf(label, rest, imports);
     sources.put(label + ".rho", source);
@@ -156,7 +158,11 @@ void name(String parameter, long number) { given.put(parameter, new Data.Int(num
   }
 
   private String parameters() {
-    return given.entrySet().stream().map(it -> "param %s: %s\n".formatted(it.getKey(), it.getValue() instanceof Data.Int ? "Nat" : "Asset"))
+    return given.entrySet().stream()
+        .map(
+            it ->
+                "param %s: %s\n"
+                    .formatted(it.getKey(), it.getValue() instanceof Data.Int ? "Nat" : "Asset"))
         .collect(Collectors.joining());
   }
 
