@@ -136,6 +136,88 @@ test("carriers with no tokens bid, see each other's bids come, and one is paid",
   await rival.locator("#mine li").waitFor({ state: "detached" });
 });
 
+async function shipperWith(t: TestContext, dollars: number): Promise<Page> {
+  const page = await visitor(t);
+  const to = `--arg=to=${await addressOf(page)}`;
+  await asOperator("call", "operator.key", "bank", "issue", to, `--arg=amount=${dollars}`);
+  return page;
+}
+
+/** Counts the calls that the page has made, once one more has been to the ledger and back. */
+function counting(page: Page): () => Promise<number> {
+  let calls = 0;
+  page.on("request", (request) => (calls += request.url().endsWith("/sponsor") ? 1 : 0));
+  return async () => {
+    await submit(page, "bid", { load: "0", price: "1" }, /^(aborted|executed)/);
+    return calls - 1;
+  };
+}
+
+test("a double click makes one call, however slow the click or the network is", async (t) => {
+  const page = await shipperWith(t, 100);
+  const calls = counting(page);
+  await page.locator("[name=route]").fill("twice");
+  await page.locator("[name=budget]").fill("10");
+  await page.locator("#post").evaluate((form: HTMLFormElement) => {
+    form.requestSubmit();
+    form.requestSubmit();
+  });
+  await page.locator("#status", { hasText: "executed" }).waitFor();
+  // The second half of a double click, on whatever has come to lie under the pointer.
+  for (const name of ["Cancel", "Post a load"]) {
+    await page.getByRole("button", { name }).first().hover();
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+  }
+  assert.equal(await calls(), 1);
+});
+
+test("a reload resumes the call that was under way, and takes no other", async (t) => {
+  const page = await shipperWith(t, 100);
+  const calls = counting(page);
+  const isSubmission = (url: URL) => url.pathname.startsWith("/v1/deployments");
+  await page.route(isSubmission, (route) => route.abort());
+  await page.locator("[name=route]").fill("resumed");
+  await page.locator("[name=budget]").fill("10");
+  await Promise.all([
+    page.waitForRequest((request) => isSubmission(new URL(request.url()))),
+    page.locator("#post button").click(),
+  ]);
+  await page.reload();
+  await addressOf(page);
+  assert.match(await page.locator("#status").innerText(), /^Sending/);
+  assert.ok(await page.locator("#post button").isDisabled());
+  await page.unrouteAll();
+  await page.locator("#dollars", { hasText: /^90$/ }).waitFor();
+  assert.equal(await calls(), 1);
+});
+
+test("the board shows dollars as they are issued", async (t) => {
+  const page = await shipperWith(t, 77);
+  await page.locator("#dollars", { hasText: /^77$/ }).waitFor();
+});
+
+test("the board lists every load, and a phone shows why a bid failed", async (t) => {
+  const shipper = SigningKey.development(4);
+  const to = `--arg=to=${formatAddress(Purse.of(shipper).address)}`;
+  await asOperator("call", "operator.key", "bank", "issue", to, "--arg=amount=60");
+  const name = { publisher: Purse.of(operator).address, label: "freight" };
+  const post = await net.client.method(name, "post");
+  const posting = { signers: [shipper], arguments: { route: "many", budget: 1n } } as const;
+  const { dollar } = (await (await fetch(`${origin}/setup.json`)).json()) as { dollar: string };
+  await Promise.all(
+    Array.from({ length: 60 }, () =>
+      net.submit(post.call(net.network, { ...posting, assets: { budget: dollar } })),
+    ),
+  );
+  const page = await visitor(t);
+  await page.setViewportSize({ width: 390, height: 700 });
+  await addressOf(page);
+  assert.equal(await page.getByText("many, up to 1").count(), 60);
+  await submit(page, "bid", { load: "0", price: "1" }, /^aborted/);
+  assert.ok(((await page.locator("#status").boundingBox())?.y ?? -1) >= 0);
+});
+
 test("the sponsor pays for nothing but the board", async () => {
   const other = transfer.call(net.network, {
     signers: [SigningKey.development(1)],

@@ -329,6 +329,34 @@ visit("300 made-up validators fit a laptop and a phone", async (page) => {
   }
 });
 
+visit("a follower does not say which validators are up", async (page) => {
+  const says = (phase: string) => {
+    const regions = ["here", "here", "here", "here"];
+    const json = { validator: -1, phase, height: 1, ageMs: 300, unlinked: [], regions };
+    return page.route("**/v1/status*", (route) => route.fulfill({ json }));
+  };
+  await says("ready");
+  await page.goto(origin);
+  await page.getByText("· ready").waitFor();
+  await page.locator(".figure", { hasText: "Validators up" }).waitFor();
+  await says("stale");
+  await page.locator(".banner").waitFor();
+  const shown = await page.locator("body").innerText();
+  assert.doesNotMatch(shown, /4 of 4|more can go|quorum is linked|Validator -1/);
+  assert.match(shown, /A follower cannot tell/);
+});
+
+visit("the last page does not stand for one that is still loading", async (page) => {
+  await page.goto(`${origin}/#/purse/${publisher}`);
+  await page.getByText("Held in terms", { exact: true }).waitFor();
+  await page.route("**/v1/cuts*", () => undefined);
+  await Promise.all([
+    page.waitForRequest("**/v1/cuts*"),
+    page.evaluate(() => (location.hash = "#/cut/1")),
+  ]);
+  assert.equal(await page.locator("#page").innerText(), "Loading…");
+});
+
 visit("the count follows a change of committee, in an open page too", async (page) => {
   const says = (size: number, unlinked: number[]) => {
     const regions = Array.from({ length: size }, () => "here");
