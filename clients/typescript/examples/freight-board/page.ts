@@ -2,23 +2,30 @@
 import {
   Client,
   Deployment,
+  type Fate,
   formatAddress,
   parseNetwork,
   Purse,
   type TypedCall,
 } from "@tollgate/client";
 import bindings from "./board.bindings.js";
+import { Outbox } from "./outbox.js";
 import { ownKey } from "./own-key.js";
 
 const RETRY_MS = 1_000;
+const ROWS_MAX = 1_000;
+const controls = document.getElementById("controls") as HTMLFieldSetElement;
 
 const setup = (await (await fetch("setup.json")).json()) as Record<
   "network" | "operator" | "dollar",
   string
 >;
 const client = new Client(parseNetwork(setup.network));
+const outbox = new Outbox(client);
 const operator = Purse.of(setup.operator);
-const board = await client.service(bindings, { publisher: operator.address, label: "freight" });
+const board = await retrying(() =>
+  client.service(bindings, { publisher: operator.address, label: "freight" }),
+);
 const { methods, tables } = board;
 const { dollar } = setup;
 const key = await ownKey();
@@ -29,47 +36,92 @@ function show(id: string, ...children: (Node | string)[]): void {
   document.getElementById(id)?.replaceChildren(...children);
 }
 
+async function retrying<T>(read: () => Promise<T>): Promise<T> {
+  for (;;) {
+    try {
+      const result = await read();
+      show("trouble");
+      return result;
+    } catch (thrown) {
+      show("trouble", `This page may be out of date: ${messageOf(thrown)}`);
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+  }
+}
+
 function element(tag: string, ...children: (Node | string)[]): HTMLElement {
   const made = document.createElement(tag);
   made.append(...children);
   return made;
 }
 
-async function send(build: () => TypedCall<unknown>): Promise<void> {
-  show("status", "Sending…");
-  try {
-    const call = build();
-    const answer = await fetch("sponsor", { method: "POST", body: call.deployment.toText() });
-    if (!answer.ok) throw new Error(await answer.text());
-    const paid = Deployment.parse(await answer.text());
-    let outcome = await call.submit(paid);
-    // It may have run, so send the same one: a new one could pay twice.
-    while (outcome.kind === "unknown" && outcome.problem.code !== "pruned")
-      outcome = await call.submit(paid);
-    show("status", "message" in outcome ? `${outcome.kind}: ${outcome.message}` : outcome.kind);
-  } catch (thrown) {
-    show("status", String(thrown));
-  }
+function describe(fate: Fate): string {
+  if (fate.kind !== "final")
+    return "problem" in fate ? `${fate.kind}: ${fate.problem.message}` : fate.kind;
+  const { receipt } = fate;
+  if (receipt.status === "refused") return `refused: ${receipt.refusal.code}`;
+  return receipt.status === "faulted" ? `aborted: ${receipt.faults[0]?.message ?? ""}` : "executed";
+}
+
+function messageOf(thrown: unknown): string {
+  return thrown instanceof Error ? thrown.message : String(thrown);
+}
+
+/** Nothing can be clicked meanwhile. */
+async function whileSending(work: () => Promise<string>): Promise<void> {
+  if (controls.disabled) return;
+  controls.disabled = true;
+  show("status", outbox.isEmpty ? "Sending…" : "Sending your last call…");
+  show("status", await work().catch(messageOf));
+  controls.disabled = false;
+}
+
+async function resume(): Promise<string> {
+  const fate = await outbox.resume();
+  return `Your last call: ${fate ? describe(fate) : "see the tab that sent it"}`;
+}
+
+function send(build: () => TypedCall<unknown>, onExecuted?: () => void): void {
+  void whileSending(async () => {
+    const fate = await outbox.send(async () => {
+      const call = build();
+      const answer = await fetch("sponsor", { method: "POST", body: call.deployment.toText() });
+      if (!answer.ok) throw new Error(await answer.text());
+      return call.signed(Deployment.parse(await answer.text()));
+    });
+    if (!fate) return `Not sent. ${await resume()}`;
+    if (fate.kind === "final" && fate.receipt.status === "executed") onExecuted?.();
+    return describe(fate);
+  });
 }
 
 function button(label: string, build: () => TypedCall<unknown>): HTMLElement {
-  return Object.assign(element("button", label), { onclick: () => send(build) });
+  // By a double click's second half the list may have moved, and another button be there.
+  const onclick = ({ detail }: MouseEvent) => {
+    if (detail < 2) send(build);
+  };
+  return Object.assign(element("button", label), { onclick });
 }
 
 function onSubmit(id: string, build: (field: (name: string) => string) => TypedCall<unknown>) {
   const form = document.getElementById(id) as HTMLFormElement;
   form.onsubmit = (event) => {
     event.preventDefault();
-    void send(() => build((name) => new FormData(form).get(name) as string));
+    const fields = new FormData(form);
+    send(
+      () => build((name) => fields.get(name) as string),
+      () => form.reset(),
+    );
   };
 }
 
-/** Shows the first page of each list, and returns a height whose changes all of them include. */
+/** Shows the first rows of each list, and returns a height whose changes all of them include. */
 async function refresh(minHeight: number): Promise<number> {
+  const first = { minHeight, limit: ROWS_MAX };
   const [loads, bids, mine, purse] = await Promise.all([
-    tables.loads.rows({ minHeight }),
-    tables.bids.rows({ minHeight, limit: 1000 }),
-    tables.bidsBy.rows({ minHeight, under: { carrier: me } }),
+    tables.loads.rows(first),
+    tables.bids.rows(first),
+    tables.bidsBy.rows({ ...first, under: { carrier: me } }),
     client.assetBalance(me, dollar, minHeight),
   ]);
   const listed = loads.value.map(({ key: load, row }) => {
@@ -98,6 +150,7 @@ async function refresh(minHeight: number): Promise<number> {
 }
 
 show("me", me);
+controls.disabled = false;
 onSubmit("post", (field) =>
   methods.post({ route: field("route"), budget: BigInt(field("budget")) }, sponsored),
 );
@@ -105,15 +158,17 @@ onSubmit("bid", (field) =>
   methods.bid({ load: BigInt(field("load")), price: BigInt(field("price")) }, sponsored),
 );
 
-// Every call of the service is in its name's history.
-for (;;) {
-  try {
-    let shown = await refresh(0);
-    for await (const { receipt } of client.events(board.name, shown)) {
-      if (receipt.height > shown) shown = await refresh(receipt.height);
+if (!outbox.isEmpty) void whileSending(resume);
+
+let shown = Promise.resolve(0);
+// Every call of the service is in its name's history, and every dollar of ours in our purse's.
+for (const subject of [board.name, Purse.of(key).address]) {
+  void retrying(async () => {
+    shown = shown.then((at) => retrying(() => refresh(at)));
+    for await (const { receipt } of client.events(subject, await shown)) {
+      const { height } = receipt;
+      shown = shown.then((at) => (at < height ? retrying(() => refresh(height)) : at));
+      await shown;
     }
-  } catch (thrown) {
-    show("status", String(thrown));
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-  }
+  });
 }

@@ -175,7 +175,7 @@ test("a double click makes one call, however slow the click or the network is", 
 test("a reload resumes the call that was under way, and takes no other", async (t) => {
   const page = await shipperWith(t, 100);
   const calls = counting(page);
-  const isSubmission = (url: URL) => url.pathname.startsWith("/v1/deployments");
+  const isSubmission = (url: URL) => url.pathname.startsWith("/v1/batches");
   await page.route(isSubmission, (route) => route.abort());
   await page.locator("[name=route]").fill("resumed");
   await page.locator("[name=budget]").fill("10");

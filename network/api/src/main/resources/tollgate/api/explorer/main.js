@@ -2,7 +2,7 @@
 import { api } from "./api.js";
 import { card, el, fill } from "./dom.js";
 import { Feed } from "./feed.js";
-import { warning } from "./outlook.js";
+import { isFollower, warning } from "./outlook.js";
 import { Overview } from "./overview.js";
 import {
   assetPage,
@@ -44,6 +44,7 @@ const isOnOverview = () => !document.hidden && overview?.parts[0]?.isConnected =
 
 async function route() {
   const fragment = location.hash;
+  fill(page, el("p.note", "Loading…"));
   const parts = await render(fragment).catch((/** @type {unknown} */ error) => [
     card("Nothing to show", el("p", error instanceof Error ? error.message : String(error))),
   ]);
@@ -75,7 +76,8 @@ async function poll() {
     return;
   }
   const { validator, region, phase, ready } = feed.status;
-  showHealth(`Validator ${validator} · ${region} · ${phase}`, ready);
+  const who = isFollower(feed.status) ? "Follower" : `Validator ${validator} · ${region}`;
+  showHealth(`${who} · ${phase}`, ready);
   feed.listen();
   // A validator that is busy may turn a read away. That costs one sample, and the next poll retries.
   await feed.poll().catch(console.warn);

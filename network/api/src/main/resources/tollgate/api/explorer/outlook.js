@@ -11,6 +11,14 @@ export function quorumOf(validators) {
 }
 
 /**
+ * It has no links to validators, so none shows as lost.
+ * @param {Status} status
+ */
+export const isFollower = (status) => status.validator < 0;
+
+export const FOLLOWER_CANNOT_TELL = "A follower cannot tell which validators are up.";
+
+/**
  * A line for the top of every page, or nothing while all is well.
  * @param {Status | undefined} status absent if this validator does not answer
  * @param {Status | undefined} before the answer to the poll before
@@ -22,9 +30,17 @@ export function warning(status, before) {
   const spare = validators - unlinked.length - quorumOf(validators);
   const down = unlinked.length === 0 ? "" : `${named(unlinked)} down, or cut off from this one. `;
   const since = `The last cut is ${count(height)}, ${count(Math.round(ageMs / 1000))} s ago.`;
+  const isCurrent = ["ready", "filling"].includes(phase);
+  if (isFollower(status))
+    return isCurrent
+      ? undefined
+      : banner(
+          "faulted",
+          `This follower is behind, or the network is stalled. ${FOLLOWER_CANNOT_TELL} ${since}`,
+        );
   // One that has just started has neither links nor news, which says nothing of the others.
   const isStuck = phase === "stale" && before?.phase === "stale" && before.height === height;
-  if (!isStuck && (spare < 0 || !["ready", "filling"].includes(phase)))
+  if (!isStuck && (spare < 0 || !isCurrent))
     return banner("faulted", `This validator is not keeping up with the network. ${down}${since}`);
   if (spare < 0)
     return banner(

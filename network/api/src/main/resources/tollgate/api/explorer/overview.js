@@ -1,6 +1,6 @@
 import { card, count, el, fill } from "./dom.js";
 import { drawTimeline, regionGrid, regionsOf } from "./lanes.js";
-import { quorumOf } from "./outlook.js";
+import { FOLLOWER_CANNOT_TELL, isFollower, quorumOf } from "./outlook.js";
 import { plot } from "./plot.js";
 import { figure, receiptTable } from "./receipts.js";
 
@@ -111,9 +111,9 @@ export class Overview {
     );
     fillUnlessInUse(
       this.#grid,
-      status
+      status && !isFollower(status)
         ? regionGrid(this.#regions, cuts, status.validator, status.unlinked)
-        : el("p.note", UNKNOWN),
+        : el("p.note", status ? FOLLOWER_CANNOT_TELL : UNKNOWN),
     );
     fillUnlessInUse(this.#latest, sampled(latest));
     fillUnlessInUse(this.#troubled, sampled(troubled));
@@ -135,13 +135,13 @@ export class Overview {
       ({ receipts: { executed = 0, refused = 0, faulted = 0 } }) => executed + refused + faulted,
     );
     const validators = this.#regions.flatMap(({ lanes }) => lanes).length;
-    const up = status && validators - status.unlinked.length;
+    const up = status && !isFollower(status) ? validators - status.unlinked.length : undefined;
     return [
       figure("Certified height", count(last.height), `${rate(lately.length)} cuts a second`),
       figure("Deployments a second", rate(answered), "over the whole network"),
       figure("Median wait here", ms(wait?.p50), `p99 ${ms(wait?.p99)}`),
       up === undefined
-        ? figure("Validators up", "–", UNKNOWN)
+        ? figure("Validators up", "–", status ? FOLLOWER_CANNOT_TELL : UNKNOWN)
         : figure(
             "Validators up",
             `${count(up)} of ${count(validators)}`,
