@@ -141,6 +141,7 @@ class CutSharesTest {
   @Test
   void manyServicesWithDearTimersHoldUpNoCheapOne() {
     long dueMs = exchange.nowMs + 10_000;
+    @SuppressWarnings("InlineFormatString") // It is a source.
     String busy = "ends never { on start { hash() at %d }\nprivate method hash() { %s } }";
     exchange.cutOf(
         List.of(many(30, i -> story.draft("b" + i, busy.formatted(dueMs - 1, HASHING)).entry())));

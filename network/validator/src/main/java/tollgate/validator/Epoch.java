@@ -221,7 +221,7 @@ final class Epoch implements Feeder.Origin {
     settleIfSaved();
     long aged = lasting.cutAge().agedHeight(lasting.executor().executedHeight());
     long spareHeight = lasting.keeper().history.ration().isShort() ? Long.MAX_VALUE : aged;
-    prunePastCuts(spareHeight);
+    prunePastCuts();
     lasting.cuts().tick();
     long prunable = Math.min(spareHeight, lasting.keeper().snapshots.prunableHeight());
     if (ordering().isStarted() && prunable > prunedHeight) {
@@ -231,12 +231,11 @@ final class Epoch implements Feeder.Origin {
   }
 
   /** They stay as long as any cuts do, since an archive that was away can get them nowhere else. */
-  private void prunePastCuts(long spareHeight) {
+  private void prunePastCuts() {
     long keptFromMs =
         lasting.executor().executedTimeMs() - 2 * lasting.settings().snapshotIntervalMs();
     Committee first = committee;
-    while (!first.isFounding()
-        && (first.start().timeMs() > keptFromMs || first.start().height() > spareHeight)) {
+    while (!first.isFounding() && first.start().timeMs() > keptFromMs) {
       first = first.at(first.start().height());
     }
     if (hasClearedEarlier && first.start().height() > firstKeptHeight) {
