@@ -1,5 +1,6 @@
 // Each wrong use here must fail twice: `tsc` fails the build if it accepts one, and it throws.
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { after, test } from "node:test";
@@ -14,6 +15,7 @@ import {
   WebKey,
 } from "../src/index.js";
 import { Devnet } from "./devnet.js";
+import { until } from "./waiting.js";
 import kinds from "./kinds.bindings.js";
 
 const SOURCE = resolve("clients/typescript/test/kinds.rho");
@@ -177,8 +179,22 @@ test("a live service must have all that the bindings have, and may have more", a
 });
 
 test("neither calls nor reads go to a later holder of the name", async () => {
-  await valueOf(methods.close({}, asBob));
-  await net.deploy(program, { signers: [owner] });
-  await assert.rejects(service.cells(), /now names another service/);
-  assert.equal((await methods.add({ amount: 1n }, asBob).submit()).kind, "refused");
+  // Only its declared end frees a label. A busy machine may miss a short life.
+  const signers = [SigningKey.development(77)] as const;
+  const label = { publisher: Purse.of(signers[0]).address, label: "kinds" };
+  const source = await readFile("clients/typescript/test/kinds.rho", "utf8");
+  let brief: typeof service | undefined;
+  for (let lifeMs = 8_000; brief === undefined; lifeMs *= 2) {
+    assert.ok(lifeMs < 200_000);
+    const file = `${net.folder}/brief${lifeMs}.rho`;
+    await writeFile(file, source.replace("4_000_000_000_000", String(Date.now() + lifeMs)));
+    await net.deploy(await net.build(`brief${lifeMs}`, file), { signers });
+    brief = await net.client.service(kinds, label).catch(() => undefined);
+  }
+  await until(
+    "the label is free",
+    async () => (await net.deploy(program, { signers })).status === "executed",
+  );
+  await assert.rejects(brief.cells(), /now names another service/);
+  assert.equal((await brief.methods.add({ amount: 1n }, asBob).submit()).kind, "refused");
 });
