@@ -42,6 +42,8 @@
 - [A checksummed form for addresses](addresses.md)
 - [Reading a contract's terms](contract-terms.md)
 - [Running services](services-runtime.md)
+- [Backpressure from execution](backpressure.md)
+- [Counting services' work](metering-services.md)
 
 ## Consensus and the network
 

@@ -1,47 +1,156 @@
 # Bugs
 
 One file for each bug, or for several with one cause: who found it, how it showed, its cause, its fix and its test. The testers are models.
-An id with a slash names a tester's find. N1 to N69 were known when 0.4.0 was released, A to H came from a review of its code, and X1 to X18 were contradictions in its manual.
-An open bug's test is expected to fail, and fails the build once it passes.
+An id with a slash names a tester's find. K1 to K65 were known when 0.6.0 was released. N1 to N69 were known when 0.4.0 was released, A to H came from a review of its code, and X1 to X18 were contradictions in its manual.
+An open bug's test, if it has one, is expected to fail, and fails the build once it passes.
 
 ## Open
 
 | Bug | Ids | Test |
 |---|---|---|
-| [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | none | none, for the reason below |
-| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice` | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
-| [A service that ends early frees its label for other code](early-end-frees-the-label.md) | none | [`ServiceEndTest.noOtherCodeTakesALabelBeforeItsDeclaredEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
-| [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
-| [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
-| [Held money can change hands with no item in its owner's books](held-money-leaves-no-item.md) | none | [`ItemsTest.soIsItsRehoming`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
+| [`--arg-file` changes a text that was saved on Windows](arg-file-drops-carriage-returns.md) | `commands/arg-file-drops-carriage-returns` | none yet |
+| [`audit` says `clean` while a validator reports a fork](audit-calls-a-fork-clean.md) | `edges/audit-calls-a-fork-clean` | none yet |
+| [Typed bindings accept a service whose columns have changed places](bindings-accept-swapped-columns.md) | `commands/K17-bindings-accept-swapped-columns`, K17 | none yet |
+| [A purse bound to a source that looks up a registered name cannot be spent](bound-purse-locked-by-a-registry-name.md) | `edges/bound-purse-locked-by-a-registry-name` | none yet |
+| [`call` signs for whichever asset the method wants](call-draws-any-asset.md) | `commands/K27-call-draws-any-asset`, K27 | none yet |
+| [A charge says that a deposit is held which its receipt gave back](charge-says-held.md) | `ledger/charge-says-held-of-what-came-back` | [`BooksAddUpTest.aChargeHoldsNoDepositThatItsReceiptGaveBack`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
+| [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none yet |
+| [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
+| [`committee submit` gives up in seconds, whatever its `--timeout`](committee-submit-ignores-timeout.md) | `commands/K26-committee-submit-ignores-timeout`, K26 | none yet |
+| [Where the file system keeps no times of birth, a folder restored with `cp -a` is not noticed](copy-unnoticed-without-birth-times.md) | `storage/copy-unnoticed-without-birth-times` | none yet |
+| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [One flipped bit in `handovers.json` stops every start](damaged-handovers-file-stops-every-start.md) | `scale/damaged-handovers-file-stops-every-start` | none yet |
+| [When a plain run frees over 32 deposits, the rest are booked as releases](deposit-comes-back-as-release.md) | `plain/deposit-comes-back-as-release` | [`BooksAddUpTest.manyDepositsThatOneRunFreesComeBackAsDeposits`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
+| [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [`a * b / c` overflows at 64 bits in a draw's amount](draw-amount-overflows.md) | `contracts/draw-amount-overflows` | [`ServiceCallsTest.aDrawsAmountIsExactLikeOtherArithmetic`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
+| [A dry run passes a call whose message then faults](dry-run-skips-messages.md) | `commands/K18-dry-run-skips-messages`, K18 | none yet |
+| [A reader of "all that is kept" skips payments that its named, ready archive has](events-skip-a-late-archive.md) | `followers/events-skip-a-late-archive` | none yet |
+| [A validator whose config has `everyCut` never returns after missing a handover](everycut-validator-stranded.md) | none | none yet |
+| [On a phone, the explorer cuts amounts in mid-number](explorer-cuts-amounts.md) | none | none yet |
+| [Back loses the explorer's place in a history](explorer-forgets-its-place.md) | none | none yet |
+| [The explorer links an upgrade to no one's purse, and leaves an asset in terms unnamed](explorer-misnames-upgrades.md) | none | none yet |
+| [The explorer's search finds neither an asset's name nor `PUBLISHER@ID/label`](explorer-misses-assets.md) | none | none yet |
+| [The explorer shows an upgraded service's old source, unmarked](explorer-shows-replaced-source.md) | none | none yet |
+| [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32, K38 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [Validators halt at a change of committee if followers are reading old cuts](feed-read-halts-validators-at-handover.md) | `consensus/feed-read-halts-validators-at-handover` | none yet |
+| [One passing fault of the archive ends the feed as `pruned`](feed-says-pruned-of-busy-archive.md) | `clients/feed-says-pruned-of-busy-archive` | none yet |
+| [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
+| [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
+| [`follow --source` silently turns `everyCut` off](follow-drops-every-cut.md) | `followers/follow-drops-every-cut` | none yet |
+| [Histories leave out old payments while a follower archive says `not-ready`](follower-archive-not-ready-is-skipped.md) | `clients/follower-archive-not-ready-is-skipped` | none yet |
+| [A follower answers `pending` to every resubmission of a deployment whose receipt it has](follower-says-pending-of-what-has-run.md) | `record/follower-says-pending-of-what-has-run` | none yet |
+| [After an outage, a follower admits a resent deployment but does not pass it on for up to 96 s](follower-sits-on-a-resent-deployment.md) | `record/follower-sits-on-a-resent-deployment` | none yet |
+| [With `--purse` forgotten, the first signer puts up the co-signer's bond](forgotten-purse-draws-on-the-caller.md) | `contracts/K8-forgotten-purse-draws-on-the-caller`, K8 | none yet |
+| [Liars who were a quorum of an ended epoch stop today's network for good](founder-stops-grown-network.md) | `consensus/founder-stops-grown-network` | none yet |
+| [Two one-core runs on a fresh machine had p99s of 17 and 18 s](fresh-machine-slow-runs.md) | K49 | none yet |
+| [A full ledger turns away two things that need no room](full-ledger-and-services.md) | `ledger/full-ledger-aborts-a-call-that-adds-nothing`, `ledger/full-ledger-refuses-a-purse-held-in-a-service` | [`ServiceCallsTest.aFullLedgerPaysAPurseWhoseTokensAreAllInAService`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java), for the first |
+| [A full ledger voids a timer's payment to a plain name, though it only frees room (unconfirmed)](full-ledger-voids-a-timers-send.md) | none | none yet |
+| [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none yet |
+| [TypeScript replaces the pin that it is given, and signs for other code](given-pin-is-replaced.md) | `clients/given-pin-is-replaced` | none yet |
+| [Timers and plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | none yet |
+| [A handover strands a validator that is one cut behind, so one fault stops receipts for 9 s](handover-strands-a-validator.md) | `consensus/handover-strands-a-validator` | none yet |
+| [Held money can change hands with no item in its owner's books](held-money-leaves-no-item.md) | K12, `commands/K12-held-money-leaves-no-item`, `plain/timers-deposit-only-comes-back`, `plain/long-message-keeps-its-prepaid` | [`ItemsTest.soIsItsRehoming`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), and two in [`BooksAddUpTest`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
+| [An upgradable import of an import locks a pot, and `name` shows no such risk](hidden-import-locks-payouts.md) | `contracts/K3-hidden-import-locks-payouts`, K3 | none yet |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | none | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
-| [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33 | [`BoundsUnderFaultsTest.soDoSevenOfThem`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 6 s. These pass: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
-| [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | none | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
-| [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | none | none, for the reason below |
-| [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
-| [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
-| [If a program imports one name twice, a statement can name a contract that only emitted](statement-also-names-an-emitter.md) | none | [`BooksTest.aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
-| [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
-| [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
-| [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
-| [An archive that votes does not fetch cuts that it lacks](voting-archive-keeps-its-gaps.md) | none | [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) is expected to fail: 25 s after the damage its status still shows the gap |
-| [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39 | [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38 |
+| [On four validators, honest peers drop a large fetch's requests, so it fails again and again](honest-peers-drop-a-fetchs-requests.md) | `scale/honest-peers-drop-a-fetchs-requests` | none yet |
+| [After the data has moved, `host start --data` starts a follower's archive empty, at the old path](host-follower-ignores-data.md) | `operator/host-follower-ignores-data` | none yet |
+| [`host start` opens a follower on every address, though the host was narrowed with `--listen`](host-follower-ignores-listen.md) | `operator/host-follower-ignores-listen` | none yet |
+| [Once a TLS certificate is renewed on disk, `host status` calls ready validators unready, and `host start` fails](host-unready-after-certificate-renewal.md) | `operator/host-unready-after-certificate-renewal` | none yet |
+| [An incomplete audit exits with 0](incomplete-audit-exits-0.md) | `commands/K18-incomplete-audit-exits-0`, K18 | none yet |
+| [One `join()` in a callback freezes the Java client for every thread](java-callback-freezes-client.md) | `edges/java-callback-freezes-client` | none yet |
+| [Closing a Java client can leave `feed.next()` waiting for ever](java-feed-hangs-at-close.md) | `clients/java-feed-hangs-at-close` | none yet |
+| [Java's feed skips cuts, and their deposits, after a `next()` that timed out](java-feed-skips-after-timeout.md) | `clients/java-feed-skips-after-timeout` | none yet |
+| [With only followers, Java and `tollgate call` cannot call a service once its first receipt is pruned](java-only-followers-cannot-find-old-service.md) | `clients/java-only-followers-cannot-find-old-service` | none yet |
+| [Past 30 GiB of state, one returning validator halts every peer that it asks](large-state-halts-its-servers.md) | `scale/large-state-halts-its-servers` | none yet |
+| [Under a low limit on open files, a growing state halts the validator and blames the disk](large-state-runs-out-of-files.md) | `scale/large-state-runs-out-of-files` | none yet |
+| [A joiner that runs `follow` after the handover joins as a lost disk, and the network halts](late-follower-joins-lost.md) | none | none yet |
+| [A leader that fills its own cuts can censor a validator for its whole term](leader-censors-for-its-term.md) | K39 | none yet |
+| [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoSevenOfThem`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 6 s. These pass: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [One validator fills a TypeScript backend's memory, by never ending its answers](liar-keeps-batches-open.md) | `clients/liar-keeps-batches-open` | none yet |
+| [One liar makes all honest validators ignore one another, and receipts stop for 11 s](liar-makes-honest-ignore-each-other.md) | `consensus/liar-makes-honest-ignore-each-other` | none yet |
+| [One validator chooses the text with which a view aborts](liar-writes-a-views-abort.md) | `clients/liar-writes-a-views-abort` | none yet |
+| [Four liars make honest validators drop their ledgers, again and again](liars-make-all-drop-their-ledgers.md) | `consensus/liars-make-all-drop-their-ledgers` | none yet |
+| [`load --history` and `bench merge --plot` overwrite a key file](load-and-bench-overwrite-a-key.md) | `commands/load-and-bench-overwrite-a-key` | none yet |
+| [When the state shrinks, its log keeps the old size](log-stays-after-state-shrinks.md) | `storage/log-stays-after-state-shrinks` | none yet |
+| [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | none yet |
+| [Two validators that are behind never fetch the one current snapshot, so a whole quorum stays stalled](lone-snapshot-never-fetched.md) | `storage/lone-snapshot-never-fetched` | none yet |
+| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | none yet |
+| [Timers that mint over 2^63 in one cut are said to have burnt](mints-wrap-to-a-burn.md) | `kernel/receipt-calls-a-mint-a-burn` | [`BooksAddUpTest.timersThatOnlyMintBurnNothing`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
+| [`name` prints two different names alike, so a verified source pays another than it reads](name-hides-a-zero-width-character.md) | `commands/name-hides-a-zero-width-character` | none yet |
+| [`name` shows live code inside a `//` comment, and calls the source verified](name-shows-live-code-as-a-comment.md) | `commands/name-shows-live-code-as-a-comment` | none yet |
+| [`name` verifies a source whose imports are bound to other labels than it states](name-verifies-swapped-imports.md) | `commands/name-verifies-swapped-imports` | none yet |
+| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | none yet |
+| [After a handover, clients with proxy passwords never learn that a payment has expired](no-expiry-behind-proxies-after-handover.md) | `clients/no-expiry-behind-proxies-after-handover` | none yet |
+| [With a noexec temporary folder, `transfer` pays and then says that there is no receipt yet](noexec-tmp-pays-but-says-no-receipt.md) | `outside/noexec-tmp-pays-but-says-no-receipt` | none yet |
+| [Through followers alone, `submit` never ends with `expired`](only-followers-never-say-expired.md) | `commands/K26-only-followers-never-say-expired`, K26 | none yet |
+| [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | none yet |
+| [One validator freezes either client again and again, with a padded `busy`](padded-error-freezes-client.md) | `clients/padded-error-freezes-client` | none yet |
+| [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
+| [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
+| [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | [`CutSharesTest.aTimerThatRepeatsInThePastHoldsOffNoDuePayment`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [`sign --key` lets a file draw on a sponsor, if another pays its fuel](plain-sign-draws-on-a-sponsor.md) | `commands/K28-plain-sign-draws-on-a-sponsor`, K28 | none yet |
+| [Any program can choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | none yet |
+| [A proved plain timer divides by zero with a stack in hand (unconfirmed)](proved-timer-divides-by-zero.md) | none | none yet |
+| [A look-up by id leaves out pruned follow-ups without `moreFollowUps`](pruned-follow-ups-not-marked.md) | `record/pruned-follow-ups-not-marked` | none yet |
+| [A purse is charged for opening itself, and never gets that back](purse-keeps-its-own-deposit.md) | `plain/purse-keeps-its-own-deposit` | [`BooksAddUpTest.aPurseWhoseTokensAreAllHeldIsNotChargedForOpeningItself`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
+| [A reader from `0.0` skips what only an archive that is down has, with no error](reader-skips-a-down-archive.md) | K14 | none yet |
+| [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | none yet |
+| [Receipts can be pruned after 20 minutes](receipts-pruned-within-the-hour.md) | K5 | none yet |
+| [A bursty run refused 10,261 of 14,067 bids, for a cause that is only likely](refused-bids-unexplained.md) | K54 | none yet |
+| [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. What is left has none |
+| [`replay` exits 0 after checking next to nothing, if its first source is not ready](replay-passes-on-a-part.md) | `followers/replay-passes-on-a-part` | none yet |
+| [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | none yet |
+| [Restarted with its source, a follower says ready and shows a balance from before payments that it confirmed](restarted-follower-shows-old-balance.md) | `record/restarted-follower-shows-old-balance` | none yet |
+| [Restored disks can fork history if over half are restored, or a third and operators `resume`](restored-disks-can-still-fork.md) | K4 | none yet |
+| [TypeScript ends a resubmission as `pruned` after one passing fault of the archive](resubmission-says-pruned-of-busy-archive.md) | `edges/resubmission-says-pruned-of-busy-archive` | none yet |
+| [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | none yet |
+| [A returning validator's fetch fills a short disk, halts it, and stalls all who share that disk](returning-validator-fills-disk.md) | `storage/returning-validator-fills-disk` | none yet |
+| [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | none yet |
+| [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
+| [`sign --network test` signs a payment for another network](sign-ignores-the-named-network.md) | `commands/sign-ignores-the-named-network` | none yet |
+| [`sign` says that a file posts the agreed upgrade, and it posts other code](sign-names-other-code-than-it-posts.md) | `commands/sign-names-other-code-than-it-posts` | none yet |
+| [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
+| [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
+| [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none yet |
+| [With only followers, one that is cut off stops the feed in silence](stale-follower-stops-the-feed.md) | `edges/stale-follower-stops-the-feed` | none yet |
+| [After a restart of many, the alert that the network has stalled does not fire](stall-alert-goes-silent.md) | `operator/stall-alert-goes-silent` | none yet |
+| [TypeScript streams lagged by 123 s in a starved process](starved-typescript-streams-lag.md) | K40 | none yet |
+| [If a program imports one name twice, a statement can name a contract that only emitted](statement-also-names-an-emitter.md) | `commands/K15-statement-names-an-emitter`, K15 | [`BooksTest.aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
+| [In a container, `statement --out books.csv` destroys `books.csv.1`](statement-destroys-a-numbered-file.md) | `commands/statement-destroys-a-numbered-file` | none yet |
+| [After a change of committee, `status` counts the one that left as a ready validator](status-counts-a-leaver.md) | `operator/status-counts-a-leaver` | none yet |
+| [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
+| [A successor that follows exits with 70 if the leaver still holds its peer port](successor-halts-on-leavers-port.md) | none | none yet |
+| [A run of CI printed seven failures that no record explains](tape-recorder-printed-failures.md) | K53 | none yet |
+| [Terms read by id hide that a service's code has been replaced](terms-by-id-hides-upgrade.md) | `clients/terms-by-id-hides-upgrade` | none yet |
+| [Three archives that name each other stall for 2 s in every 7, with no fault](three-archives-stall-in-turn.md) | `followers/three-archives-stall-in-turn` | none yet |
+| [The training network once did not start](training-network-did-not-start.md) | K52 | none yet |
+| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), and `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle` for what is open |
+| [Near a handover, two restored disks of four fork history with no `resume`](two-restored-disks-fork-after-handover.md) | `storage/two-restored-disks-fork-after-handover` | none yet |
+| [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
+| [A plain name's `upgradable` mark can go unseen](upgradable-mark-goes-unseen.md) | `plain/upgradable-mark-goes-unseen` | [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
+| [An upgrade makes a waiting timer abort](upgrade-aborts-a-waiting-timer.md) | `ledger/upgrade-aborts-a-waiting-timer` | [`ServiceUpgradeTest.soDoesOneThatOnlyAVersionInBetweenSetTimersFor`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
+| [`upgrade` exits with 3 after it has sent, if its answer cannot be written](upgrade-exits-3-after-sending.md) | `commands/upgrade-exits-3-after-sending` | none yet |
+| [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
+| [`verify` passes a saved balance into which another purse's assets were pasted](verify-passes-anothers-assets.md) | `commands/verify-passes-anothers-assets` | none yet |
+| [`verify` prints a forged payment as verified, and exits with 0](verify-prints-a-forged-receipt.md) | `commands/verify-prints-a-forged-receipt` | none yet |
+| [A rebuilt archive validator says ready without its receipts while the other archive is silent](voting-archive-ignores-silent-source.md) | none | none yet |
+| [An archive that votes does not fetch cuts that it lacks](voting-archive-keeps-its-gaps.md) | K10 | [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) is expected to fail: 25 s after the damage its status still shows the gap |
+| [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39, K34 | [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38 |
+| [An address that is pasted for a `Wide` amount is signed as a number of 77 digits](wide-takes-an-address.md) | `commands/wide-takes-an-address` | none yet |
 
 ## Shown to have no fix
 
 | Bug | Ids | Test |
 |---|---|---|
-| [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | none | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
-| [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
-| [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
-| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | none | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
-| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
-| [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
-| [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [The tools of release 0.3.0 give wrong verdicts on later data](tools-of-0.3.0.md) | N19 | none: the fault is in released builds |
+| [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | K23 | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
+| [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
+| [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
+| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
+| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
+| [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
+| [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34, K20 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [The tools of release 0.3.0 give wrong verdicts on later data](tools-of-0.3.0.md) | N19, K16 | none: the fault is in released builds |
 
 ## Fixed
 
@@ -57,6 +166,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [An archive whose config is lost deletes its old receipts](archive-forgotten.md) | `ops4/host-forgets-archive` | [`RetentionMarkTest`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java), [`FoundingCommandsTest.anArchiveStaysOneWithoutItsConfigUntilItIsToldToPrune`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Rotating the only archive's key loses all old history](archive-key-rotation.md) | `upkeep/archive-key-rotation-strands-history`, `break-saved/leaver-that-missed-handover-strands-history` | [`BackfillTest.whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Readers took an archive that said `not-ready` to have pruned](archive-not-ready-is-skipped.md) | `exchange5/archive-not-ready-is-skipped` | [`HistoryTest.anArchiveThatIsCrowdedIsAskedAgainAndIsNotTakenToHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [An archive says `ready` while it is still fetching its deployments](archive-ready-without-its-cuts.md) | `followers/archive-ready-without-its-cuts` | [`LastCopyTest.anArchiveIsReadyOnceItHasItsCutsOrTheirHolderStaysAway`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [An archive says ready without a leaver's history, after a restart or if it was once an ordinary member](archive-stops-waiting.md) | `ops/restart-forgets-leaver`, `ops/promoted-archive-gives-up` | [`BackfillTest.aLeaverThatHasServedAnArchiveIsWaitedForAfterARestart`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Quotes in a text argument were moved before it was signed](arg-quotes-moved.md) | `users/arg-quotes-moved` | [`SignedAsShownTest.quotesStayWhereTheyWereTyped`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [Arguments make a body fault on every call, and tokens stay locked or go to the wrong party](arguments-always-fault.md) | `programs/known-N6-piece-goes-home`, `programs/known-N8-faulting-body-keeps-tokens`, `programs/known-N55-loop-faults-past-equality`, N6, N8, N55 | [`MeaningTest.argumentsThatMakeCodeAlwaysFaultAreRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -64,6 +174,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A nearly full ledger refuses payments by `atomic` blocks](atomic-payments-need-room.md) | none | [`ServiceCallsTest.aBlockThatOnlyPaysMayUseTheRoomThatIsKeptForCalls`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
 | [While cuts were full, the audit doubted the winners and refusals of plain auctions](audit-doubts-late-closes.md) | none | [`LateClosesTest`](../../tools/load/src/test/java/tollgate/load/audit/LateClosesTest.java) |
 | [The audit called no run with other shapes clean](audit-refuses-other-shapes.md) | none | [`ShapesTest`](../../tools/load/src/test/java/tollgate/load/audit/ShapesTest.java) |
+| [One bad sector, found at a start, makes an archive drop every later receipt in that file](bad-sector-drops-later-receipts.md) | `storage/bad-sector-drops-later-receipts` | [`ShelfTest.aZeroedSectorThatIsFoundAtAStartCostsOnlyTheHeightsInIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
 | [A pool's map passed for its books, whatever it held](books-that-are-no-balances.md) | `contracts/dated-balances-lose-principal`, `break-prover/kept-rest-refunds-wrong-party` | [`SaversTest`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
@@ -90,6 +201,8 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [One heavy term stops the collector for everyone](collector-stuck.md) | `proofs/collector-stuck` | [`CollectorTest.aTermThatTakesACutsWholeShareToLoadStopsNoOne`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Events to chosen addresses freeze the API of every validator that has a follower](colliding-topics.md) | `guards/colliding-topics-stall-api` | [`SubjectTest`](../../network/validator/src/test/java/tollgate/validator/history/SubjectTest.java) |
+| [The names of columns are ignored at four boundaries](column-names-ignored.md) | `contracts/upgrade-swaps-columns`, `contracts/under-ignores-column-names`, `contracts/from-file-swaps-arguments`, `contracts/scenario-ignores-column-names` | [`NamedColumnsTest`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java), and [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "names count in a prefix and in a pattern" |
+| [A constant aborts `on end`](const-aborts-on-end.md) | `contracts/const-aborts-on-end` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a constant aborts where it is used" |
 | [A power cut brought back the mark of a copied folder](copied-returns-after-power-cut.md) | `record4/copied-returns-after-power-cut` | none: the suite cannot cut a real folder's power, so only the tester's script shows it |
 | [Two tests of copied folders could fail on a busy machine](copy-tests-need-a-quick-disk.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [`count` of an item depends on the order of `|`](count-beside-payment.md) | `break-programs/count-beside-payment-is-zero` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
@@ -106,13 +219,17 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A start with no whole snapshot makes a whole vote log count as lost](damaged-state-counts-as-lost.md) | `operator/damaged-state-counts-as-lost` | [`StateOnDiskTest.oneThatStartsWithNoWholeSnapshotStillVotesWhenItIsNeeded`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A deadline beats a call that was accepted in time but needs over one slice to arrive](deadline-beats-long-call.md) | `ledger/N40-deadline-beats-call`, N40 | [`HeldUpTest.aLongCallThatWasAcceptedInTimeIsServedBeforeTheDeadline`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`DeadlineTest.soDoesALongOneThatImportsTheContract`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) and the three after it |
 | [An escrow whose deadline was in seconds was returned at once](deadline-in-seconds.md) | `deadline-in-seconds` | [`TimeArgumentsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/TimeArgumentsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
+| [Dear cuts pile up until nothing gets in](dear-cuts-pile-up.md) | none | [`DearCutsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DearCutsTest.java) |
 | [Dear timers starved cheap ones](dear-timers-starve-cheap-ones.md) | `dear-timers-starve-cheap-ones` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [A declined direct debit still writes the "paid" state](declined-debit-erases-debt.md) | `break-programs/declined-debit-erases-debt`, `break-heap/declined-debit-still-erases-debt`, `break-heap/declined-debit-drops-earlier-payment` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [Heavy calls that had waited shut everyone else out](delayed-calls-fill-every-cut.md) | `ledger/waiting-heavy-calls-stall-everyone` | [`CutSharesTest.heavyCallsThatHaveWaitedLeaveRoomForNewOnesAndOthersThatWaited`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
 | [When a validator died, two fast clocks of four made time jump](denied-time-comes-back.md) | `core/two-fast-clocks-jump-time`, `break-core/slow-clocks-in-turn-stop-time` | [`ClockTest.norIsOneThatMoreThanMayBeFaultyHaveDeniedWhenOneOfThoseDies`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java), [`SlowClockTest.norDoTwoThatAreSlowInTurn`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [Adding two validators to a devnet, as documented, stops it for good](devnet-growth-stalls.md) | `record/devnet-growth-stalls` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Two development networks that started together could be given one port](devnets-share-a-port.md) | none | [`LoopbackPortsTest`](../../tools/launch/src/test/java/tollgate/launch/LoopbackPortsTest.java) |
 | [A direct debit that is used up duplicates the state, or drops it](direct-debit-state.md) | `programs/allowance-duplicates-state`, `programs/allowance-loses-state`, `programs/long-text-voids-state` | [`RewritesTest.stateBesideDirectDebitsIsNeverLostAndNeverDoubled`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `direct-debits.txt`](../../calculus/machine/src/test/resources/scenarios/direct-debits.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [The documented upgrade of an idle network from before 0.3.0 leaves data that no release will run](documented-upgrade-strands-idle-network.md) | `operator/documented-upgrade-strands-idle-network` | [`NodeCommandTest.aRefusedStartLeavesAnEarlierReleasesFolderAsItWas`](../../tools/cli/src/test/java/tollgate/cli/network/NodeCommandTest.java) |
 | [The door calls a deployment `invalid` that runs after a switch of rules](door-calls-invalid-what-can-run.md) | `commands/x1-invalid-then-runs`, X1 | [`SwitchingRulesTest.aProgramThatOnlyTheNewCheckerReadsIsTurnedAwayUntilTheSwitch`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java), [`AdmittedTest.aProgramOfAVersionThatNoReleaseKnowsYetIsNotCalledInvalid`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
+| [`a.f(b)` skips the service's own `f`](dot-call-skips-own-method.md) | `contracts/dot-call-skips-own-method` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a dot calls the service's own method too" |
 | [A stranger voids an escrow by a fixed key, a choice of literals, a sum or a set of Ints](doubts-too-trusting.md) | `break-programs/missing-value-voids-escrow`, `break-programs/sum-overflow-voids-state`, `break-programs/text-or-int-set-voids-escrow`, `break-heap/sentinel-or-minus-voids-escrow`, `break-heap/timer-contract-voids-escrow` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The random programs were too tame to catch the halts, or a drift by identity hashes](drift-tests-too-small.md) | N64 | [`RandomProgramsTest`](../../ledger/state/src/test/java/tollgate/state/RandomProgramsTest.java) |
 | [The rest of a split item went home, while the map still listed it](dropped-rest-empties-item.md) | `programs4/dropped-rest-empties-item` | [`AdviceTest.theRestOfAnItemGoesBackUnderItsKey`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java) |
@@ -123,14 +240,18 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A dry run shows tokens as held that the real run returns](dry-run-shows-false-hold.md) | `ledger/dry-run-shows-false-hold`, `ledger/N17-dry-run-opened-and-closed-purse`, N17 | [`DryRunTest`](../../ledger/state/src/test/java/tollgate/state/DryRunTest.java) |
 | [`deploy --dry-run` passed what `deploy` refused, and `--out` asked a validator without saying why](dry-run-skips-checks.md) | none | [`UserCommandsTest.aDryRunIsRefusedWhatItsDeploymentWouldBe`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`OfflineCommandsTest.aProductThatTheSupplyDecidesIsWrittenOnceItsAdviceIsFollowed`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
 | [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
+| [A service that ends early frees its label for other code](early-end-frees-the-label.md) | `commands/K1-early-end-frees-the-label`, K1 | [`ServiceEndTest.noOtherCodeTakesALabelBeforeItsDeclaredEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [`host start` makes no archive of a successor that joins before the old one leaves](early-successor-prunes.md) | `ops5/early-successor-prunes` | [`FoundingCommandsTest.aSuccessorThatJoinsBeforeTheArchiveLeavesIsOneToo`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Eight more changes of committee made an archive's successor forget the leaver](eight-changes-forget-leaver.md) | `ops4/eight-changes-forget-leaver`, `break-saved4/marked-archive-forgets-leaver` | [`MovedValidatorsTest.anArchiveStillKnowsALeaverAfterManyChanges`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java), [`BackfillTest.oneThatLeftLongAgoIsAskedByAnArchiveUntilTheGapIsGivenUp`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Builds that run side by side can leave empty jars in Maven's cache](empty-jars-in-maven-cache.md) | none | none: it is a race inside Maven |
 | [A list of no items hid a huge type](empty-list-hides-a-huge-type.md) | `empty-list-hides-a-huge-type` | [`ServiceRulesTest.java`](../../calculus/kernel/src/test/java/tollgate/kernel/service/ServiceRulesTest.java) |
+| [`()` proves as an import's stack of an asset, and aborts](empty-stack-aborts-an-import.md) | `contracts/empty-stack-aborts-an-import` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "an import's empty stack names its asset" |
+| [`endAt` drops timers that were due, and a late timer's `endAt` is dropped](end-drops-due-timers.md) | `plain/end-in-the-past-drops-due-timers`, `ledger/late-renewal-pays-but-service-ends` | [`ServiceEndTest.anEndInThePastDropsNoTimerThatWasDue`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A call to an upgradable contract holds its publisher's timers after it has ended](ended-call-holds-deadlines.md) | `break-machine3/ended-call-holds-deadlines` | [`DeadlineTest.aRunThatHasEndedHoldsNoneOfThatPublishersTimers`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [A service that had ended itself paid again in the same block](ended-service-called-again.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [An entry's own values got no check for a fault that comes on every call](entries-lock-their-tokens.md) | `programs4/keyed-entry-locks`, `programs4/heavy-argument-voids-close` | [`LocksTest.anEntryIsStateWhicheverCallMadeIt`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.anArgumentIsWeighedInAContractToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`TotalsTest.aTestOfATextsBytesKeepsItsEntryPayable`](../../calculus/machine/src/test/java/tollgate/machine/TotalsTest.java) |
 | [A second crash at a handover could leave a validator without its state](epoch-recorded-on-a-doomed-snapshot.md) | none | [`RunningHandoverTest.aRestartRecordsTheNextEpochOnlyOnAStateThatStays`](../../tools/sim/src/test/java/tollgate/sim/stories/RunningHandoverTest.java) |
+| [An escaped quote means two things](escaped-quote-makes-another-key.md) | `commands/escaped-quote-makes-another-key` | [`NamedColumnsTest.anArgumentsTextHasTheEscapesOfTheSource`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
 | [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
@@ -146,6 +267,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A caller faulted one activation of its call, and kept what the others had done](fault-undoes-half-a-call.md) | `programs4/buyer-voids-auto-release`, `programs4/paid-before-marked`, `break-prover4/imported-gift-paid-twice`, `break-prover4/tuple-voids-release` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aCallToAnImportWithTokensMayPay`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aPaymentIsAtStakeInsideATupleToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A run that prints much loses faults from its receipts](faults-lost-from-receipts.md) | `ledger/faults-lost-from-receipts`, X16 | [`ToldFaultsTest`](../../ledger/state/src/test/java/tollgate/state/ToldFaultsTest.java) |
 | [A fetch from several damaged copies could fail in the same way for ever](fetch-repeats-its-failure.md) | `store/fetch-repeats-its-failure` | [`StateOnDiskTest.damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
+| [Cuts that fill only part of a gap are never written, so a restart loses them](fetched-cuts-never-written.md) | `followers/fetched-cuts-never-written` | [`LastCopyTest.cutsThatFillPartOfAGapOutliveAPowerCut`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Sound keyed escrows were refused, with advice that locked their tokens](filed-entry-taken-for-empty.md) | `break-prover4/turn-advice-locks-escrow` | [`AbsencesTest.anEntryIsAskedForWithNoOtherInHandOrWithATurn`](../../calculus/prover/src/test/java/tollgate/prover/AbsencesTest.java) |
 | [Clients never asked a `filling` archive for history](filling-archive-is-never-asked.md) | `exchange5/filling-archive-is-never-asked` | [`HistoryTest.anArchiveThatIsFillingGivesWhatItHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [An API whose URL ended in a slash could not be reached](final-slash-hides-an-api.md) | none | [`EndpointTest.aFinalSlashOfTheBaseChangesNoPath`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`ApiQueryTest`](../../network/node/src/test/java/tollgate/node/ApiQueryTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts) |
@@ -163,6 +285,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [Formatting keys that have voted starts a second history](format-starts-second-history.md) | `upkeep/format-starts-second-history` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.aVoteInAnyEpochOfThisNetworkShows`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
 | [`format` passed without the list of balances](format-without-balances.md) | none | [`FoundingCommandsTest.genesisNeedsOnlyCardsAndEachOperatorFormatsOnce`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Validators that had left were witnesses again once one said `pruned`](former-validators-bear-out.md) | none | [`HandoverTest.norCanTheyBearOutAnAnswerOnceALiarCallsItPruned`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "those who have left bear out nothing" |
+| [A stack goes back to its payer in a frozen payment's `else`](frozen-else-loses-the-piece.md) | `contracts/frozen-else-loses-the-piece`, `contracts/manuals-else-overwrites-a-debt` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "the else of a frozen payment says what becomes of the stack" |
 | [Frozen money could be pledged to another service](frozen-stack-pledged.md) | none | [`AssetsTest`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) |
 | [A full ledger refuses a payment to a purse whose tokens are all held](full-ledger-refuses-open-purse.md) | `ledger/full-ledger-refuses-existing-purse` | [`DepositTest.aFullLedgerPaysAPurseWhoseTokensAreAllHeld`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
 | [Validators give up a gap while its only holder is away, and certified receipts are then lost](gap-given-up.md) | `operator/gap-given-up-receipts-lost`, `record/gap-given-up-while-holder-is-down` | [`BackfillTest.peersThatAreFillingOrReplayingDoNotSpeakForOneThatIsAway`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.whatAQuorumHasPrunedIsGivenUpAndAskedForAgainWhenAPeerReturns`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
@@ -201,11 +324,13 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A pool paid one party twice when a share was kept and the rest dropped](kept-share-refunds-wrong-party.md) | `contracts/kept-share-refunds-wrong-party` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A large answer ends a validator, freezes its API, or is never sent](large-answers.md) | `guards/batch-answer-out-of-memory`, `guards/large-json-answer-dropped`, `guards/large-receipt-reads-freeze-api`, the lead on JSON `/v1/cuts` | [`HeavyRequestsTest.aBatchOfCopiesOfALargeReceiptGetsAnAnswerForEach`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`HeavyRequestsTest.receiptsWhoseJsonExceedsEveryBufferComeInAPageInAStreamAndWithTheirCuts`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`ReservationTest.answersAreMadeInTurnAndNotForThoseWhoHaveLeft`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
 | [A call with over 768 KiB of imports is never judged beside other traffic](large-imports-starved.md) | `core/large-imports-starved` | [`IntakeTest.aCallWhoseImportsOutweighACutStillRunsBesideOthers`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) |
+| [One large mint is booked as a release](large-mint-is-no-mint.md) | `ledger/large-mint-leaves-no-mint-item` | [`ItemsTest.aMintOfMostOfASupplyIsAMint`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [Two large programs fill a contract's list of names](large-programs-fill-a-list.md) | `programs/known-N15-large-programs-fill-a-list`, N15 | [`LimitsTest.aListHoldsTheNamesOfAnyProgramsAndACallLoadsFewOfThem`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java) |
 | [A lost disk never comes back once the state is over 1 GiB for each peer](large-state-never-fetched.md) | `storage/large-state-never-fetched` | [`PeersTest.aPeerIsServedHoweverMuchItHasHad`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java), [`SlowFetchTest.aFetchThatEveryServerInterruptsKeepsWhatItHasGot`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java), [`DiskTest.aLoaderGoesOnFromTheChunksOfUnfinishedOnes`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [A validator that had crashed at a handover fed a false page](last-cut-fed-without-its-handover.md) | none | [`QuickChangesTest.aSourceThatCrashedJustBeforeItsMoveFeedsNoFalsePage`](../../tools/sim/src/test/java/tollgate/sim/stories/QuickChangesTest.java) |
 | [A validator that comes late to the epoch after a recovery may wait for its operator](late-after-a-recovery-waits.md) | none | [`HandoverCrashTest.soDoesOneThatHearsOfTheEndLate`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A leader that was 1 s late in everything was not replaced](late-leader-kept.md) | N63 | [`BoundsUnderFaultsTest.aLeaderThatIsLateInEverythingIsReplaced`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [An upgrade that was built during an earlier one's notice resets live cells](late-upgrade-resets-cells.md) | `contracts/late-upgrade-resets-cells` | [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [An archive that was removed two changes after its own epoch serves nothing](later-leaver-serves-nothing.md) | `ops5/archive-away-two-changes-serves-nothing` | [`ChangingCommitteeTest.oneThatWasRemovedTwoChangesLaterServesItsHeightsAndDeniesNoReceipt`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [A lying leader could leave out a few lanes, or leave one region behind, for its whole term](leader-leaves-out-a-lane.md) | N31 | [`BoundsUnderFaultsTest.aLeaderCannotLeaveOutOneLaneForItsTerm`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItPassOverMostOfALane`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItLeaveARegionBehind`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`ObjectionsTest`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) |
 | [Four slips in the machine's own fixes](leads-in-rules-5.md) | none | [`RightPartyTest.norDoesOneKeepAFaultyCloseInTheSameRunFromRetiringIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.aPublishersProgramsThatAreNoVersionsKeepNoneOfEachOthersMessages`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`HeldUpTest.notEvenIfTheStrangerHurriesItOn`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`WholeCallsTest.aRehearsalPassesOverWhatTheCallWill`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
@@ -239,13 +364,18 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [In a long pool, interest is paid from another saver's tokens](long-pool-pays-from-savers.md) | `money/long-pool-pays-interest-from-savers` | [`PoolTest.interestComesOnlyFromWhatALongPoolOwesToNoOne`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
 | [Long results crowded out calls](long-results-crowd-out-calls.md) | `long-results-crowd-out-calls` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [Long searches let several calls find one entry missing](long-searches-pay-twice.md) | `break-machine3/old-searches-cut-in`, `break-machine3/upgrade-search-pays-twice` | [`LongSearchTest.aBurstOfLongSearchesAddsAMissingEntryOnce`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`LongSearchTest.aSearchThatOutlastsItsProgramFindsNothingMissing`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
+| [One payment of many pieces stops a join for good](long-stack-voids-a-join.md) | `plain/long-stack-voids-a-join` | [`HeavyTermsTest.aStackOfManyPiecesStopsNoJoin`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A call that pins an ended deployment with a long window waits 30 s, and gets the wrong refusal](long-window-pin-never-ends.md) | `ledger/long-window-pin-never-ends` | [`LongWindowTest.aCallThatPinsOneWhichHasEndedIsRefusedAtOnce`](../../ledger/state/src/test/java/tollgate/state/LongWindowTest.java) |
+| [One height's lost receipts stop `replay` and other archives for ever, though every cut is there](lost-receipt-blocks-all-later-cuts.md) | `followers/lost-receipt-blocks-all-later-cuts` | [`LastCopyTest.theCutsAboveManyLostReceiptsAreStillFetched`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Calls wait for lost state untold, if a contract passed it on from an inner body](lost-state-goes-unnoticed.md) | none | [`CollectorTest.soTheyAreIfItWasPassedOnFromAnInnerBody`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`CollectorTest.butOnlyOnceAnAnswerThatItWaitedForHasLostIt`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [One failed status request makes a follower from `0.0` skip what a live validator keeps](lost-status-skips-archive.md) | `break-clients6/lost-status-skips-archive` | [`HistoryTest.oneThatFailsToSayWhereItsHistoryBeginsIsAskedAgain`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and its like in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
+| [Held tokens were looked up in quadratic time](many-homes-take-quadratic-time.md) | `kernel/many-homes-take-quadratic-time` | none, since the scan changed no count that a test can read |
 | [A join of lists of many deployments' names runs a validator out of heap](many-owners-fill-heap.md) | none | [`HeavyTermsTest.noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
 | [The receipt of a service's message passed for the tail of a longer run](message-taken-for-a-tail.md) | none | [`MixedTrafficTest`](../../ledger/state/src/test/java/tollgate/state/MixedTrafficTest.java) |
+| [A timer's message counted against a purse that had not chosen it](messages-count-against-a-stranger.md) | `kernel/stranger-blocks-a-purse`, `plain/buyer-voids-a-timers-send` | [`CutSharesTest.aTimersMessageDoesNotCountAgainstTheHomeOfItsFuel`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.aBuyerWhoIsBehindVoidsNoSend`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
+| [A line that starts with a minus is subtracted from the one before](minus-joins-the-line-before.md) | `contracts/minus-joins-the-line-before` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a minus that starts a line" |
 | [A number that did not fit undid a timer or a service's end](misfit-undoes-a-timer.md) | none | [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and stories in the compiler's `sources.txt` |
 | [A validator that misses a handover hangs unless it can reach its peers' APIs](missed-handover-needs-api.md) | N54 | [`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [The state files of two runs, laid together, may be read as one state](mixed-state-logs.md) | none | [`DiskTest.aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
@@ -264,6 +394,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [In a backlog of long calls, an entry seemed missing while a call that had it waited for other state](old-calls-cut-in.md) | none | [`LongSearchTest.soItDoesIfACallWaitsForOtherStateWhileItHasTheEntry`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`PassedCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [A long run acts at the time when it began, on what it learnt later](old-now.md) | `programs/sealed-auction-late-bid`, `programs/known-N58-countdown-runs-out`, N58 | [`RightPartyTest.aRunThatIsCarriedIsToldThePresent`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A run that began to wait for room under rules 4 passed long calls after the switch](old-waiters-pass-calls.md) | none | [`WholeCallsTest.aRunThatHasWaitedForRoomPassesNoCallThoughItBeganUnderRules4`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
+| [One bad bit makes an archive delete the rest of its newest file of cuts](one-bad-bit-deletes-later-cuts.md) | `followers/one-bad-bit-deletes-later-cuts` | [`LastCopyTest.aLostLengthCostsOnlyItsOwnCuts`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [One bad bit makes an archive delete 16 MiB of whole receipts](one-bit-deletes-a-volume.md) | `operator/one-bit-deletes-archived-receipts` | [`ShelfTest.aFlippedBitCostsAtMostItsOwnHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java), [`ShelfTest.anArchiveKeepsWhatLiesBeyondDamageThatItFindsAsItOpens`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One validator's `unknown` skips the trial of a deployment's tolls](one-denial-skips-toll-check.md) | `apps/lead-toll-probe` | [`TollsTest.oneValidatorsDenialDoesNotPassForATrial`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [One validator chose the error of a read, such as "it never ran"](one-error-is-the-verdict.md) | `apps/liars-error-is-the-verdict`, `apps/liar-blocks-events-from-0`, `break-clients/liars-unknown-is-the-verdict` | [`OneValidatorsWordTest.oneValidatorDoesNotChooseTheErrorOfARead`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -277,8 +408,10 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [The clients failed in ordinary set-ups](ordinary-set-ups.md) | `url-password-not-sent`, `replace-drops-owner`, `node-timer-overflow`, `underscore-host`, `first-address-only`, `expired-certificate-unsaid`, `start-cache-machine-code`, `proxy-holds-events`, `proxy-breaks-names` | [`EndpointTest.java`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`TextFileTest.java`](../../network/schema/src/test/java/tollgate/schema/TextFileTest.java), [`AddressComplaintsTest.java`](../../network/node/src/test/java/tollgate/node/config/AddressComplaintsTest.java), [`ApiExceptionTest.java`](../../clients/java/src/test/java/tollgate/client/ApiExceptionTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A stranger's loop with its own row in hand kept another's deadline open](other-row-holds-deadline.md) | `break-machine4/other-row-holds-deadline` | [`PassedCallsTest.norIfItHasAnotherRowOfThatNameInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [The followers of devnet and host were strangers to their own validators](own-followers-are-strangers.md) | none | [`FollowCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
+| [A contract shows a purse its own money as a payment](own-money-as-a-payment.md) | `commands/K11-own-money-shows-as-a-payment`, K11 | [`ItemsTest.norByWayOfOtherHomes`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [A stranger passes `caller() == deployer()` through a send on the program's own name](own-name-speaks-for-deployer.md) | `programs/own-published-name-speaks-for-deployer` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anUpgradeDoesNotCallItsOwnProgramAsTheDeployerForAStranger`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A change that was proposed from a file with its own routes halted every validator](own-route-halts-all.md) | `ops4/own-route-halts-all`, `ops4/recover-says-propose-again` | [`RunbooksTest.aChangeIsNotProposedWithTheProposersOwnRouteToAValidator`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [A parameter named `token` mixes two assets](parameter-named-token-mixes-assets.md) | `contracts/parameter-named-token-mixes-assets` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "no other asset is called token" |
 | [A look-up leaves out follow-ups in silence, or calls a part of a run whole](partial-look-ups.md) | `storage/filling-hides-follow-ups`, `clients/verify-part-of-run` (the API) | [`WholeHistoryTest.aLookUpSaysWhenFollowUpsMayBeMissing`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`HeavyRequestsTest.aRunThatGoesOnIsNotShownAsWhole`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [The queue of delayed deployments could outgrow its limit](passed-over-waiters-free-their-room.md) | `passed-over-waiters-free-their-room` | [`LongWaitsTest.java`](../../ledger/state/src/test/java/tollgate/state/LongWaitsTest.java) |
 | [A read error that passes makes an archive drop whole files of receipts](passing-read-error-loses-history.md) | `break-core/passing-read-error-loses-history` | [`DamagedHistoryTest.readErrorsThatPassLoseNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
@@ -293,6 +426,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A deployment that has run is `pending` for days once its receipt is pruned](pending-after-pruning.md) | `storage/pruned-long-window-pending` | [`AdmittedTest.aJudgedIdThatHasOutlivedItsReceiptIsNotCalledPending`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [A change that was pending at a disaster wins over the recovery, which then shows nowhere](pending-change-hides-recovery.md) | `upkeep/pending-change-hides-recovery` | [`HandoverCrashTest.aChangeThatWasOnlyProposedAtTheDisasterGivesWayToTheRecovery`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java), [`HandoverCrashTest.afterAChangeThatWasFinalAtTheDisasterTheNextEpochIsRecovered`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A piece of a pool went home in ways that the prover did not list](pieces-go-home-unseen.md) | `break-prover/piece-dropped-in-else`, `break-prover/piece-goes-home-unseen`, `money/piece-sent-away-refunds-others`, `money/last-stage-drops-the-rest`, `break-prover3/pool-and-reserve-cannot-upgrade` | [`SaversTest.aPoolWithNoBooksIsPaidOutWholeOrStaysHeld`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [`MeaningTest.theFirstVersionSettlesWhetherKeptStateIsAPool`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [A pool whose home is `let me = self()` goes to the publisher](pool-homed-by-a-local.md) | `contracts/pool-homed-by-a-local-goes-to-publisher` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "self() is a home by any way" |
 | [A pool pays one saver in another's tokens, and then refunds him too](pool-refunds-wrong-saver.md) | `programs/pool-refunds-wrong-saver`, `programs/known-N7-pool-passed-whole`, N7 | [the story `pool-interest.txt`](../../calculus/machine/src/test/resources/scenarios/pool-interest.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aPoolGoesWholeOnlyToAProgramThatCannotSplitIt`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.anUpgradeDoesNotLeaveAPieceOfAKeptPoolToGoHome`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [Past column 4,095, a direct debit takes from another party's purse](positions-as-identities.md) | `programs/long-line-draws-wrong-purse` | [`MeaningTest.aSourceOnOneLongLineIsTheSameProgram`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The commands did not show the code of an upgrade until it was too late](posted-code-unreadable.md) | none | [`TermsTest.postedCodeCanBeReadByItsSignersAndDuringItsNotice`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
@@ -317,14 +451,20 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`committee recover` crashed for a validator that was numbered past the founders](recover-fails-in-grown-committee.md) | `break-saved4/recover-fails-in-grown-committee` | [`RunbooksTest.oneWhoJoinedAfterTheFoundersCanRecover`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A recovery that also removes a validator can leave the network down](recovery-that-removes-stays-down.md) | `ops5/recovery-that-removes-stays-down` | [`RecoveryRefusalsTest.aRecoveryMustLeaveAQuorumWhoeverStartsLate`](../../tools/cli/src/test/java/tollgate/cli/user/RecoveryRefusalsTest.java) |
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
+| [A start that refuses an old network still marks its data, so the old release refuses it too](refused-upgrade-locks-the-data.md) | `operator/refused-upgrade-locks-the-data` | [`NodeCommandTest.aRefusedStartLeavesAnEarlierReleasesFolderAsItWas`](../../tools/cli/src/test/java/tollgate/cli/network/NodeCommandTest.java) |
 | [In 1 GiB, a start at full size after a heavy load nearly fills the heap](replay-fills-a-small-heap.md) | none | [`JournalTest.whatALargeCacheLeftIsReplayedInASmallOne`](../../ledger/state/src/test/java/tollgate/state/store/JournalTest.java) |
+| [A liar's replays took other payers' shares of a cut](replays-take-a-payers-share.md) | `consensus/liar-replays-shut-payers-out` | [`CutSharesTest.aLaneOfReplaysAndEmptyKeysCrowdsNoOtherLaneOut`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
+| [A clean restart of everything makes both archives lose deployments that they had shown](restart-of-all-loses-archived-cuts.md) | `followers/restart-of-all-loses-archived-cuts` | [`LastCopyTest.aStopSavesEveryCutThatWasShown`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
+| [An archive that has left serves no history after a restart unless it is fed, and its successor gives the receipts up](restarted-leaver-serves-no-history.md) | `operator/restarted-leaver-serves-no-history` | [`VotingArchiveTest.oneThatHasLeftShowsItsHistoryAfterARestartThoughNoOneFeedsIt`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
+| [A restored archive overwrites a whole file of cuts with its older copy](restored-archive-overwrites-its-cuts.md) | `followers/restored-archive-overwrites-its-cuts` | [`LastCopyTest.anOlderCopyOfAFileOfCutsDoesNotReplaceIt`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [A retired name locks what a service collects](retired-name-locks-collected-money.md) | `plain/retired-name-locks-collected-money` | [`PlainAndServicesTest.whatIsCollectedNeedsAWayOutThatCannotRetire`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
 | [Near the limit, a deployment that had been turned away twice waited 9 s](retries-follow-one-route.md) | none | [`SubmitTest.whatWasRefusedRoomThriceGoesToAnyValidator`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), and its like in [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
-| [A `return` still sent a row's stack to the wrong party](return-drops-a-taken-stack.md) | none | [`MovesTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
+| [A `return` still sent a row's stack to the wrong party](return-drops-a-taken-stack.md) | `contracts/K7-return-refunds-a-split-stack`, K7 | [`MovesTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [`run` failed on any call that sent on a plain name](run-fails-on-a-sent-message.md) | none | [`SentMessagesTest`](../../tools/cli/src/test/java/tollgate/cli/language/SentMessagesTest.java) |
 | [The runbook called an archive's backup useless, and left out the certificate of an https address](runbook-omits-steps.md) | `ops4/archive-backup-is-of-use`, `ops4/https-card-serves-plain` | none: the faults were in the text. The tester's controls are the steps that it now gives |
@@ -333,8 +473,10 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A scenario could not follow a service's money past its end](scenario-loses-an-ended-service.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [A scenario passed lines that did not hold](scenario-passes-wrongly.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [One bad file stopped all scenarios, and some results could not be written](scenario-stops-at-one-file.md) | none | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
+| [The seller of the shipped sealed auction picks the price](sealed-auction-seller-picks-the-price.md) | `contracts/sealed-auction-seller-picks-the-price` | [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java), with `sealed-auction.scenario` |
 | [A sealed auction that closed before its reveal took a tenth of every bid](sealed-no-reveal-window.md) | `inputs/sealed-no-reveal-window` | [`SealedAuctionTest.anAuctionWithNoTimeToOpenABidTakesNone`](../../tools/load/src/test/java/tollgate/load/examples/SealedAuctionTest.java) |
 | [After a restore, sealing one history file replaces another](sealing-overwrites-a-volume.md) | `ops6/sealing-overwrites-a-volume` | [`ShelfTest.theFilesOfTwoRunsThatAreLaidTogetherLoseNoHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
+| [`secp256k1Verify` accepts forged signatures](secp256k1-does-not-hash.md) | `contracts/secp256k1-does-not-hash` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "secp256k1Verify takes a hash that the code works out" |
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
 | [A send is left out for its toll, and the rest of the deal goes on](send-left-out.md) | `programs/known-N14-N65-send-left-out`, N14, N65 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A chain of services overflowed the stack](services-overflow-the-stack.md) | `services-overflow-the-stack` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
@@ -358,6 +500,7 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [`devnet up` could list as unready a validator that it had just seen ready](slow-validator-shown-unready.md) | none | [`DevnetCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/DevnetCommandTest.java), only under such pauses. A test of its own would depend on timing |
 | [With a small history budget, a validator fetches and prunes one height without end](small-budget-never-ready.md) | `upkeep/small-budget-never-ready` | [`BackfillTest.aHeightThatIsPrunedAsSoonAsItIsFetchedIsNotFetchedAgain`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [A small disk fills at a high rate before history is rationed](small-disk-fills-at-a-high-rate.md) | none | [`SmallDiskTest.paymentsCannotFillASharedDiskAndAllThatAreAdmittedAreAnswered`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
+| [A small timer had the large one beside it written again](small-keys-rewrite-large-values.md) | `ledger/small-timers-beside-large-ones-kill-validators` | [`ServiceWorkTest.smallTimersLeaveTheLargeOnesBesideThemAlone`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [Sound programs that 0.4.0 proved were refused, with advice that did not work](sound-programs-refused.md) | `contracts/sound-programs-refused` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A true source was called false if it used what an upgrade had added](source-differs-after-an-upgrade.md) | none | [`TermsTest.aSourceMayCallWhatAnUpgradeHasAdded`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [A URL in the source makes an escrow pay a stranger](source-text-decides-caller.md) | `programs/url-in-source-pays-stranger`, N9 | [`SourceTest.aUrlInTheSourceChangesNothing`](../../calculus/machine/src/test/java/tollgate/machine/SourceTest.java), [`RightPartyTest.noProgramStartsWhoseMeaningRestsOnItsSource`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -381,7 +524,9 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A stranger's code that a call wakes can make that call wait for room](strangers-code-stops-a-run.md) | E | [`HeldUpTest.aStrangersCodeThatACallWakesDoesNotStopIt`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItUseUpTheDepositFirstOrGetLost`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`RationedHistoriesTest.soItIsWhileStrangersListenAndTheirCodeAllRuns`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
 | [`committee submit` gave up before its timeout, though the change had passed](submit-gives-up-at-a-silence.md) | none | [the witness's round `handover-blackout`](../../tools/witness/witness/nemesis.py) |
+| [An archive's successor that caught up as a follower does not wait for the leaver, and is ready without the old receipts](successor-that-followed-does-not-wait.md) | `operator/successor-that-followed-does-not-wait` | [`BackfillTest.whatAFollowerGaveUpIsAwaitedFromLeaversOnceItJoins`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [The switch to rules 5 locks a purse that is bound to some built programs](switch-locks-bound-purse.md) | `machine/bound-purse-locked` | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) |
+| [A pool that is fed through a teller pays one saver twice](teller-pool-refunds-wrong-saver.md) | `plain/teller-pool-refunds-wrong-saver` | [`PlainAndServicesTest.aTellerGivesAPoolOneHome`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), and [`PoolTest.aTellersClientIsPaidInItsOwnTokens`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
 | [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -395,15 +540,16 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [A deployment was sent although its tolls could not be tried](tolls-untried-in-silence.md) | none | [`SignedAsShownTest.aDeploymentWhoseTollsCannotBeTriedIsNotSent`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [A program that a later checker accepts would split a network that still runs rules 4](too-new-program-splits-rules-4.md) | C | [`OtherRulesTest.soItIsUnderLaterRulesThatKnowOnlyTheOlderVersion`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
 | [The training failed on a busy machine, and a whole run of the tests with it](training-gave-up-on-a-busy-machine.md) | none | none |
+| [Four traps of freezes, heirs and homes compiled](traps-that-compiled.md) | `contracts/K9-foreign-home-voids-an-auction`, K9, `contracts/K9-freeze-runs-out-a-loan`, `contracts/K9-late-debtor-pays-the-heir`, `contracts/K9-publisher-takes-stray-assets` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a freeze stops no deadline", and the two stories after it |
 | [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark`, `break-prover5/try-skips-retire-or-credit` | [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`MarksTest.norDoesWhatItTellsAnotherProgram`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) |
 | [A TypeScript backend that follows thousands of idle purses stops paying](ts-followers-starve-backend.md) | `break-clients/ts-followers-starve-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "idle followers make few requests" and the two after it; [`HistoryTest.followersShareWhatAValidatorSaysOfItself`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`FloodTest.aCrowdThatAsksForTheStatusHoldsUpNoProbe`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [For a purse `#P`, TypeScript spends the caller's main purse](ts-spends-main-purse.md) | `clients6/ts-spends-main-purse` | [`network.test.ts`](../../clients/typescript/test/network.test.ts), "a program's own purse is the payer's that is bound to it, as for the command" |
-| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows` | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A key that runs in two places goes on voting](twins-go-on-voting.md) | N51 | [`RecoveryTest.aTwinStopsVotingUntilTheOtherHasGone`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`HostileTest.aTwinIsKnownByItsVoteInACertificate`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [No whole run of the tests had been made on 2 cores](two-cores-untested.md) | N69 | `taskset -c 0,1 .ci/run` |
 | [Two direct debits beside state were refused](two-debits-refused.md) | `money/two-debits-refused` | [`BusinessTest`, "so do a price and a fee"](../../tools/cli/src/test/resources/business.txt) |
 | [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts` | [`GapsTest.norDoesAnElseWaitForStateThatAMatchByShapeMayDrop`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`GapsTest.norForStateThatGoesBackOnASignalWhichMayNotBeSent`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`GapsTest.aTurnIsOneMessage`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`PassedCallsTest.noNewContractHasThoseFlaws`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [Two payers' stacks in one join pass for one party's](two-payers-are-a-pool.md) | `break-heap/join-of-two-payers-is-no-pool` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [Two reads of a view fault past `try`](two-views-fault-past-try.md) | `ledger/two-views-fault-past-try` | [`PlainAndServicesTest.tryCatchesASecondViewForWhichNoWorkIsLeft`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [TypeScript gave up honest pages while it verified them](typescript-gives-up-pages.md) | `break-clients/full-page-never-verifies`, `break-clients/busy-follower-skips-archive` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's large answers could fill a TypeScript process](typescript-holds-large-answers.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "only a few of one validator's large answers are held at a time" |
 | [Validators that had just come back kept a dead leader, or unseated a sound one](unfit-keeps-a-dead-leader.md) | none | [`HealingTest.thoseWhoHaveJustRestartedHelpToReplaceADeadLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java), [`HealingTest.oneThatIsCutOffObjectsToNoLeader`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
@@ -415,21 +561,27 @@ An open bug's test is expected to fail, and fails the build once it passes.
 | [While all reads of history failed, its files piled up without end](unread-files-pile-up.md) | none | [`DamagedHistoryTest.aDiskThatGoesOnFailingReadsHaltsItsValidatorAndLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [An upgrade whose imports named no source let a stranger pass as the deployer](upgrade-calls-as-deployer.md) | `contracts/upgrade-calls-first-version-as-deployer`, `break-prover/built-upgrade-speaks-as-deployer` | [`MeaningTest.anImportIsTheFirstVersionsUnlessItsSourceIsAnother`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.andUnlessItIsPinnedToAnotherDeployment`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [An upgrade with one more field silenced its contract](upgrade-changes-arity.md) | `inputs/upgrade-changes-arity` | [`HandoversTest.anUpgradeThatWouldLeaveCallsUnansweredIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/HandoversTest.java) |
+| [An upgrade that imports another service still calls the old one](upgrade-ignores-a-changed-import.md) | `contracts/upgrade-ignores-a-changed-import` | [`NamedColumnsTest.anUpgradeKeepsNamesAndLabels`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java) |
 | [An upgrade's own tokens could be locked for good](upgrade-locks-its-own-state.md) | `checker/upgrade-locks-own-state` | [`MeaningTest.anUpgradeMayLockOnlyWhatTheNextOneGets`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [After an upgrade, one bad call empties the contract](upgrade-loses-the-pot.md) | `programs/upgrade-loses-the-pot` | [`RightPartyTest.aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`MeaningTest.anUpgradeIsCheckedForFaultsWithTheSortsOfTheFirstVersion`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [An upgrade could not do without an import](upgrade-needs-its-imports.md) | none | [`ServiceUpgradeTest.newCodeMayStopUsingItsImportsThoughTheyHaveGone`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [After an upgrade, calls to two contracts of one program cut into each other](upgrade-splits-calls.md) | `programs4/upgrade-splits-calls` | [`PassedCallsTest.anUpgradeToTheSameBodyKeepsShortCallsWhole`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.anEntryIsMissingOnlyOnce`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [In an upgrade, anyone passes a test of the caller](upgrade-wrong-caller.md) | `programs/upgrade-wrong-caller` | [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
+| [Upgrades and births checked every import's program, for no ticks](upgrades-check-their-imports.md) | `kernel/upgrading-timers-stall-for-good`, `kernel/grown-imports-stall-cuts` | [`ServiceWorkTest.anUpgradeChecksNoProgramOfItsImports`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java), [`ServiceWorkTest.norDoesABirthWhoseImportsHaveGrown`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [Once a contract is upgraded, its deadline beats a long call again](upgrades-deadline-beats-call.md) | `break-machine/upgrades-deadline-beats-call` | [`DeadlineTest.andOneThatImportsWhatHasBeenUpgraded`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [A used-up direct debit handed back a claim that had been paid](used-up-allowance-pays-twice.md) | `contracts/used-up-allowance-pays-twice`, `break-prover/declined-draw-pays-again` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The prover missed values that a stranger can choose, and operations that they can break](values-missed.md) | `contracts/answer-voids-escrow`, `contracts/upgrade-state-unchecked`, `contracts/wrapped-text-voids-close`, `contracts/map-to-list-voids-close`, `contracts/interpolation-voids-close`, `contracts/event-with-a-stack-voids-close`, `contracts/large-bid-overflows-fee`, `break-prover/tuple-hides-growth`, `break-prover/literal-in-a-tuple-voids`, `break-prover/prover-takes-minutes` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.whatAnImportAnswersOrAnotherVersionKeptMayBeAStrangers`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.aFeeThatARichBidderCouldOverflowIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`WorkTest.theChecksOfContractsOnOneStateTakeAtMostCubicWork`](../../calculus/prover/src/test/java/tollgate/prover/check/WorkTest.java) |
 | [`verify` passed fields that it had not checked, and a part of a run as the whole](verify-vouches-for-more.md) | `commands/verify-exact-forged`, `clients/verify-part-of-run` | [`UserCommandsTest.noFieldThatAReaderPrefersCanBeAddedToASavedReceipt`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [A plain read of a view did not pay for loading imports that had been upgraded](view-loads-unpaid.md) | none | [`PlainAndServicesTest.aReadPaysForLoadingImportsThatHaveGrown`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
+| [The prover takes a view for a constant](view-taken-for-a-constant.md) | `plain/view-taken-for-a-constant` | [`PlainAndServicesTest.aViewsAnswerIsAsSuspectAsACallersValue`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
+| [Plain code read large cells through a view, for no ticks](views-read-cells-for-nothing.md) | `plain/view-reads-of-a-big-cell-stall-all` | [`ServiceWorkTest.plainCodeIsChargedForTheCellsThatAViewReads`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |
 | [Tests of the TypeScript client and the explorer took it that no validator lags](web-tests-read-too-soon.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run from ending" |
 | [One liar's answers to polls stopped a Java client's payments](wide-answers-stop-java.md) | `exchange4/wide-answers-stop-java` | [`ReadTest.whatOneValidatorsAnswerTakesHoldsUpNoOther`](../../clients/java/src/test/java/tollgate/client/ReadTest.java), and the two after it |
+| [A wide cut checked the same programs for every call](wide-cuts-thrash-programs.md) | `kernel/wide-cuts-thrash-programs` | [`ServiceWorkTest.aWideCutChecksEachProgramOnce`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
+| [A payout from 100 homes is booked as a release](wide-payout-is-no-payment.md) | `commands/K13-wide-payout-is-no-payment`, K13 | [`ItemsTest.aPayoutFromManyHomesIsAPayment`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index`, `break-prover7/negative-index-from-a-map` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A wiped folder that restarts before its first vote can be taken for a copy](wiped-folder-seems-copied.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [The witness took a dropped connection for a handover](witness-blackout-came-early.md) | `promises/early-blackout` | [`test_closing.py`](../../tools/witness/tests/test_closing.py) |

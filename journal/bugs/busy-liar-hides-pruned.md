@@ -1,6 +1,6 @@
 # A liar who stays busy holds up a reader who starts below what anyone keeps
 
-- Ids: none
+- Ids: K23
 - Status: no fix
 - Found by: a model developer, as the cost of [another fix](crowded-archive-is-skipped.md)
 - Test: [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail

@@ -1,6 +1,6 @@
 # A cut of many payments takes over 100 ms on a cold ledger
 
-- Ids: none
+- Ids: K45
 - Status: open
 - Found by: a model tester, on quiet cores of a busy host
 - Test: none, for the reason below

@@ -1,6 +1,6 @@
 # The names of columns are ignored at four boundaries
 
-- Ids: none
+- Ids: `contracts/upgrade-swaps-columns`, `contracts/under-ignores-column-names`, `contracts/from-file-swaps-arguments`, `contracts/scenario-ignores-column-names`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`NamedColumnsTest`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java), and [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "names count in a prefix and in a pattern"

@@ -1,6 +1,6 @@
 # A constant aborts `on end`
 
-- Ids: none
+- Ids: `contracts/const-aborts-on-end`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a constant aborts where it is used"

@@ -1,6 +1,6 @@
 # A deployment sent to a validator that has just been cut off waits past 2 s
 
-- Ids: N29
+- Ids: N29, K43
 - Status: open
 - Found by: a model developer, on real validators
 - Test: [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)

@@ -1,6 +1,6 @@
 # `a.f(b)` skips the service's own `f`
 
-- Ids: none
+- Ids: `contracts/dot-call-skips-own-method`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a dot calls the service's own method too"

@@ -1,6 +1,6 @@
 # After a restart of nearly all as an epoch ends, the wait for silent validators comes twice
 
-- Ids: `record6/doubt-waited-twice`
+- Ids: `record6/doubt-waited-twice`, K65
 - Status: open
 - Found by: a model tester, on four validators with one down
 - Test: [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java)

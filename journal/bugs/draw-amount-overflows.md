@@ -1,6 +1,6 @@
 # `a * b / c` overflows at 64 bits in a draw's amount
 
-- Ids: none
+- Ids: `contracts/draw-amount-overflows`
 - Status: open
 - Found by: a model tester, on 0.6.0
 - Test: [`ServiceCallsTest.aDrawsAmountIsExactLikeOtherArithmetic`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java)

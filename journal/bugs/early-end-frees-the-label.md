@@ -1,6 +1,6 @@
 # A service that ends early frees its label for other code
 
-- Ids: none
+- Ids: `commands/K1-early-end-frees-the-label`, K1
 - Status: fixed
 - Found by: a model tester, [robbing ten contracts](../ten-contracts.md)
 - Test: [`ServiceEndTest.noOtherCodeTakesALabelBeforeItsDeclaredEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java)

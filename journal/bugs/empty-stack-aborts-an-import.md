@@ -1,6 +1,6 @@
 # `()` proves as an import's stack of an asset, and aborts
 
-- Ids: none
+- Ids: `contracts/empty-stack-aborts-an-import`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "an import's empty stack names its asset"

@@ -1,6 +1,6 @@
 # `endAt` drops timers that were due, and a late timer's `endAt` is dropped
 
-- Ids: none
+- Ids: `plain/end-in-the-past-drops-due-timers`, `ledger/late-renewal-pays-but-service-ends`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`ServiceEndTest.anEndInThePastDropsNoTimerThatWasDue`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java)

@@ -1,6 +1,6 @@
 # An escaped quote means two things
 
-- Ids: none
+- Ids: `commands/escaped-quote-makes-another-key`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`NamedColumnsTest.anArgumentsTextHasTheEscapesOfTheSource`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java)

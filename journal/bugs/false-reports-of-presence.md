@@ -1,6 +1,6 @@
 # Liars who are most of a region can make themselves its only relays
 
-- Ids: N32
+- Ids: N32, K38
 - Status: open
 - Found by: a model developer, in the simulator
 - Test: [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)

@@ -1,6 +1,6 @@
 # Filing the names of over a thousand deployments takes a cut past its limit
 
-- Ids: N41
+- Ids: N41, K45
 - Status: open
 - Found by: earlier reviews by models, and a model developer
 - Test: [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java)

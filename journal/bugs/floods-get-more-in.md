@@ -1,6 +1,6 @@
 # Floods get more into cuts than under 0.3.0, and their tests had been loosened to match
 
-- Ids: T2, T3, T4, T5, T12
+- Ids: T2, T3, T4, T5, T12, K37
 - Status: no fix
 - Found by: a model reviewer, by comparing the tests of two releases
 - Test: [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java)

@@ -1,6 +1,6 @@
 # A flood of valid, dear deployments slows honest users
 
-- Ids: N37
+- Ids: N37, K37
 - Status: open
 - Found by: a model developer, on real validators
 - Test: [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java)

@@ -1,6 +1,6 @@
 # A stack goes back to its payer in a frozen payment's `else`
 
-- Ids: none
+- Ids: `contracts/frozen-else-loses-the-piece`, `contracts/manuals-else-overwrites-a-debt`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "the else of a frozen payment says what becomes of the stack"

@@ -1,6 +1,6 @@
 # A full ledger turns away two things that need no room
 
-- Ids: none
+- Ids: `ledger/full-ledger-aborts-a-call-that-adds-nothing`, `ledger/full-ledger-refuses-a-purse-held-in-a-service`
 - Status: open
 - Found by: a model tester, on 0.6.0
 - Test: [`ServiceCallsTest.aFullLedgerPaysAPurseWhoseTokensAreAllInAService`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java), for the first

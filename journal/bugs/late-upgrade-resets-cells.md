@@ -1,6 +1,6 @@
 # An upgrade that was built during an earlier one's notice resets live cells
 
-- Ids: none
+- Ids: `contracts/late-upgrade-resets-cells`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java)

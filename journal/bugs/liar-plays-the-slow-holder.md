@@ -1,6 +1,6 @@
 # A liar who claims old receipts that no one else has delays `ready` by minutes
 
-- Ids: none
+- Ids: K44
 - Status: no fix
 - Found by: a model developer, as what is left of [an earlier bug](liar-drips-a-batch.md)
 - Test: [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail

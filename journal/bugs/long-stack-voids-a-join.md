@@ -1,6 +1,6 @@
 # One payment of many pieces stops a join for good
 
-- Ids: none
+- Ids: `plain/long-stack-voids-a-join`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`HeavyTermsTest.aStackOfManyPiecesStopsNoJoin`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java)

@@ -1,6 +1,6 @@
 # A line that starts with a minus is subtracted from the one before
 
-- Ids: none
+- Ids: `contracts/minus-joins-the-line-before`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a minus that starts a line"

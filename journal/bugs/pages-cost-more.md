@@ -1,6 +1,6 @@
 # Since 0.4.0 a call to a large contract writes and works more than its tests first allowed
 
-- Ids: T9, T10
+- Ids: T9, T10, K47
 - Status: open
 - Found by: two model reviewers, by comparing the tests of two releases
 - Test: [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java)

@@ -1,6 +1,6 @@
 # A parameter named `token` mixes two assets
 
-- Ids: none
+- Ids: `contracts/parameter-named-token-mixes-assets`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "no other asset is called token"

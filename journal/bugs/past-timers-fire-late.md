@@ -1,6 +1,6 @@
 # A timer for the past fires some cuts late beside a long run
 
-- Ids: none
+- Ids: K41
 - Status: open
 - Found by: a model tester, as a lead
 - Test: [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java)

@@ -1,6 +1,6 @@
 # A pool whose home is `let me = self()` goes to the publisher
 
-- Ids: none
+- Ids: `contracts/pool-homed-by-a-local-goes-to-publisher`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "self() is a home by any way"

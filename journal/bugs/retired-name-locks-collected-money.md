@@ -1,6 +1,6 @@
 # A retired name locks what a service collects
 
-- Ids: none
+- Ids: `plain/retired-name-locks-collected-money`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`PlainAndServicesTest.whatIsCollectedNeedsAWayOutThatCannotRetire`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java)

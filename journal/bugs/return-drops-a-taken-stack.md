@@ -1,6 +1,6 @@
 # A `return` still sent a row's stack to the wrong party
 
-- Ids: none
+- Ids: `contracts/K7-return-refunds-a-split-stack`, K7
 - Status: fixed
 - Found by: a model tester, before services were released
 - Test: [`MovesTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java)

@@ -1,6 +1,6 @@
 # The seller of the shipped sealed auction picks the price
 
-- Ids: none
+- Ids: `contracts/sealed-auction-seller-picks-the-price`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java), with `sealed-auction.scenario`

@@ -1,6 +1,6 @@
 # `secp256k1Verify` accepts forged signatures
 
-- Ids: none
+- Ids: `contracts/secp256k1-does-not-hash`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "secp256k1Verify takes a hash that the code works out"

@@ -1,6 +1,6 @@
 # Validators of several cores carry less once they are offered too much
 
-- Ids: none
+- Ids: K46
 - Status: open
 - Found by: a model developer, on [four validators of six cores](../six-cores.md)
 - Test: none, for the reason below

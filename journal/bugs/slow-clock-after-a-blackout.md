@@ -1,6 +1,6 @@
 # After a power cut everywhere, a slow clock whose vote is needed holds time back
 
-- Ids: N42
+- Ids: N42, K21
 - Status: no fix
 - Found by: a model developer, by reasoning
 - Test: [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java)

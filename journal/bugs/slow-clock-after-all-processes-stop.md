@@ -1,6 +1,6 @@
 # After all processes have stopped, a slow clock whose vote is needed holds time back
 
-- Ids: N42
+- Ids: N42, K21
 - Status: open
 - Found by: a model developer, by reasoning
 - Test: [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java)

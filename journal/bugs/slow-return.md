@@ -1,6 +1,6 @@
 # A returning validator can take over 60 s to serve again
 
-- Ids: N23, N28
+- Ids: N23, N28, K33
 - Status: open
 - Found by: a model developer, on real validators
 - Test: [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java)

@@ -1,6 +1,6 @@
 # If a program imports one name twice, a statement can name a contract that only emitted
 
-- Ids: none
+- Ids: `commands/K15-statement-names-an-emitter`, K15
 - Status: open
 - Found by: a model developer, reading the fix of [an earlier bug](statement-names-the-import.md)
 - Test: [`BooksTest.aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java)

@@ -1,6 +1,6 @@
 # After a switch of rules that left a validator behind, one more fault can stall the network
 
-- Ids: N34
+- Ids: N34, K20
 - Status: no fix
 - Found by: a model developer, in the simulator
 - Test: [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)

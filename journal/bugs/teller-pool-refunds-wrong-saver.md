@@ -1,6 +1,6 @@
 # A pool that is fed through a teller pays one saver twice
 
-- Ids: none
+- Ids: `plain/teller-pool-refunds-wrong-saver`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`PlainAndServicesTest.aTellerGivesAPoolOneHome`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), and [`PoolTest.aTellersClientIsPaidInItsOwnTokens`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java)

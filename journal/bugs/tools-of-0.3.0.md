@@ -1,6 +1,6 @@
 # The tools of release 0.3.0 give wrong verdicts on later data
 
-- Ids: N19
+- Ids: N19, K16
 - Status: no fix
 - Found by: a model reviewer, by reading
 - Test: none: the fault is in released builds

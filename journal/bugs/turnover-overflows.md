@@ -1,6 +1,6 @@
 # A total of all tokens ever paid in or out can be driven to overflow, and lock the pot
 
-- Ids: `prover/turnover-overflows`
+- Ids: `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6
 - Status: open
 - Found by: a model, while it mended [running totals](running-total-overflows.md)
 - Test: [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), and `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle` for what is open

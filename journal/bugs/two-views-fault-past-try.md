@@ -1,6 +1,6 @@
 # Two reads of a view fault past `try`
 
-- Ids: none
+- Ids: `ledger/two-views-fault-past-try`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`PlainAndServicesTest.tryCatchesASecondViewForWhichNoWorkIsLeft`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java)

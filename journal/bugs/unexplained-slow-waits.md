@@ -1,6 +1,6 @@
 # Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade
 
-- Ids: N60, N61
+- Ids: N60, N61, K51
 - Status: open
 - Found by: a model developer, on real validators
 - Test: [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java)

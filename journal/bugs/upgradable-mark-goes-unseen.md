@@ -1,6 +1,6 @@
 # A plain name's `upgradable` mark can go unseen
 
-- Ids: none
+- Ids: `plain/upgradable-mark-goes-unseen`
 - Status: open
 - Found by: a model tester, on 0.6.0
 - Test: [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java)

@@ -1,6 +1,6 @@
 # An upgrade makes a waiting timer abort
 
-- Ids: none
+- Ids: `ledger/upgrade-aborts-a-waiting-timer`
 - Status: open
 - Found by: a model tester, on 0.6.0
 - Test: [`ServiceUpgradeTest.soDoesOneThatOnlyAVersionInBetweenSetTimersFor`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java)

@@ -1,6 +1,6 @@
 # An upgrade that imports another service still calls the old one
 
-- Ids: none
+- Ids: `contracts/upgrade-ignores-a-changed-import`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`NamedColumnsTest.anUpgradeKeepsNamesAndLabels`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java)

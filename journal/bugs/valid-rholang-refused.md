@@ -1,6 +1,6 @@
 # Some Rholang that ends is refused, or reserves far more than it uses
 
-- Ids: N57
+- Ids: N57, K47
 - Status: open
 - Found by: a model, from the list of known bugs
 - Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java)

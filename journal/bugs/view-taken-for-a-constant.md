@@ -1,6 +1,6 @@
 # The prover takes a view for a constant
 
-- Ids: none
+- Ids: `plain/view-taken-for-a-constant`
 - Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`PlainAndServicesTest.aViewsAnswerIsAsSuspectAsACallersValue`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java)

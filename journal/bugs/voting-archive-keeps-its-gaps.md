@@ -1,6 +1,6 @@
 # An archive that votes does not fetch cuts that it lacks
 
-- Ids: none
+- Ids: K10
 - Status: open
 - Found by: a model developer, as a cost of [another fix](joining-archive-drops-cuts.md)
 - Test: [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) is expected to fail: 25 s after the damage its status still shows the gap

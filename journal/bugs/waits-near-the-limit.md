@@ -1,6 +1,6 @@
 # Near or past its limit the network turns honest deployments away, and recovers slowly
 
-- Ids: N27, N38, N39
+- Ids: N27, N38, N39, K34
 - Status: open
 - Found by: a model developer, on real validators
 - Test: [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38

@@ -1,0 +1,14 @@
+# Typed bindings accept a service whose columns have changed places
+
+- Ids: `commands/K17-bindings-accept-swapped-columns`, K17
+- Status: open
+- Found by: a model tester, on 0.6.0
+- Test: none yet
+
+**Steps.** Bindings are written from a source with `(price: Nat, count: Nat)`. The live service has `(count: Nat, price: Nat)`. A program places `{ price: 900n, count: 2n }`.
+
+**Expected.** `client.service` throws, or the price is 900.
+
+**Seen.** The service records 900 pieces at a price of 2.
+
+**Cause** in 0.6.0 (read). The ledger keeps no names of columns (calculus/kernel/src/main/java/tollgate/kernel/service/Type.java:117), so clients/typescript/src/shapes.ts:139 leaves them out of the comparison.

@@ -1,0 +1,14 @@
+# A purse bound to a source that looks up a registered name cannot be spent
+
+- Ids: `edges/bound-purse-locked-by-a-registry-name`
+- Status: open
+- Found by: a model tester, on 0.6.0
+- Test: none yet
+
+**Steps.** A till registers its name. `pay.rho` looks up that URI and pays it from `wallet`. Run `purse new bound.purse --only-program pay.rho`, pay in 5,000, and `deploy pay.rho --purse wallet=bound.purse`. There is no fault and no stranger.
+
+**Expected.** The till is paid, or `purse new` refuses.
+
+**Seen.** The unchanged source is rejected: "may be spent only by program …". So is its build against the network. Its offline build has the right hash, but offers a toll of 0 where the till takes 8. `deploy` refuses that, and with `--allow-faults` it faults. Stating an offer would change the hash. The 5,000 stay locked.
+
+**Cause** in 0.6.0 (read; the hashes and the control bear it out). `tools/cli/src/main/java/tollgate/cli/user/PurseCommand.java:91` proves with no network, and line 92 refuses only open names. `deploy` asks the network for the registered name's type (`Linking.java:66`), and that toll becomes part of the program's bytes.

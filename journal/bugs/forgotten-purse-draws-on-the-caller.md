@@ -1,0 +1,14 @@
+# With `--purse` forgotten, the first signer puts up the co-signer's bond
+
+- Ids: `contracts/K8-forgotten-purse-draws-on-the-caller`, K8
+- Status: open
+- Found by: a model tester, on 0.6.0
+- Test: none yet
+
+**Steps.** A bond has one `purse carrier`, and draws 5,000 from it. A broker deploys it with `--key broker --key carrier`, and no `--purse`. The bond is forfeited.
+
+**Expected.** A refusal, since the second signer has no part in the deployment and a purse was left out.
+
+**Seen.** It runs. The broker loses the 5,000, and the carrier nothing.
+
+**Cause** in 0.6.0 (read). clients/java/src/main/java/tollgate/client/PurseNames.java:51 objects only when two declared purses would be one, and never for a plain program.

@@ -1,0 +1,16 @@
+# One liar makes all honest validators ignore one another, and receipts stop for 11 s
+
+- Ids: `consensus/liar-makes-honest-ignore-each-other`
+- Status: open
+- Found by: a model tester, on 0.6.0
+- Test: none yet
+
+**Steps.** Thirteen validators in one region. The next term's leader sends each peer a cut for a coming view, which lists only that peer as present, and so makes it a relay. Then it sends one `Appeal` with twelve false sums for that view. It goes on voting.
+
+**Expected.** Only the liar is ignored.
+
+**Seen.** Each honest validator ignores five to eleven honest peers, for "sums of votes that do not verify". No receipt comes for 11 s.
+
+**Cause** in 0.6.0. , inferred from the logs and code, in network/consensus/src/main/java/tollgate/consensus. A relay passes a sum on unverified, and checks it only in a later turn of the loop (`Relay.java:139-141`). One frame can complete up to 64 ballots of a kind in one turn, so all leave before the relay turns careful. Receivers allow eight (`Peers.java:201`, `Agreement.java:207`).
+
+By reading, one liar suffices where its region holds a quorum, and can repeat this ten minutes later.

@@ -1,0 +1,14 @@
+# `load --history` and `bench merge --plot` overwrite a key file
+
+- Ids: `commands/load-and-bench-overwrite-a-key`
+- Status: open
+- Found by: a model tester, on 0.6.0
+- Test: none yet
+
+**Steps.** Make two keys. Give one to `tollgate load --history`, and the other to `tollgate bench merge --plot`, as a slip in completing a name would.
+
+**Expected.** `exists`, as from `transfer --out`, `build` and `statement`.
+
+**Seen.** Neither warns. One key file is now a record of the run, and the other a picture. The secrets are gone, and with them their purses.
+
+**Cause** in 0.6.0 (read, and borne out by the run). tools/load/src/main/java/tollgate/load/record/RecordWriter.java:15 and tools/cli/src/main/java/tollgate/cli/bench/MergeCommand.java:57 truncate whatever is there.

@@ -1,0 +1,16 @@
+# One payer's many services put off everyone's timers
+
+- Ids: `ledger/one-payers-services-hold-up-all-timers`
+- Status: open
+- Found by: a model tester
+- Test: [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail
+
+**Seen.** Beside 400 services with a dear timer each, an auction ended 40 s late.
+
+**Cause.** Services took turns in order of time, and one dear timer filled the timers' part of a cut.
+
+**Fix.** Under rules 7 turns are filed in four weights, by their declared work and their code's size. When turns are left over, each of the three lighter gets time of its own. Turns by payer would not help, since keys are free. Giving timers the cut's unused time would gain a factor of four at most.
+
+**Left.** A turn still waits for all earlier ones of its own weight.
+
+**Cost.** Timers can take three 32nds of a cut more.

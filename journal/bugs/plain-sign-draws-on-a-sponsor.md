@@ -1,0 +1,14 @@
+# `sign --key` lets a file draw on a sponsor, if another pays its fuel
+
+- Ids: `commands/K28-plain-sign-draws-on-a-sponsor`, K28
+- Status: open
+- Found by: a model tester, on 0.6.0
+- Test: none yet
+
+**Steps.** A user asks for a sponsor's signature on a transfer whose `--payer` is the user, and whose `--from` is the sponsor. The sponsor runs `sign --key`, without `--allow-sponsor-draws`.
+
+**Expected.** `sponsor-gives-more`.
+
+**Seen.** It is signed, and takes 90,000 from the sponsor.
+
+**Cause** in 0.6.0 (read, and borne out by the control). tools/cli/src/main/java/tollgate/cli/user/SponsorLimit.java:18 checks only a key that owns the paying purse.
