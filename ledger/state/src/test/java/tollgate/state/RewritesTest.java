@@ -19,6 +19,7 @@ import tollgate.state.ServiceStory.Published;
  * calls, freezes, upgrade and end. Each is refused or gives the same results, and no timer or end
  * faults.
  */
+@SuppressWarnings("InlineFormatString") // They are sources.
 class RewritesTest {
   private enum Style {
     PLAIN,

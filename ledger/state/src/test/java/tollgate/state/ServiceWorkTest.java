@@ -21,6 +21,7 @@ import tollgate.machine.edition.Edition;
 import tollgate.state.ServiceStory.Published;
 
 /** Work that a cut does not count shows as memory that it allocates for too few ticks. */
+@SuppressWarnings("InlineFormatString") // They are sources.
 class ServiceWorkTest {
   private static final int BYTES_PER_TICK_MAX = 40;
 

@@ -11,6 +11,8 @@ public final class Salvage {
   private static final int SECTOR_BYTES = 512;
 
   /**
+   * What a salvage finds.
+   *
    * @param isSure false past damage, until an index leads on. Users choose most bytes and can make
    *     them look like a frame, so such a one counts only if it matches a certified hash
    */
@@ -19,6 +21,8 @@ public final class Salvage {
   private Salvage() {}
 
   /**
+   * What a salvage finds.
+   *
    * @param from where a frame surely begins
    * @param indexed where others do
    * @param soughtBytesMax the longest frame to search for, past damage
