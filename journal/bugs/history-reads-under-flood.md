@@ -1,6 +1,6 @@
 # A flood of large history reads makes other pages of history wait
 
-- Ids: none
+- Ids: K42, `api/K42-large-reads-hold-small-pages`
 - Status: open
 - Found by: a model developer, on real processes
 - Test: [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java)
@@ -23,6 +23,8 @@ And a connection whose answer found no room came straight back as a cheap one. I
 **What is left.** Until it has run, a flooder's first request looks like any other, and 2,000 turns take 8 s or more. Taking turns by subject fails too, since one large cut serves any number of subjects.
 The later seconds are probably spent behind pieces, which still go first. Pricing those in full would starve large answers beside any crowd of cheap reads.
 `aSearchOvertakesACrowdThatHasJustCome` shows the first part, and is marked as expected to fail. No test shows the second.
+
+**Seen again on 0.6.0.** A model tester asked for twelve receipts of 300 KB on each of 3,000 connections. A small page got `busy` after 5 s, and came after about 7.5 s. By reading, `HistoryReader` prices every search at 1 ms, and a retry starts at the back.
 
 **Thought through, and not built.** To serve the newest first would help only until the flooders reconnect, and would starve honest readers in a plain crowd. Credit for a connection's earlier small pages would not help a newcomer, and a flooder can earn it.
 Turns by address would need to know the proxies in front. So a fix may well exist, but none of these is small and safe.
