@@ -22,6 +22,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One flipped bit in `handovers.json` stops every start](damaged-handovers-file-stops-every-start.md) | `scale/damaged-handovers-file-stops-every-start` | none yet |
 | [When a plain run frees over 32 deposits, the rest are booked as releases](deposit-comes-back-as-release.md) | `plain/deposit-comes-back-as-release` | [`BooksAddUpTest.manyDepositsThatOneRunFreesComeBackAsDeposits`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [A stop of all just after a handover can cost archives the last epoch's cuts](downtime-ages-past-epochs.md) | none | none yet |
 | [`a * b / c` overflows at 64 bits in a draw's amount](draw-amount-overflows.md) | `contracts/draw-amount-overflows` | [`ServiceCallsTest.aDrawsAmountIsExactLikeOtherArithmetic`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
 | [A dry run passes a call whose message then faults](dry-run-skips-messages.md) | `commands/K18-dry-run-skips-messages`, K18 | none yet |
 | [A reader of "all that is kept" skips payments that its named, ready archive has](events-skip-a-late-archive.md) | `followers/events-skip-a-late-archive` | none yet |
@@ -176,6 +177,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The audit called no run with other shapes clean](audit-refuses-other-shapes.md) | none | [`ShapesTest`](../../tools/load/src/test/java/tollgate/load/audit/ShapesTest.java) |
 | [One bad sector, found at a start, makes an archive drop every later receipt in that file](bad-sector-drops-later-receipts.md) | `storage/bad-sector-drops-later-receipts` | [`ShelfTest.aZeroedSectorThatIsFoundAtAStartCostsOnlyTheHeightsInIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
+| [The freight board pays twice on a double click or a reload](board-pays-twice.md) | none | [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
 | [A pool's map passed for its books, whatever it held](books-that-are-no-balances.md) | `contracts/dated-balances-lose-principal`, `break-prover/kept-rest-refunds-wrong-party` | [`SaversTest`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [`deploy` refused a built program that peeks at its state, though its source proved](built-peeker-refused.md) | none | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -278,6 +280,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`receipt` exited 0 for a refused payment of which only a follow-up was kept](follow-up-taken-for-outcome.md) | `core/pruned-refusal-exits-0` | [`UserCommandsTest.aFollowUpIsNotTakenForTheOutcome`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [A follower from 0 skipped, in silence, what only one validator kept](follower-skips-what-one-keeps.md) | `apps/cut-off-archive-skipped`, `apps/liar-hides-longest-keeper`, `break-clients/false-pruned-notice` | [`HistoryTest.anArchiveThatIsCutOffStillGivesWhatItHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.norWhatOnlyOneOfThemKeeps`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A follower's explorer says 4 of 4 with two validators dead](followers-explorer-counts-the-dead.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A lying leader could have honest relays ignored, and stretch its own timeout](forged-mandate-blames-relays.md) | `tester/forged-mandate-blames-relays` | [`StandInTest.aLeaderCannotHaveHonestRelaysBlamedForAMandate`](../../tools/sim/src/test/java/tollgate/sim/stories/StandInTest.java), and `aLeaderThatMakesNoCutsGainsNoTimeByHandingItsTermToItself` |
 | [A party whose purse was forgotten silently became the caller](forgotten-purse-is-the-callers.md) | none | [`DraftTest`](../../tools/cli/src/test/java/tollgate/cli/user/DraftTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [After a fork, the chosen branch cannot go on if the other reached higher views](fork-runbook-never-resumes.md) | `operator/fork-runbook-never-resumes` | [`ForkTest.theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |

@@ -11,4 +11,4 @@
 
 **Seen.** Each start exits with 1: "the handover to epoch 1 is not certified by the epoch before". That line names no file.
 
-**Cause** in 0.6.0. , inferred. network/node/src/main/java/tollgate/node/config/EnteredEpoch.java:31 takes the file as it is. It has no checksum, and nothing takes a failure to read or verify it for damage.
+**Cause** in 0.6.0, inferred. network/node/src/main/java/tollgate/node/config/EnteredEpoch.java:31 takes the file as it is. It has no checksum, and nothing takes a failure to read or verify it for damage.

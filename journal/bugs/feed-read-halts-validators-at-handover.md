@@ -11,4 +11,4 @@
 
 **Seen.** Most exit with 70, saying "the disk failed or is full", for a `ClosedChannelException` on `cuts-v1-…`. The network stops until they are restarted.
 
-**Cause** in 0.6.0. , confirmed by the stack trace. In network/validator/src/main/java/tollgate/validator, `feed/Feeder.java:203` binds a read to the present epoch's archive (`Epoch.java:169`), and queues it in `Peers`, outside the bulk worker's order. `Epoch.leave` (`Epoch.java:254`) closes that archive while the read waits. `Archive.readWhole` (network/consensus, `Archive.java:145`) catches only `MalformedException`.
+**Cause** in 0.6.0, confirmed by the stack trace. In network/validator/src/main/java/tollgate/validator, `feed/Feeder.java:203` binds a read to the present epoch's archive (`Epoch.java:169`), and queues it in `Peers`, outside the bulk worker's order. `Epoch.leave` (`Epoch.java:254`) closes that archive while the read waits. `Archive.readWhole` (network/consensus, `Archive.java:145`) catches only `MalformedException`.

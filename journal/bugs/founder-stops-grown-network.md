@@ -11,4 +11,4 @@
 
 **Seen.** All three log `FORK` and stop. They stay `forked` after the liar is killed and they are restarted.
 
-**Cause** in 0.6.0. , confirmed by the log. In network/validator/src/main/java/tollgate/validator, `ForkWatch.java:137` and `:230` judge a peer's claim by the committee of its height, however long ago that ended, while history holds the height. By reading, three founders of four stop a network that has grown to 10 or to 300, and so does one member with a quorum of retired keys.
+**Cause** in 0.6.0, confirmed by the log. In network/validator/src/main/java/tollgate/validator, `ForkWatch.java:137` and `:230` judge a peer's claim by the committee of its height, however long ago that ended, while history holds the height. By reading, three founders of four stop a network that has grown to 10 or to 300, and so does one member with a quorum of retired keys.

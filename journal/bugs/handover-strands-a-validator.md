@@ -11,4 +11,4 @@
 
 **Seen.** That peer lacks only the last cut, and its links to the other two are whole. It waits, drops its ledger, and fetches a snapshot. No receipt comes for 8.4 to 9.8 s, with a ledger of 2,000 purses.
 
-**Cause** in 0.6.0. , confirmed by the log's times. Those who move on serve the ended epoch's cuts to followers, but no longer to members (network/validator/src/main/java/tollgate/validator/`Epoch.java:244`). The peer waits 3 s for a cut that cannot come (`epoch/Succession.java:308`). It then waits over 4 s for a live snapshot (`snapshot/Search.java:56,66`), which a network that needs its vote cannot certify, although both peers have the handover's snapshot on disk.
+**Cause** in 0.6.0, confirmed by the log's times. Those who move on serve the ended epoch's cuts to followers, but no longer to members (network/validator/src/main/java/tollgate/validator/`Epoch.java:244`). The peer waits 3 s for a cut that cannot come (`epoch/Succession.java:308`). It then waits over 4 s for a live snapshot (`snapshot/Search.java:56,66`), which a network that needs its vote cannot certify, although both peers have the handover's snapshot on disk.

@@ -11,4 +11,4 @@
 
 **Seen.** "The fetch ended unfinished, as no peer served the rest in time", after 5, 12, 25 and 26 s. It served after 102 s. After 60 s away, two failed, and a replay took over.
 
-**Cause** in 0.6.0. , in network/validator/src/main/java/tollgate/validator. The run of 102 s had added logging, which confirmed the full queues. `snapshot/PieceWindow.java:15` lets a fetch fill all 32 places that a server has for one peer. Any other request takes one of them, probably those of `ForkWatch.java:209`, which have the same half-second beat. `peers/Peers.java:166` then drops a chunk's request with no answer. `snapshot/Transfer.java:343` drops that server as silent. Once all three are dropped, the fetch fails with 1 to 3 chunks left, and the next triples its timeout.
+**Cause** in 0.6.0, in network/validator/src/main/java/tollgate/validator. The run of 102 s had added logging, which confirmed the full queues. `snapshot/PieceWindow.java:15` lets a fetch fill all 32 places that a server has for one peer. Any other request takes one of them, probably those of `ForkWatch.java:209`, which have the same half-second beat. `peers/Peers.java:166` then drops a chunk's request with no answer. `snapshot/Transfer.java:343` drops that server as silent. Once all three are dropped, the fetch fails with 1 to 3 chunks left, and the next triples its timeout.

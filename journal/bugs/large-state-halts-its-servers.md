@@ -11,4 +11,4 @@
 
 **Seen.** All three peers exit with 70 within two seconds: "invariant broken: a frame fits the limit". In `run-plain` the follower fetches nothing, and the joiner halts the founder. So at that size no disk can be replaced, and no one can join.
 
-**Cause** in 0.6.0. , confirmed by the log and the predicted sizes. network/validator/src/main/java/tollgate/validator/snapshot/Source.java:21 sends the whole manifest as one piece. At 32 bytes a chunk, it passes a frame's 4 MiB at about 130,000 chunks. network/node/src/main/java/tollgate/node/link/Mesh.java:224 then halts.
+**Cause** in 0.6.0, confirmed by the log and the predicted sizes. network/validator/src/main/java/tollgate/validator/snapshot/Source.java:21 sends the whole manifest as one piece. At 32 bytes a chunk, it passes a frame's 4 MiB at about 130,000 chunks. network/node/src/main/java/tollgate/node/link/Mesh.java:224 then halts.

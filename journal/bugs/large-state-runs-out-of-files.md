@@ -11,4 +11,4 @@
 
 **Seen.** Somewhere past 3.2 GiB it exits with 70: "the disk failed or is full. Make room or replace it … Too many open files". A validator with 30 GiB halted in the same way within a second of its start.
 
-**Cause** in 0.6.0. , inferred. network/validator/src/main/java/tollgate/validator/snapshot/StateLog.java:33 keeps 512 segments open, with up to two descriptors each, whatever the limit. network/node/src/main/java/tollgate/node/OpenFiles.java:34 leaves files only half of what links leave. Below a limit of about 2,400 that is too few, and clients can take the rest.
+**Cause** in 0.6.0, inferred. network/validator/src/main/java/tollgate/validator/snapshot/StateLog.java:33 keeps 512 segments open, with up to two descriptors each, whatever the limit. network/node/src/main/java/tollgate/node/OpenFiles.java:34 leaves files only half of what links leave. Below a limit of about 2,400 that is too few, and clients can take the rest.

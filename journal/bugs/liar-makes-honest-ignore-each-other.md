@@ -11,6 +11,6 @@
 
 **Seen.** Each honest validator ignores five to eleven honest peers, for "sums of votes that do not verify". No receipt comes for 11 s.
 
-**Cause** in 0.6.0. , inferred from the logs and code, in network/consensus/src/main/java/tollgate/consensus. A relay passes a sum on unverified, and checks it only in a later turn of the loop (`Relay.java:139-141`). One frame can complete up to 64 ballots of a kind in one turn, so all leave before the relay turns careful. Receivers allow eight (`Peers.java:201`, `Agreement.java:207`).
+**Cause** in 0.6.0, inferred from the logs and code, in network/consensus/src/main/java/tollgate/consensus. A relay passes a sum on unverified, and checks it only in a later turn of the loop (`Relay.java:139-141`). One frame can complete up to 64 ballots of a kind in one turn, so all leave before the relay turns careful. Receivers allow eight (`Peers.java:201`, `Agreement.java:207`).
 
 By reading, one liar suffices where its region holds a quorum, and can repeat this ten minutes later.
