@@ -75,7 +75,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [When the state shrinks, its log keeps the old size](log-stays-after-state-shrinks.md) | `storage/log-stays-after-state-shrinks` | none yet |
 | [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | none yet |
 | [Two validators that are behind never fetch the one current snapshot, so a whole quorum stays stalled](lone-snapshot-never-fetched.md) | `storage/lone-snapshot-never-fetched` | none yet |
-| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes. What is left has none yet |
 | [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | none yet |
 | [Timers that mint over 2^63 in one cut are said to have burnt](mints-wrap-to-a-burn.md) | `kernel/receipt-calls-a-mint-a-burn` | [`BooksAddUpTest.timersThatOnlyMintBurnNothing`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [`name` prints two different names alike, so a verified source pays another than it reads](name-hides-a-zero-width-character.md) | `commands/name-hides-a-zero-width-character` | none yet |
@@ -89,7 +89,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One validator freezes either client again and again, with a padded `busy`](padded-error-freezes-client.md) | `clients/padded-error-freezes-client` | none yet |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
-| [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | [`CutSharesTest.aTimerThatRepeatsInThePastHoldsOffNoDuePayment`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | none yet |
 | [`sign --key` lets a file draw on a sponsor, if another pays its fuel](plain-sign-draws-on-a-sponsor.md) | `commands/K28-plain-sign-draws-on-a-sponsor`, K28 | none yet |
 | [Any program can choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | none yet |
 | [A proved plain timer divides by zero with a stack in hand (unconfirmed)](proved-timer-divides-by-zero.md) | none | none yet |
