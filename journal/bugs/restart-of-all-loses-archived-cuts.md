@@ -15,6 +15,6 @@
 - `Validator.stop` (Validator.java:299) syncs history, but not `KeptCuts`. Up to 10 s of cuts, or 100 s of idle ones, are only in `CutLog.Writer.unwritten`.
 - Validators keep two snapshots' cuts, by cut time (snapshot/Snapshots.java:153, Schedule.java). The first cut after the stop makes one snapshot, and the next full minute another. So everything from before the stop goes 0 to 60 s after the start, and not 60 to 120. After a power cut this cause suffices.
 
-**Fix.** A stop saves cuts, and time in which validators were down does not age theirs.
+**Fix.** A stop saves cuts, and time in which validators were down does not age those of the present epoch. [Past epochs' still age](downtime-ages-past-epochs.md).
 
 **Cost.** Validators prune no cuts in their first minute, unless the disk is short.
