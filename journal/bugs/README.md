@@ -22,6 +22,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One flipped bit in `handovers.json` stops every start](damaged-handovers-file-stops-every-start.md) | `scale/damaged-handovers-file-stops-every-start` | none yet |
 | [When a plain run frees over 32 deposits, the rest are booked as releases](deposit-comes-back-as-release.md) | `plain/deposit-comes-back-as-release` | [`BooksAddUpTest.manyDepositsThatOneRunFreesComeBackAsDeposits`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [A stop of all just after a handover can cost archives the last epoch's cuts](downtime-ages-past-epochs.md) | none | none yet |
 | [`a * b / c` overflows at 64 bits in a draw's amount](draw-amount-overflows.md) | `contracts/draw-amount-overflows` | [`ServiceCallsTest.aDrawsAmountIsExactLikeOtherArithmetic`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
 | [A dry run passes a call whose message then faults](dry-run-skips-messages.md) | `commands/K18-dry-run-skips-messages`, K18 | none yet |
 | [A reader of "all that is kept" skips payments that its named, ready archive has](events-skip-a-late-archive.md) | `followers/events-skip-a-late-archive` | none yet |
@@ -74,7 +75,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [When the state shrinks, its log keeps the old size](log-stays-after-state-shrinks.md) | `storage/log-stays-after-state-shrinks` | none yet |
 | [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | none yet |
 | [Two validators that are behind never fetch the one current snapshot, so a whole quorum stays stalled](lone-snapshot-never-fetched.md) | `storage/lone-snapshot-never-fetched` | none yet |
-| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes. What is left has none yet |
 | [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | none yet |
 | [Timers that mint over 2^63 in one cut are said to have burnt](mints-wrap-to-a-burn.md) | `kernel/receipt-calls-a-mint-a-burn` | [`BooksAddUpTest.timersThatOnlyMintBurnNothing`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [`name` prints two different names alike, so a verified source pays another than it reads](name-hides-a-zero-width-character.md) | `commands/name-hides-a-zero-width-character` | none yet |
@@ -88,7 +89,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One validator freezes either client again and again, with a padded `busy`](padded-error-freezes-client.md) | `clients/padded-error-freezes-client` | none yet |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
-| [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | [`CutSharesTest.aTimerThatRepeatsInThePastHoldsOffNoDuePayment`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | none yet |
 | [`sign --key` lets a file draw on a sponsor, if another pays its fuel](plain-sign-draws-on-a-sponsor.md) | `commands/K28-plain-sign-draws-on-a-sponsor`, K28 | none yet |
 | [Any program can choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | none yet |
 | [A proved plain timer divides by zero with a stack in hand (unconfirmed)](proved-timer-divides-by-zero.md) | none | none yet |
@@ -176,6 +177,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The audit called no run with other shapes clean](audit-refuses-other-shapes.md) | none | [`ShapesTest`](../../tools/load/src/test/java/tollgate/load/audit/ShapesTest.java) |
 | [One bad sector, found at a start, makes an archive drop every later receipt in that file](bad-sector-drops-later-receipts.md) | `storage/bad-sector-drops-later-receipts` | [`ShelfTest.aZeroedSectorThatIsFoundAtAStartCostsOnlyTheHeightsInIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
+| [The freight board pays twice on a double click or a reload](board-pays-twice.md) | none | [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
 | [A pool's map passed for its books, whatever it held](books-that-are-no-balances.md) | `contracts/dated-balances-lose-principal`, `break-prover/kept-rest-refunds-wrong-party` | [`SaversTest`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [`deploy` refused a built program that peeks at its state, though its source proved](built-peeker-refused.md) | none | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -278,6 +280,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`receipt` exited 0 for a refused payment of which only a follow-up was kept](follow-up-taken-for-outcome.md) | `core/pruned-refusal-exits-0` | [`UserCommandsTest.aFollowUpIsNotTakenForTheOutcome`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [A follower from 0 skipped, in silence, what only one validator kept](follower-skips-what-one-keeps.md) | `apps/cut-off-archive-skipped`, `apps/liar-hides-longest-keeper`, `break-clients/false-pruned-notice` | [`HistoryTest.anArchiveThatIsCutOffStillGivesWhatItHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.norWhatOnlyOneOfThemKeeps`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [A follower's explorer says 4 of 4 with two validators dead](followers-explorer-counts-the-dead.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A lying leader could have honest relays ignored, and stretch its own timeout](forged-mandate-blames-relays.md) | `tester/forged-mandate-blames-relays` | [`StandInTest.aLeaderCannotHaveHonestRelaysBlamedForAMandate`](../../tools/sim/src/test/java/tollgate/sim/stories/StandInTest.java), and `aLeaderThatMakesNoCutsGainsNoTimeByHandingItsTermToItself` |
 | [A party whose purse was forgotten silently became the caller](forgotten-purse-is-the-callers.md) | none | [`DraftTest`](../../tools/cli/src/test/java/tollgate/cli/user/DraftTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [After a fork, the chosen branch cannot go on if the other reached higher views](fork-runbook-never-resumes.md) | `operator/fork-runbook-never-resumes` | [`ForkTest.theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
