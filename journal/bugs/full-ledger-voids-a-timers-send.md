@@ -1,10 +1,14 @@
-# A full ledger voids a timer's payment to a plain name, though it only frees room (unconfirmed)
+# A full ledger voided a timer's payment to a plain name
 
-- Ids: none
-- Status: open
+- Ids: `full-ledger-voids-a-timers-payment`
+- Status: fixed
 - Found by: a model tester
-- Test: none yet
+- Test: [`CutSharesTest.aFullLedgerVoidsNoTimersSend`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java)
 
-**Seen.** A stranger filled the ledger before a timer ran `till!(pay) else refund(pay)`. The `else` ran, and the seller got 0 of 5,000. It was seen once, and is unconfirmed.
+**Seen.** A stranger filled the ledger, and a timer's `till!(pay) else refund(pay)` took its `else`.
 
-**Cause.** By reading, `Post` asks `Need.fits`, which wants the letter's whole room free, though the timer holds that room already.
+**Cause.** The message needed free room, though its timer had held that room since it was set.
+
+**Fix.** Under rules 7 only a signed call's message is tested against the capacity.
+
+**Cost.** A timer that a stack pays for can now send past the capacity, as it [could already add rows](calls-pass-capacity.md).

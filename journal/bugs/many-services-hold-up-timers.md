@@ -3,7 +3,7 @@
 - Ids: `ledger/one-payers-services-hold-up-all-timers`
 - Status: open
 - Found by: a model tester
-- Test: [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes. What is left has none yet
+- Test: [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail
 
 **Seen.** Beside 400 services with a dear timer each, an auction ended 40 s late.
 

@@ -3,7 +3,7 @@
 - Ids: `past-timers-hold-off-due-payments`
 - Status: open
 - Found by: a model tester
-- Test: none yet
+- Test: [`CutSharesTest.aTimerThatRepeatsInThePastHoldsOffNoDuePayment`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail
 
 **Seen.** A repeating timer was started with a time in seconds. A payment of the same service had not come 12 s after its time.
 

@@ -79,8 +79,10 @@ final class Post {
     }
     Tariff tariff = machine.tariff();
     Deposit deposit = deposit(instance, found, letter.room());
-    if (!Need.fits(
-        instance, false, deposit, tariff.capacityBytes() - pricing.freeBytes(), tariff)) {
+    // What falls due has held its room since it was set.
+    if (sender == null
+        && !Need.fits(
+            instance, false, deposit, tariff.capacityBytes() - pricing.freeBytes(), tariff)) {
       return new Fault(Fault.Reason.NO_ROOM, "the ledger is too full for this message");
     }
     List<Hash> signers = List.of(letter.sender().address());

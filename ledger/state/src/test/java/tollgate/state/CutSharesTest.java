@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.kernel.Data;
+import tollgate.kernel.Tariff;
 import tollgate.machine.Budget;
 import tollgate.state.ServiceStory.Published;
 
@@ -27,6 +29,9 @@ class CutSharesTest {
       each i in %s { h = keccak256(d ++ h) }
       """
           .formatted("x".repeat(110), Footprints.numbers(30));
+
+  private static final String TILL =
+      "purse w\nnew till in { publish till | contract till(@m: Stack) = { deposit(m, w) } }";
 
   private Exchange exchange = new Exchange(Budget.DEFAULT);
   private ServiceStory story = new ServiceStory(exchange);
@@ -111,10 +116,7 @@ class CutSharesTest {
 
   @Test
   void aBuyerWhoIsBehindVoidsNoSend() {
-    Published till =
-        story.deployPlain(
-            "till",
-            "purse w\nnew till in { publish till | contract till(@m: Stack) = { deposit(m, w) } }");
+    Published till = story.deployPlain("till", TILL);
     Published shop =
         story.deploy(
             "shop",
@@ -140,6 +142,70 @@ class CutSharesTest {
 
   @Test
   void manyServicesWithDearTimersHoldUpNoCheapOne() {
+    assertEndsInTime("");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/many-services-hold-up-timers.md",
+      withExceptions = AssertionError.class)
+  void norADearOne() {
+    assertEndsInTime("on end { %s }".formatted(HASHING));
+  }
+
+  @Test
+  void aFullLedgerVoidsNoTimersSend() {
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
+    story = new ServiceStory(exchange);
+    Published till = story.deployPlain("till", TILL);
+    Published shop =
+        story.deploy(
+            "shop",
+            """
+            ends never {
+              cell last: Nat
+              table notes: Nat -> Nat
+              method add() { last = last + 1; notes.put(last, 0) }
+              method order(pay: Stack) { settle(pay) at now() + 1000000 }
+              private method settle(pay: Stack) { till!(pay) else refund(pay) }
+            }
+            """,
+            till);
+    story.call(1, "shop.order(draw(wallet, 7))", shop);
+    exchange.cutOf(List.of(many(512, _ -> story.block(2, "shop.add()", shop))));
+    assertThat(exchange.ledger.keptBytes()).isGreaterThan(127 << 10);
+    exchange.runOut();
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/past-timers-hold-off-due-ones.md",
+      withExceptions = AssertionError.class)
+  void aTimerThatRepeatsInThePastHoldsOffNoDuePayment() {
+    Published club =
+        story.deploy(
+            "club",
+            """
+            ends never {
+              cell fuel: Stack
+              private method give(pay: Stack) { deposit(pay, owner) }
+              private method tick() { %s\ntick() at 0 from fuel else refund(fuel) }
+              method begin(pay: Stack, more: Stack) {
+                give(pay) at now() + 1
+                fuel = more
+                tick() at 0 from fuel else abort "too little"
+              }
+            }
+            """
+                .formatted(HASHING));
+    story.call(1, "club.begin(draw(wallet, 7), draw(wallet, 990))", club);
+    exchange.cut();
+    exchange.cut();
+    assertThat(exchange.money(0)).isEqualTo(MONEY + 7);
+  }
+
+  private void assertEndsInTime(String onEnd) {
     long dueMs = exchange.nowMs + 10_000;
     @SuppressWarnings("InlineFormatString") // It is a source.
     String busy = "ends never { on start { hash() at %d }\nprivate method hash() { %s } }";
@@ -148,8 +214,8 @@ class CutSharesTest {
     Published pot =
         story.deploy(
             "pot",
-            "ends by %d to owner { cell all: Stack\nmethod add(pay: Stack) { all = pay } }"
-                .formatted(dueMs));
+            "ends by %d to owner { cell all: Stack\nmethod add(pay: Stack) { all = pay }\n%s }"
+                .formatted(dueMs, onEnd));
     story.call(1, "pot.add(draw(wallet, 7))", pot);
     exchange.nowMs = dueMs;
     exchange.cut();
