@@ -207,10 +207,17 @@ class CutSharesTest {
 
   private void assertEndsInTime(String onEnd) {
     long dueMs = exchange.nowMs + 10_000;
-    @SuppressWarnings("InlineFormatString") // It is a source.
-    String busy = "ends never { on start { hash() at %d }\nprivate method hash() { %s } }";
     exchange.cutOf(
-        List.of(many(30, i -> story.draft("b" + i, busy.formatted(dueMs - 1, HASHING)).entry())));
+        List.of(
+            many(
+                30,
+                i ->
+                    story
+                        .draft(
+                            "b" + i,
+                            "ends never { on start { hash() at %d }\nprivate method hash() { %s } }"
+                                .formatted(dueMs - 1, HASHING))
+                        .entry())));
     Published pot =
         story.deploy(
             "pot",
