@@ -11,9 +11,11 @@ public final class Console {
   /** Programs print what they like, and must not be able to steer the reader's terminal. */
   private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
 
-  /** Nor to reorder or break a line with a character that is not seen. */
-  private static final Pattern REORDERING =
-      Pattern.compile("[\\u061C\\u200E\\u200F\\u2028-\\u202E\\u2066-\\u2069]");
+  /** Nor to use what is not seen: separators, and all that Unicode calls default ignorable. */
+  private static final Pattern UNSEEN =
+      Pattern.compile(
+          "[\\p{Cf}\\p{Zl}\\p{Zp}\\u034F\\u115F\\u1160\\u17B4\\u17B5\\u180B-\\u180F\\u2065\\u3164"
+              + "\\uFE00-\\uFE0F\\uFFA0\\uFFF0-\\uFFF8\\x{E0000}-\\x{E0FFF}]");
 
   private final PrintStream out;
   private final PrintStream err;
@@ -72,8 +74,8 @@ public final class Console {
   }
 
   private static String printable(String text) {
-    return REORDERING
+    return UNSEEN
         .matcher(CONTROLS.matcher(text).replaceAll("\uFFFD"))
-        .replaceAll(it -> "\\\\u{%X}".formatted((int) it.group().charAt(0)));
+        .replaceAll(it -> "\\\\u{%X}".formatted(it.group().codePointAt(0)));
   }
 }

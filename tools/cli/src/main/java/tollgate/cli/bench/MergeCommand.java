@@ -13,6 +13,7 @@ import tollgate.bench.merge.MergeBench;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.OutputFile;
 import tollgate.crypto.Committee;
 
 @Command(
@@ -46,6 +47,9 @@ final class MergeCommand implements Action {
     Failure.checkRange("--blocks", blocks, 1, Committee.SIZE_MAX);
     Failure.checkRange("--per-block", perBlock, 1, DEPLOYMENTS_MAX / blocks);
     Failure.checkRange("--purses", purses, 1, PURSES_MAX);
+    if (plot != null) {
+      OutputFile.requireReplaceable(plot, "<svg ", "a plot");
+    }
     console.progress("funding " + purses + " purses");
     MergeBench bench = new MergeBench(purses, seed);
     console.progress("merging");

@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.OutputFile;
 import tollgate.client.Client;
 import tollgate.client.Options;
 import tollgate.load.drive.LoadRun;
@@ -71,6 +72,7 @@ final class LoadCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException, InterruptedException {
+    OutputFile.requireReplaceable(history, "{\"line\":", "the record of a load");
     NetworkFile network = networkOption.read();
     Request request = request(network);
     Outcome outcome;

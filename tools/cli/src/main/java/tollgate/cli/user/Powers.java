@@ -34,6 +34,11 @@ final class Powers {
 
   /** For a file, which is also shown offline. A signer is then told what is not known. */
   static List<String> rows(Call call, Target target, boolean mustAsk) throws IOException {
+    if (target.isGiven()
+        && !target.network().networkId().equals(call.intent().domain().networkId())) {
+      throw Failure.of(
+          "wrong-network", "the deployment is not for the network of " + target.file());
+    }
     if (!call.isDirect() || (call.intent().imports().isEmpty() && assetsOf(call).isEmpty())) {
       return List.of();
     }
@@ -42,10 +47,6 @@ final class Powers {
       List<String> rows = draws(call, Hash::toString);
       rows.add(row("unchecked", UNCHECKED));
       return rows;
-    }
-    if (!target.network().domain().networkId().equals(call.intent().domain().networkId())) {
-      throw Failure.of(
-          "wrong-network", "the deployment is not for the network of " + target.file());
     }
     Session session = target.session();
     List<String> rows = assetRows(call, session);

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +139,7 @@ final class StatementCommand implements Action {
       writer.flush();
       return summary;
     }
-    Path part = out.resolveSibling(out.getFileName() + "." + ProcessHandle.current().pid());
+    Path part = Files.createFile(out.resolveSibling("." + UUID.randomUUID()));
     try {
       Statement.Summary summary;
       try (Writer writer = Files.newBufferedWriter(part)) {

@@ -5,6 +5,7 @@ import static tollgate.cli.ReceiptText.row;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tollgate.cli.language.ServiceTerms;
 import tollgate.codec.TextForm;
@@ -68,7 +69,7 @@ record TermsReport(RunningContract contract, Review review) {
         : "\n\n"
             + heading.formatted(contract.id())
             + "\n"
-            + text.stripTrailing().replaceAll("(?m)^", "| ");
+            + text.stripTrailing().lines().collect(Collectors.joining("\n| ", "| ", ""));
   }
 
   private boolean isSourceTrue() {

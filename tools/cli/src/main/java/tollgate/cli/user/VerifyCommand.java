@@ -91,13 +91,15 @@ final class VerifyCommand implements Action {
         // Readers lay these over the others.
         if (!others.contains(name)) {
           throw Failure.of(
-              "altered", "\"exact\" has \"" + name + "\", which is no copy of a field");
+              "altered", "\"exact\" has " + Shown.quoted(name) + ", which is no copy of a field");
         }
       }
     }
     others.removeAll(claim.json().keySet());
     if (!others.isEmpty()) {
-      console.progress("the proof does not cover these fields: " + String.join(", ", others));
+      console.progress(
+          "the proof does not cover these fields: "
+              + others.stream().map(Shown::name).collect(Collectors.joining(", ")));
       claim.json().put("uncovered", List.copyOf(others));
     }
     console.result(claim.json(), "verified: " + claim.text());
@@ -183,7 +185,7 @@ final class VerifyCommand implements Action {
       CertifiedBalance proof = Decoder.whole(bytes, CertifiedBalance::decode);
       String text = describe(proof.proof(), proof.certified());
       Optional<Claim> assets =
-          saved.find("assets").map(it -> claimOfAssets(it.get("proof").base64(), committee));
+          saved.find("assets").map(it -> claimOfAssets(assetsBeside(proof, it), committee));
       Map<String, @Nullable Object> json = Shapes.of(proof);
       json.put("assets", assets.map(Claim::json));
       return new Claim(
@@ -192,7 +194,7 @@ final class VerifyCommand implements Action {
           text + assets.map(it -> "\n" + it.text()).orElse(""));
     }
     if (saved.find("accounts").isPresent()) {
-      return claimOfAssets(bytes, committee);
+      return claimOfAssets(Decoder.whole(bytes, AssetBalances::decode), committee);
     }
     if (saved.find("balances").isPresent()) {
       Balances all = Decoder.whole(bytes, Balances::decode);
@@ -205,8 +207,15 @@ final class VerifyCommand implements Action {
     return new Claim(proof.isValid(committee), Shapes.of(proof), text);
   }
 
-  private static Claim claimOfAssets(byte[] bytes, Committee committee) {
-    AssetBalances all = Decoder.whole(bytes, AssetBalances::decode);
+  private static AssetBalances assetsBeside(CertifiedBalance tokens, JsonValue saved) {
+    AssetBalances assets = Decoder.whole(saved.get("proof").base64(), AssetBalances::decode);
+    if (!assets.accounts().stream().allMatch(it -> it.purse().equals(tokens.proof().address()))) {
+      throw Failure.of("altered", "\"assets\" are another purse's");
+    }
+    return assets;
+  }
+
+  private static Claim claimOfAssets(AssetBalances all, Committee committee) {
     String text =
         all.accounts().stream()
             .map(
