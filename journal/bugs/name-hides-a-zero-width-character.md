@@ -1,9 +1,9 @@
 # `name` prints two different names alike, so a verified source pays another than it reads
 
 - Ids: `commands/name-hides-a-zero-width-character`
-- Status: open
+- Status: fixed
 - Found by: a model tester, on 0.6.0
-- Test: none yet
+- Test: [`DeceptionTest.aSourceShowsWhatHasNoWidth`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java)
 
 **Steps.** A publisher puts U+200B, which has no width, at the end of one local's name. `name` shows:
 
@@ -20,3 +20,7 @@ A user forwards 5,000.
 **Seen.** "verified", and no warning. The last `to` is the first one, so the payee gets 0 and the owner everything. Nothing on the screen tells the two names apart.
 
 **Cause** in 0.6.0 (read, and borne out by the control). calculus/syntax/src/main/java/tollgate/syntax/Lexer.java:116 uses `isUnicodeIdentifierPart`, which admits every format character, and keeps them in the name. tools/cli/src/main/java/tollgate/cli/user/TermsReport.java:71 prints the source without `Shown.escaped`, and tools/cli/src/main/java/tollgate/cli/Console.java:16 escapes only those that reorder or break a line.
+
+**Fix.** `Console`, through which every command prints, escapes each format character and all else that Unicode calls default ignorable.
+
+**Cost.** An emoji with a joiner or a variation selector is printed with an escape in it.
