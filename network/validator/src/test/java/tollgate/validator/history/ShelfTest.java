@@ -171,20 +171,14 @@ class ShelfTest {
   }
 
   @Test
-  void pastTheCeilingOnlyAThirdOfTheTimeIsSureAndTheRestIsNotWantedBack() {
-    Retention ample = new Retention(90_000, 20_000, 40_000, true);
-    Coverage byCeiling = filled(disk, ample).coverage();
-    assertThat(byCeiling.bytes()).isBetween(35_000L, 40_000L);
-    assertThat(byCeiling.newest().lengthMs()).isBetween(35_000L, 80_000L);
-    assertThat(ample.unfinished(byCeiling)).isEmpty();
-    assertThat(new Retention(90_000, 20_000, 60_000, true).unfinished(byCeiling)).hasSize(1);
+  void noAmountOfNewerReceiptsShortensTheHour() {
+  Span old = new Span(1, 9, 0, 1, Hash.ZERO, 1 << 20);
+  Coverage flood = Coverage.NONE.with(new Span(1, 99, 0, 3_599_000, Hash.ZERO, 1L << 40));
 
-    Retention flooded = new Retention(90_000, 4_000, 8_000, true);
-    Coverage byTime = filled(new MemoryDisk(), flooded).coverage();
-    assertThat(byTime.newest().lengthMs()).isBetween(30_000L, 35_000L);
-    assertThat(flooded.unfinished(byTime)).isEmpty();
-    assertThat(filled(new MemoryDisk(), flooded.withoutPruning()).coverage().isWhole()).isTrue();
-  }
+  assertThat(Retention.STANDARD.mayPrune(old, flood, /* isDiskShort= */ true)).isFalse();
+  assertThat(Retention.STANDARD.unfinished(flood)).hasSize(1);
+  assertThat(filled(disk, new Retention(1, 4_000).withoutPruning()).coverage().isWhole()).isTrue();
+}
 
   @Test
   void aScrubFindsAFlippedBitAnywhereAndLeavesAWholeShelfAlone() {

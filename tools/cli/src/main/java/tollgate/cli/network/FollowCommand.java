@@ -100,7 +100,7 @@ final class FollowCommand implements Action {
     return OK;
   }
 
-  private NodeConfig updated(NodeConfig kept) {
+  NodeConfig updated(NodeConfig kept) {
     NodeConfig.Follow given =
         new NodeConfig.Follow(
             sources.stream().map(BaseUrl::parse).toList(),

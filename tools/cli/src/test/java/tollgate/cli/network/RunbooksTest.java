@@ -1,5 +1,6 @@
 package tollgate.cli.network;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
@@ -199,11 +200,7 @@ class RunbooksTest {
   @Test
   void oneWhoJoinedAfterTheFoundersCanRecover() throws Exception {
     Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false)).up(_ -> {});
-    int port = FoundingCommandsTest.freePortPair();
-    Path joiner = dir.resolve("joiner");
-    String peer = "127.0.0.1:" + port;
-    String api = "http://127.0.0.1:" + (port + 1);
-    ok("validator-key", "--dir", joiner, "--region", "local", "--peer", peer, "--api", api);
+    Path joiner = newJoiner();
     ok("committee", "submit", approved(1, "--add", joiner.resolve("card.json")), "--network", dir);
     Devnet grown = Devnet.open(dir);
     grown.up(_ -> {});
@@ -215,7 +212,31 @@ class RunbooksTest {
     ok("committee", "recover", change, "--config", grown.validator(1).configFile());
   }
 
-  private static Call recover(Path change, Devnet devnet, int validator) {
+  @Test
+void aFileFromBeforeAChangeStillShowsWhoIsMissing() throws Exception {
+  Devnet.openOrCreate(dir, new Devnet.Shape(3, 8, false)).up(_ -> {});
+  Path old = Files.copy(dir.resolve(NetworkFile.NAME), dir.resolve("old.json"));
+  Path change = approved(3, "--add", newJoiner().resolve("card.json"));
+  ok("committee", "submit", change, "--network", dir);
+
+  String said;
+  do {
+    said = Call.of("status", "--network", old).out();
+  } while (!said.startsWith("3 of"));
+
+  assertThat(said).startsWith("3 of 4 ready");
+}
+
+private Path newJoiner() throws IOException {
+int port = FoundingCommandsTest.freePortPair();
+    Path joiner = dir.resolve("joiner");
+    String peer = "127.0.0.1:" + port;
+    String api = "http://127.0.0.1:" + (port + 1);
+    ok("validator-key", "--dir", joiner, "--region", "local", "--peer", peer, "--api", api);
+  return joiner;
+}
+
+private static Call recover(Path change, Devnet devnet, int validator) {
     Path config = devnet.validator(validator).configFile();
     return Call.of("committee", "recover", change, "--config", config, "--json");
   }
