@@ -129,6 +129,10 @@ final class MemberWiring implements Wiring {
       validator.presumeDiskCurrent();
     }
     detour.ifPresent(it -> it.start(validator));
+    SourceLinks sources =
+        new SourceLinks(timers, SourceLinks.apisFor(files.follow(), files.network()));
+    Host reaching = new Host(timers, sources, data.disk(), new SecureRandom());
+    sources.start(validator.fillCutsFrom(reaching, sources.apis().size()));
     validator.start();
     keepMarking(validator, mark, reach);
     mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));

@@ -159,6 +159,11 @@ final class Epoch implements Feeder.Origin {
   }
 
   @Override
+  public boolean hasCaughtUp() {
+    return lasting.freshness().phase() != Phase.CATCHING_UP;
+  }
+
+  @Override
   public LongSupplier keptAbove(long height) {
     // An earlier run may have pruned more than this one has.
     long pruned =

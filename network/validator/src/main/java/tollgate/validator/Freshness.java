@@ -80,8 +80,9 @@ final class Freshness {
     return loop.nowMicros() - latestMicros > SILENCE_MICROS_MAX ? Phase.STALE : Phase.READY;
   }
 
+  /** With no certified cut it counts from the genesis, whose time is 0, and so is never fresh. */
   long ageMs() {
-    return latest == null ? 0 : loop.wallMicros() / 1000 - latest.checkpoint().timeMs();
+    return loop.wallMicros() / 1000 - (latest == null ? 0 : latest.checkpoint().timeMs());
   }
 
   /**

@@ -219,6 +219,11 @@ public final class Validator implements Network.Receiver {
     keeper.backfill.inheritFrom(leavers);
   }
 
+  /** For a member: see {@link KeptCuts#fillFrom}. */
+  public Network.Receiver fillCutsFrom(Host reaching, int sources) {
+    return lasting.cuts().fillFrom(reaching, sources, committee());
+  }
+
   /** Takes the newest committee that verified handovers show, however many epochs ahead. */
   public void onNewestCommittee(Committee newest) {
     isOutOfNewest = epoch.isMissingFrom(newest.members());

@@ -16,13 +16,13 @@ import tollgate.protocol.Supply;
 class FreshnessTest {
   private final Freshness freshness = new Freshness(new FakeLoop(new World(1)));
 
-@Test
-void oneThatHasSeenNoCertifiedCutDoesNotPassForFresh() {
-  World world = new World(1);
-  world.runFor(60_000_000);
+  @Test
+  void oneThatHasSeenNoCertifiedCutDoesNotPassForFresh() {
+    World world = new World(1);
+    world.runFor(60_000_000);
 
-  assertThat(new Freshness(new FakeLoop(world)).ageMs()).isGreaterThan(10_000);
-}
+    assertThat(new Freshness(new FakeLoop(world)).ageMs()).isGreaterThan(10_000);
+  }
 
   @Test
   void anOldHeightThatIsCertifiedAgainAfterABlackoutIsNotThePresent() {

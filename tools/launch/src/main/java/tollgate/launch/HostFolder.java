@@ -49,7 +49,8 @@ public final class HostFolder {
       boolean archive,
       boolean pruneArchive,
       boolean regionDelays,
-      int followers) {}
+      int followers,
+      int firstFollowerPort) {}
 
   private static final String KEY_ENDING = ".key";
 
@@ -117,6 +118,9 @@ public final class HostFolder {
         configs.put(name, updated(name, kept.get(), options));
       }
     }
+    for (Map.Entry<Path, NodeConfig> own : followerConfigs(real, options).entrySet()) {
+      Followers.prepare(own.getKey(), own.getValue());
+    }
     for (Map.Entry<String, NodeConfig> named : configs.entrySet()) {
       Path own = Files.createDirectories(real.resolve(named.getKey()));
       TextFile.replace(own.resolve(NodeConfig.NAME), named.getValue().toText());
@@ -161,18 +165,56 @@ public final class HostFolder {
     return new Followers(logs.toRealPath(), network);
   }
 
-  /** Makes sure of the followers that are wanted, whose APIs take the ports from one up. */
-  public void createFollowers(Path logs, Options options, int firstPort) throws IOException {
-    String host = Addresses.checkHost(options.listen().orElse(EVERY_ADDRESS));
-    followers(logs)
-        .create(
-            options.followers(),
-            index ->
-                NodeConfig.beside(folder.resolve(NetworkFile.NAME), NodeConfig.Development.OFF)
-                    .withData(options.data().toAbsolutePath().resolve(Followers.PREFIX + index))
-                    .following(
-                        NodeConfig.Follow.VALIDATORS,
-                        Addresses.parse(host + ":" + (firstPort + index))));
+  /** Of those that are wanted or stopped, by their folders. The options hold as for validators. */
+  private Map<Path, NodeConfig> followerConfigs(Path logs, Options options) throws IOException {
+    Map<Path, NodeConfig> configs = new TreeMap<>();
+    for (ValidatorProcess follower : followers(logs).fleet().members()) {
+      NodeConfig kept = NodeConfig.readAsWritten(follower.configFile());
+      InetSocketAddress api = kept.listen().api().orElseThrow();
+      String host = options.listen().orElse(api.getHostString());
+      if (!follower.isRunning()) {
+        NodeConfig now = placed(kept, follower.folder(), options);
+        checkHasData(Followers.PREFIX + follower.index(), follower.dataFolder(), now.data());
+        configs.put(
+            follower.folder(),
+            options.listen().isEmpty() ? now : listening(now, host, api.getPort()));
+      } else if (!host.equals(api.getHostString())) {
+        throw alreadyRunning(Followers.PREFIX + follower.index());
+      }
+    }
+    for (int index = 0; index < options.followers(); index++) {
+      Path own = logs.resolve(Followers.PREFIX + index);
+      if (!Files.exists(own.resolve(NodeConfig.NAME))) {
+        NodeConfig first =
+            placed(NodeConfig.beside(folder, NodeConfig.Development.OFF), own, options);
+        configs.put(
+            own, listening(first, hostOf(logs, options), options.firstFollowerPort() + index));
+      }
+    }
+    return configs;
+  }
+
+  private NodeConfig placed(NodeConfig follower, Path own, Options options) {
+    return follower
+        .withNetwork(folder.resolve(NetworkFile.NAME))
+        .withData(options.data().toAbsolutePath().resolve(own.getFileName()).normalize());
+  }
+
+  private static NodeConfig listening(NodeConfig follower, String host, int port) {
+    return follower.following(
+        follower.follow().orElse(NodeConfig.Follow.VALIDATORS),
+        Addresses.parse(Addresses.checkHost(host) + ":" + port));
+  }
+
+  /** The address that is given, or else the one that the validators were given before. */
+  private String hostOf(Path logs, Options options) throws IOException {
+    for (String name : members()) {
+      Optional<NodeConfig> kept = keptConfig(logs, name);
+      if (kept.isPresent()) {
+        return updated(name, kept.get().listen(), options.listen()).host().orElseThrow();
+      }
+    }
+    return options.listen().orElse(EVERY_ADDRESS);
   }
 
   /** The validators that were started with this log folder. */
@@ -292,21 +334,29 @@ public final class HostFolder {
         || (options.regionDelays() && !kept.development().regionDelays())
         || !updated(name, kept.listen(), options.listen())
             .equals(updated(name, kept.listen(), Optional.empty()))) {
+      throw alreadyRunning(name);
+    }
+  }
+
+  private static SetupException alreadyRunning(String name) {
+    return new SetupException(
+        "already-running",
+        name + " runs with other settings, so nothing was changed. First run: host stop");
+  }
+
+  private static void checkHasData(String name, Path before, Path now) {
+    if (DataFolder.isUnused(now) && !DataFolder.isUnused(before)) {
       throw new SetupException(
-          "already-running",
-          name + " runs with other settings, so nothing was changed. First run: host stop");
+          "data-elsewhere",
+          "the data of %s is in %s, and %s has none. Correct --data, or move the old folder"
+              .formatted(name, before, now));
     }
   }
 
   /** The command says where the files are. All else is the operator's, unless it is given anew. */
   private NodeConfig updated(String name, NodeConfig kept, Options options) {
     NodeConfig files = firstConfig(name, options.data());
-    if (DataFolder.isUnused(files.data()) && !DataFolder.isUnused(kept.data())) {
-      throw new SetupException(
-          "data-elsewhere",
-          "the data of %s is in %s, and %s has none. Correct --data, or move the old folder"
-              .formatted(name, kept.data(), files.data()));
-    }
+    checkHasData(name, kept.data(), files.data());
     boolean isEnded = options.pruneArchive() && kept.retention().isArchive();
     return new NodeConfig(
         files.network(),

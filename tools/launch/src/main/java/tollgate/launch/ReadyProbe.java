@@ -1,5 +1,6 @@
 package tollgate.launch;
 
+import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import tollgate.codec.MalformedException;
 import tollgate.node.config.NodeConfig;
 
 /** Asks a validator on this machine whether it is ready. */
@@ -21,7 +23,27 @@ final class ReadyProbe {
   /** A cold validator on a busy machine can take seconds, and is not unready for that. */
   private static final int MILLIS_MAX = 5_000;
 
+  private static final String CERTIFICATE_AT_START = "certificate-at-start.pem";
+
   private ReadyProbe() {}
+
+  /** Comes before a start. A validator goes on showing that one, though its file is renewed. */
+  static void rememberCertificate(ValidatorProcess validator) {
+    try {
+      for (Path chain : chainOf(validator).stream().toList()) {
+        Files.write(validator.folder().resolve(CERTIFICATE_AT_START), Files.readAllBytes(chain));
+      }
+    } catch (IOException | MalformedException _) {
+      // The validator itself says what is wrong with its files.
+    }
+  }
+
+  private static Optional<Path> chainOf(ValidatorProcess validator) throws IOException {
+    return NodeConfig.read(validator.configFile())
+        .listen()
+        .apiTls()
+        .map(NodeConfig.Pem::certificate);
+  }
 
   /** The status of the readiness endpoint, or 0 if there is no answer. */
   static int statusOf(ValidatorProcess validator) {
@@ -32,7 +54,7 @@ final class ReadyProbe {
       connection.setConnectTimeout(MILLIS_MAX);
       connection.setReadTimeout(MILLIS_MAX);
       if (connection instanceof HttpsURLConnection secure) {
-        trustOwnCertificate(secure, NodeConfig.read(validator.configFile()).listen().apiTls());
+        trustOwnCertificate(secure, validator);
       }
       try {
         return connection.getResponseCode();
@@ -45,14 +67,17 @@ final class ReadyProbe {
   }
 
   /** Its certificate names its public host, and not the address that this machine reaches. */
-  private static void trustOwnCertificate(HttpsURLConnection secure, Optional<NodeConfig.Pem> pem)
+  private static void trustOwnCertificate(HttpsURLConnection secure, ValidatorProcess validator)
       throws IOException, GeneralSecurityException {
-    if (pem.isEmpty()) {
-      return;
-    }
+
     KeyStore own = KeyStore.getInstance(KeyStore.getDefaultType());
     own.load(null, null);
-    own.setCertificateEntry("own", firstIn(pem.get().certificate()));
+    Path atStart = validator.folder().resolve(CERTIFICATE_AT_START);
+    for (Path chain : List.of(atStart, chainOf(validator).orElse(atStart))) {
+      if (Files.exists(chain)) {
+        own.setCertificateEntry(chain.toString(), firstIn(chain));
+      }
+    }
     var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(own);
     SSLContext context = SSLContext.getInstance("TLS");

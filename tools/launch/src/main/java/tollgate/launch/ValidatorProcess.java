@@ -129,6 +129,7 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
    * @param main {@link NodeMain}, or a tool's class whose name also ends in {@code Main}
    */
   Process start(Class<?> main, Cores cores, Share share) throws IOException {
+    ReadyProbe.rememberCertificate(this);
     List<String> command = new ArrayList<>(List.of("setsid"));
     if (cores.count() > 0) {
       command.addAll(List.of("taskset", "-c", cores.toString()));

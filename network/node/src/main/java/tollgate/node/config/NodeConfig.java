@@ -205,8 +205,6 @@ public record NodeConfig(
             retention.isArchive(),
             "historyMiB",
             unusualMiB(Retention::budgetBytes),
-            "historyCeilingMiB",
-            unusualMiB(Retention::ceilingBytes),
             "pruneArchive",
             prunesArchive ? true : null,
             "switchWaitSeconds",
@@ -291,10 +289,10 @@ public record NodeConfig(
     }
     Retention usual = Retention.STANDARD;
     long budgetBytes = readHistoryBytes(json, "historyMiB").orElse(usual.budgetBytes());
-    long ceilingBytes = readHistoryBytes(json, "historyCeilingMiB").orElse(usual.ceilingBytes());
+
     return isSet(json, "archive")
         ? Retention.ARCHIVE
-        : new Retention(usual.keepMsMin(), budgetBytes, ceilingBytes, /* isPruned= */ true);
+        : new Retention(usual.keepMsMin(), budgetBytes);
   }
 
   private static Optional<Long> readHistoryBytes(JsonValue json, String key) {

@@ -41,12 +41,10 @@ public enum Setting {
   ARCHIVE("archive"),
   /**
    * The budget for receipts, without their indexes. By default 2,048. The last hour is kept even
-   * past it, up to {@code historyCeilingMiB}, and the last 20 minutes always.
+   * past it: a disk that is too small for that slows the network down.
    */
   HISTORY_MIB("historyMiB"),
-  /**
-   * The most that the last hour's receipts may take. By default 16,384. Lower it on a small disk.
-   */
+  /** Has no effect. It is accepted so that a config of release 0.6.0 still starts. */
   HISTORY_CEILING_MIB("historyCeilingMiB"),
   /**
    * If true, keep to {@code historyMiB} even in an archive's data folder, which deletes its old

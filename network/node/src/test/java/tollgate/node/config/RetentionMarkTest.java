@@ -15,12 +15,8 @@ class RetentionMarkTest {
   @TempDir Path data;
 
   @Test
-  void aCeilingIsReadAndCheckedLikeTheBudget() throws IOException {
-    assertThat(start(", 'historyCeilingMiB': 3"))
-        .isEqualTo(new Retention(3_600_000, 2L << 30, 3 << 20, true));
-    assertThatThrownBy(() -> start(", 'historyCeilingMiB': 0")).hasMessageContaining("from 1");
-    assertThatThrownBy(() -> start(", 'historyCeilingMiB': 3, 'archive': true"))
-        .hasMessageContaining("keeps everything");
+  void theCeilingOfAnEarlierReleaseShortensNothing() throws IOException {
+    assertThat(start(", 'historyCeilingMiB': 3")).isEqualTo(Retention.STANDARD);
   }
 
   @Test

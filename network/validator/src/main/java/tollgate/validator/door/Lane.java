@@ -1,6 +1,7 @@
 package tollgate.validator.door;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +197,18 @@ public final class Lane {
   /** For a follower, which proposes nothing. What was queued stays pending. */
   public void forgetQueue() {
     mempool.forgetQueue();
+  }
+
+  /** For a follower, whom no dropped duplicate tells that one ran while its door checked it. */
+  public void dropJudged(List<Hash> ids) {
+    List<Pending> asked = new ArrayList<>();
+    ids.forEach(id -> ifPending(id, asked::add));
+    executor.ask(
+        ledger -> asked.stream().filter(it -> ledger.isJudged(it.byHash.deployment())).toList(),
+        judged ->
+            judged.orElse(List.of()).stream()
+                .filter(mempool::holds)
+                .forEach(it -> onDropped(it, Dropped.Reason.DUPLICATE)));
   }
 
   /** Drops one that a follower could not pass on. */

@@ -220,7 +220,7 @@ public final class Feed implements Ordering {
       servedMicros = now;
     } else if (now - servedMicros > STALL_MICROS) {
       servedMicros = now;
-      sources.chosen().forEach(sources::onFailure);
+      sources.onStall();
     }
     filler.tick();
     askIfRoom();
@@ -301,10 +301,13 @@ public final class Feed implements Ordering {
       deliver(checked);
       long ageMs = loop.wallMicros() / 1000 - checked.cuts().getLast().cut().timeMs();
       isReady |=
-          !application.isRestoring() && page.newest().isEmpty() && ageMs < Window.CLOCK_SLACK_MS;
+          !application.isRestoring()
+              && page.newest().isEmpty()
+              && tipHeight() >= kept.shownHeight()
+              && ageMs < Window.CLOCK_SLACK_MS;
       if (page.isFull() || ageMs < TIMELY_MS) {
         servedMicros = loop.nowMicros();
-        sources.onServed(source);
+        sources.onServedFirst(source);
       }
     }
     for (Certificate certificate : checked.certificates()) {

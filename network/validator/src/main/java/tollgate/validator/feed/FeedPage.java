@@ -18,7 +18,8 @@ import tollgate.validator.history.Backfill;
  * @param cuts consecutive, each a {@link WholeCut}'s bytes
  * @param proof of the last cut's checkpoint. Absent only if there are no cuts
  * @param handover present if the last cut ends its epoch, since its checkpoint then names a seal
- * @param newest the source's newest certificate in the asker's epoch, if that is above the proof's
+ * @param newest the source's newest certificate in the asker's epoch, if that is above the proof's,
+ *     or the source is catching up. Only a page without one shows the present
  * @param keptFromHeight if the source has gone past the first height and does not keep its cut,
  *     where to ask next, or the first height if it cannot tell. Otherwise 0
  */

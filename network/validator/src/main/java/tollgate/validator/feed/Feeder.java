@@ -67,6 +67,9 @@ public final class Feeder {
 
     Ordering ordering();
 
+    /** Whether it has reached the network's present, so that it would know of a newer cut. */
+    boolean hasCaughtUp();
+
     /** As {@link Ordering#readCuts}, of all that the node keeps. */
     Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight);
 
@@ -280,7 +283,8 @@ public final class Feeder {
                 cuts,
                 Optional.of(proof),
                 ended.filter(it -> it.last().height() == proof.checkpoint().height()),
-                newestAbove(request, proof.votes().ballot().number()),
+                newestAbove(request, proof.votes().ballot().number())
+                    .or(() -> Optional.of(proof.votes()).filter(_ -> !origin.get().hasCaughtUp())),
                 0)
             .toFrame();
     // Only a proof that spans hours without a certificate is so long.

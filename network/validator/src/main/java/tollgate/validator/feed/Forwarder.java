@@ -26,6 +26,7 @@ public final class Forwarder {
   /** About three times the usual wait for a receipt. It doubles with each try. */
   static final long RESEND_MICROS = 1_500_000;
 
+  private static final int DOUBLINGS_MAX = 3;
   private static final int REFUSALS_MAX = 2;
   private static final int BATCHES_MAX = 8;
   private static final int BATCH_DEPLOYMENTS_MAX = 256;
@@ -46,6 +47,7 @@ public final class Forwarder {
     final byte[] bytes;
     @Nullable Consumer<Admission> answer;
     int sends;
+    long sentMicros;
 
     Parcel(Hash id, byte[] bytes, Consumer<Admission> answer) {
       this.id = id;
@@ -83,8 +85,12 @@ public final class Forwarder {
         return;
       }
       Parcel earlier = parcels.get(admitted.id());
-      if (earlier == null || admitted.isNew()) {
+      if (earlier == null || admitted.isNew() || isOverdue(earlier)) {
         Parcel parcel = new Parcel(admitted.id(), deployment, answer);
+        if (earlier != null && !admitted.isNew()) {
+          // A source has taken it before, so a refusal now must not withdraw it.
+          tell(parcel, admission);
+        }
         parcels.put(parcel.id, parcel);
         queue(parcel);
       } else {
@@ -93,7 +99,12 @@ public final class Forwarder {
     };
   }
 
+  private boolean isOverdue(Parcel parcel) {
+    return parcel.answer == null && loop.nowMicros() - parcel.sentMicros >= RESEND_MICROS;
+  }
+
   private void queue(Parcel parcel) {
+    parcel.sentMicros = loop.nowMicros();
     unsent.add(parcel);
     if (!isDue) {
       isDue = true;
@@ -105,6 +116,7 @@ public final class Forwarder {
     isDue = false;
     while (batches < BATCHES_MAX && !unsent.isEmpty()) {
       List<Parcel> batch = takeBatch();
+      lane.dropJudged(batch.stream().map(parcel -> parcel.id).toList());
       Optional<Integer> source = choose();
       if (source.isEmpty()) {
         batch.forEach(parcel -> onRefused(parcel, NO_SOURCE));
@@ -153,7 +165,7 @@ public final class Forwarder {
   }
 
   private void onTaken(Parcel parcel, int source) {
-    tell(parcel, new Admission.Admitted(parcel.id, true));
+    tell(parcel, new Admission.Admitted(parcel.id, lane.isPending(parcel.id)));
     sendAgainLater(parcel, () -> grudges.putLast(source, loop.nowMicros()));
   }
 
@@ -172,7 +184,7 @@ public final class Forwarder {
 
   private void sendAgainLater(Parcel parcel, Runnable beforeSending) {
     loop.after(
-        RESEND_MICROS << Math.min(parcel.sends - 1, 6),
+        RESEND_MICROS << Math.min(parcel.sends - 1, DOUBLINGS_MAX),
         () -> {
           if (lane.isPending(parcel.id) && parcel.equals(parcels.get(parcel.id))) {
             beforeSending.run();

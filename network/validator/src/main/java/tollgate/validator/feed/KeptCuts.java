@@ -2,14 +2,18 @@ package tollgate.validator.feed;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import tollgate.codec.MalformedException;
 import tollgate.consensus.Cut;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.WholeCut;
+import tollgate.crypto.Committee;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.host.Network;
 import tollgate.protocol.Handover;
 import tollgate.validator.history.Gap;
 import tollgate.validator.history.History;
@@ -24,6 +28,7 @@ public final class KeptCuts {
   private final Loop loop;
   private final boolean isArchive;
   private final LongSupplier executedHeight;
+  private final History history;
   private final CutLog log;
   private final CutScrub scrub;
 
@@ -36,10 +41,12 @@ public final class KeptCuts {
   private long lookMicros = Long.MIN_VALUE;
   private boolean keepsAll;
   private boolean isFed;
+  private Optional<GapFiller> votersFiller = Optional.empty();
 
   public KeptCuts(Host host, boolean isArchive, History history, LongSupplier executedHeight) {
     this.loop = host.loop();
     this.isArchive = isArchive;
+    this.history = history;
     this.executedHeight = executedHeight;
     this.log = new CutLog(host.disk(), isArchive, cut -> isCertified(cut, history));
     this.scrub = new CutScrub(log);
@@ -51,6 +58,7 @@ public final class KeptCuts {
     logWhatHasRun();
     unrun.clear();
     isFed = isFollower;
+    votersFiller = Optional.empty();
     keepsAll |= isArchive && isFollower;
   }
 
@@ -60,7 +68,27 @@ public final class KeptCuts {
     }
   }
 
+  /**
+   * Has a voter, which has no feed, fill its gaps from sources until this epoch ends.
+   *
+   * @param reaching a host whose network reaches so many sources
+   * @return what takes their answers
+   */
+  public Network.Receiver fillFrom(Host reaching, int count, Committee committee) {
+    Sources sources = new Sources(reaching, count);
+    var filler = new GapFiller(reaching, committee, sources, this, (it, _) -> sources.onLie(it));
+    votersFiller = Optional.of(filler);
+    return (source, frame) -> {
+      try {
+        filler.take(source, FeedPage.fromFrame(frame));
+      } catch (MalformedException _) {
+        sources.onLie(source);
+      }
+    };
+  }
+
   public void tick() {
+    votersFiller.ifPresent(GapFiller::tick);
     logWhatHasRun();
     long now = loop.nowMicros();
     if (keepsAll && now >= lookMicros) {
@@ -92,7 +120,10 @@ public final class KeptCuts {
   /** Whether an archive may lack cuts that it can yet get. */
   public boolean isSeeking() {
     return keepsAll
-        && (!lacks.isSurveyed() || (isFed && !gaps().isEmpty() && findsGivenUp < finds()));
+        && (!lacks.isSurveyed()
+            || ((isFed || votersFiller.isPresent())
+                && !gaps().isEmpty()
+                && findsGivenUp < finds()));
   }
 
   /** It rises with each new gap. */
@@ -113,6 +144,11 @@ public final class KeptCuts {
   /** For the bulk worker: where cuts begin again above a lacking one, if it keeps them. */
   public LongSupplier keptAbove(long height, long otherwise) {
     return isInUse() ? () -> log.keptAbove(height) : () -> otherwise;
+  }
+
+  /** The greatest height whose receipts it has, from this run or an earlier one. */
+  long shownHeight() {
+    return history.coverage().high();
   }
 
   boolean isArchive() {

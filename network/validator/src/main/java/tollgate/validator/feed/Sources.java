@@ -23,6 +23,9 @@ final class Sources {
   private final BitSet onTrial = new BitSet();
   private final BitSet liars = new BitSet();
 
+  /** Those that let it stall, and have not been first with a cut since. They may be fed by us. */
+  private final BitSet echoes = new BitSet();
+
   Sources(Host host, int count) {
     this.host = host;
     this.restedMicros = new long[count];
@@ -55,7 +58,22 @@ final class Sources {
         weight += onTrial.get(source) ? 1 : 2;
       }
     }
+    if (chosen.stream().allMatch(echoes::get)) {
+      usable().stream().filter(it -> !echoes.get(it)).findFirst().ifPresent(chosen::add);
+    }
     return chosen;
+  }
+
+  void onStall() {
+    for (int source : chosen()) {
+      echoes.set(source);
+      onFailure(source);
+    }
+  }
+
+  void onServedFirst(int source) {
+    echoes.clear(source);
+    onServed(source);
   }
 
   void onServed(int source) {

@@ -4,17 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How much history to keep: all that fits the budget, and the newest past it, up to a ceiling.
+ * How much history to keep: all that fits the budget, and the newest past it.
  *
  * @param keepMsMin measured in cut time, back from the newest cut
  * @param budgetBytes for checkpoints and receipts, without their indexes
- * @param ceilingBytes past both this and the budget, only a third of {@code keepMsMin} is kept. So
- *     no flood can prune a receipt sooner than that
  * @param isPruned if not, the others say only how much to fetch, and nothing is deleted
  */
-public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boolean isPruned) {
-  /** An hour at 13,000 deployments a second. */
-  private static final long CEILING_BYTES = 16L << 30;
+public record Retention(long keepMsMin, long budgetBytes, boolean isPruned) {
 
   public static final Retention STANDARD = new Retention(60 * 60_000, 2L << 30);
   public static final Retention ARCHIVE = new Retention(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -23,17 +19,17 @@ public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boo
   private static final int VOLUMES_MIN = 8;
 
   public Retention {
-    if (keepMsMin <= 0 || budgetBytes <= 0 || ceilingBytes <= 0) {
+    if (keepMsMin <= 0 || budgetBytes <= 0) {
       throw new IllegalArgumentException("the time and bytes of history to keep must be positive");
     }
   }
 
   public Retention(long keepMsMin, long budgetBytes) {
-    this(keepMsMin, budgetBytes, CEILING_BYTES, true);
+    this(keepMsMin, budgetBytes, true);
   }
 
   public Retention withoutPruning() {
-    return new Retention(keepMsMin, budgetBytes, ceilingBytes, false);
+    return new Retention(keepMsMin, budgetBytes, false);
   }
 
   public boolean isArchive() {
@@ -49,7 +45,7 @@ public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boo
   boolean mayPrune(Span oldestVolume, Coverage kept, boolean isDiskShort) {
     return isPruned
         && (isDiskShort || kept.bytes() > budgetBytes)
-        && ageMs(oldestVolume.untilMs(), kept) > keepMs(kept.bytes());
+        && ageMs(oldestVolume.untilMs(), kept) > keepMsMin;
   }
 
   /** The spans under which more would be kept if it were here, newest first. */
@@ -59,16 +55,11 @@ public record Retention(long keepMsMin, long budgetBytes, long ceilingBytes, boo
     for (Span span : kept.spans().reversed()) {
       bytes += span.bytes();
       long soonBytes = bytes + 2 * volumeBytes();
-      if (span.low() > 0
-          && (soonBytes < budgetBytes || ageMs(span.fromMs(), kept) < keepMs(soonBytes))) {
+      if (span.low() > 0 && (soonBytes < budgetBytes || ageMs(span.fromMs(), kept) < keepMsMin)) {
         unfinished.add(span);
       }
     }
     return unfinished;
-  }
-
-  private long keepMs(long keptBytes) {
-    return keptBytes > ceilingBytes ? keepMsMin / 3 : keepMsMin;
   }
 
   private static long ageMs(long timeMs, Coverage kept) {

@@ -73,7 +73,7 @@ final class AuditCommand implements Action {
             "checked", result.checked(),
             "load", ReportView.json(report)),
         ReportView.text(report) + "\n" + text(result));
-    return result.violations().isEmpty() ? OK : BAD_RESULT;
+    return result.isClean() ? OK : BAD_RESULT;
   }
 
   private static String text(AuditResult result) {

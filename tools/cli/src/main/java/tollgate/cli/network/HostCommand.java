@@ -116,9 +116,9 @@ final class HostCommand {
       HostFolder host = new HostFolder(dir);
       var options =
           new HostFolder.Options(
-              data, listen, cores, archive, pruneArchive, regionDelays, followers);
+              data, listen, cores, archive, pruneArchive, regionDelays, followers, followerPort);
       Fleet fleet = host.start(logs, options, lies.main());
-      host.createFollowers(logs, options, followerPort);
+      
       Fleet following = host.followers(logs).start(Cores.NONE, fleet);
       Duration timeout = Duration.ofSeconds(timeoutSeconds);
       for (Fleet each : List.of(fleet, following)) {

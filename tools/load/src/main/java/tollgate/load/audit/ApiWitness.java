@@ -18,6 +18,7 @@ import tollgate.schema.AssetBalances;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
+import tollgate.schema.Status;
 
 /** A validator asked over its public API. */
 public record ApiWitness(ValidatorApi api) implements Witness, AssetWitness {
@@ -29,7 +30,11 @@ public record ApiWitness(ValidatorApi api) implements Witness, AssetWitness {
 
   @Override
   public long height() throws IOException {
-    return await(api.status()).height();
+    Status status = await(api.status());
+    if (List.of("forked", "drifted").contains(status.phase())) {
+      throw new FalseAnswerException("it says that it has " + status.phase());
+    }
+    return status.height();
   }
 
   @Override
@@ -80,9 +85,11 @@ public record ApiWitness(ValidatorApi api) implements Witness, AssetWitness {
       return answer.join();
     } catch (CompletionException e) {
       Problem problem = ApiException.problemOf(e);
-      throw problem.code() == ErrorCode.FALSE_ANSWER
-          ? new FalseAnswerException(problem.message())
-          : new IOException(problem.message(), e);
+      throw switch (problem.code()) {
+        case FALSE_ANSWER -> new FalseAnswerException(problem.message());
+        case PRUNED -> new PrunedException(problem.message());
+        default -> new IOException(problem.message(), e);
+      };
     }
   }
 }

@@ -68,6 +68,9 @@ public final class Audit {
     List<Integer> current =
         ask(answering, validator -> survey(validator, end)).stream().map(Heard::validator).toList();
     List<Integer> sources = current.isEmpty() ? answering : current;
+    ask(
+        answering.stream().filter(it -> !sources.contains(it)).toList(),
+        validator -> surveyBehind(validator, sources, end));
     readBalances(sources);
     long topHeight = Math.max(end.height(), balances.lastHeightRead());
     long baseHeight = Math.min(topHeight, subject.run().header().startHeight());
@@ -95,6 +98,17 @@ public final class Audit {
     survey.checkServes(
         answered, Math.max(RECEIPTS_SAMPLED_EACH_MIN, RECEIPTS_SAMPLED / witnesses.size()));
     return end;
+  }
+
+  /** One that is behind may be on a shorter branch, so it is compared where it stands. */
+  private long surveyBehind(int validator, List<Integer> sources, Checkpoint end)
+      throws IOException {
+    long height = witnesses.get(validator).height();
+    if (height > subject.run().header().startHeight() && height < end.height()) {
+      new Survey(validator, witnesses.get(validator), findings)
+          .checkHolds(checkpoint(sources, height));
+    }
+    return height;
   }
 
   /** Every followed purse is read from some validator, and every validator is asked for some. */
@@ -295,6 +309,9 @@ public final class Audit {
       return Optional.of(new Heard<>(validator, question.putTo(validator)));
     } catch (Witness.FalseAnswerException e) {
       findings.broke(Promise.STATE_AGREES, "validator " + validator + ": " + e.getMessage());
+    } catch (Witness.PrunedException e) {
+      findings.couldNotCheck("what validator " + validator + " has pruned");
+      findings.unreachable(validator, String.valueOf(e.getMessage()));
     } catch (IOException e) {
       findings.unreachable(validator, String.valueOf(e.getMessage()));
     }

@@ -37,6 +37,15 @@ public interface Witness {
     }
   }
 
+  /** The validator is up, but no longer has what the audit must see. */
+  final class PrunedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public PrunedException(String message) {
+      super(message);
+    }
+  }
+
   record Cut(Checkpoint checkpoint, List<Receipt> receipts) {
     public long height() {
       return checkpoint.height();

@@ -440,7 +440,9 @@ final class EpochRig {
       liar = null;
       return new Host(
           loop,
-          sitsIn(ours) ? networkOf(ours) : sources(),
+          sitsIn(ours)
+              ? networkOf(ours)
+              : sources((source, frame) -> validator().onFrame(source, frame)),
           watched.apply(disk),
           world.random().split());
     }
@@ -455,7 +457,14 @@ final class EpochRig {
           : new Post.Follower(ours, earlier, new Following(2, (_, _, _) -> {}, false, hasLeft));
     }
 
-    private Network sources() {
+    /** Gives a member the sources of a follower, for the cuts that it lacks. */
+    void giveSources() {
+      List<Network.Receiver> filler = new ArrayList<>();
+      Network sources = sources((source, frame) -> filler.getFirst().onFrame(source, frame));
+      filler.add(validator().fillCutsFrom(new Host(loop, sources, disk, world.random()), 2));
+    }
+
+    private Network sources(Network.Receiver receiver) {
       FakeLoop own = loop;
       int askedIn = epoch;
       return new Network() {
@@ -474,7 +483,7 @@ final class EpochRig {
 
         private void onReply(int source, byte[] frame) {
           if (epoch == askedIn) {
-            validator().onFrame(source, frame);
+            receiver.onFrame(source, frame);
           }
         }
 

@@ -1,22 +1,22 @@
 package tollgate.sim.stories;
 
-import tollgate.host.Loop;
-import java.util.Optional;
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
+import tollgate.host.Loop;
 import tollgate.kernel.Tariff;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Deployment;
@@ -44,65 +44,84 @@ class FollowersTest {
 
   private final Rig rig = new Rig(38);
 
-@Test
-void aCopyThatRunsWhileItsDoorChecksItStillGetsItsReceipt() {
-  Follower follower = ready(follower(Rig.SETTINGS, rig.member(0)));
-  follower.loop().setJobMicros(worker -> worker == Loop.Worker.DOOR ? SECOND / 2 : 100);
-  Deployment payment = rig.payment();
-  follower.validator().submit(0, payment.toBytes(), _ -> {});
-  rig.deploy(1, payment);
-  rig.world.runFor(3 * SECOND);
+  @Test
+  void aCopyThatRunsWhileItsDoorChecksItStillGetsItsReceipt() {
+    Follower follower = ready(follower(Rig.SETTINGS, rig.member(0)));
+    follower.loop().setJobMicros(worker -> worker == Loop.Worker.DOOR ? SECOND / 2 : 100);
+    Deployment payment = rig.payment();
+    follower.validator().submit(0, payment.toBytes(), _ -> {});
+    rig.deploy(1, payment);
+    rig.world.runFor(3 * SECOND);
 
-  List<CertifiedReceipt> shown = new ArrayList<>();
-  follower.validator().receipts().await(payment.id(), shown::add);
-  rig.world.runFor(SECOND);
+    List<CertifiedReceipt> shown = new ArrayList<>();
+    follower.validator().receipts().await(payment.id(), shown::add);
+    rig.world.runFor(SECOND);
 
-  assertThat(shown).hasSize(1);
-}
-
-@Test
-void whatIsSentAgainAfterAnOutageIsPassedOnAtOnce() {
-  Follower follower = ready(follower(Rig.SETTINGS, rig.member(0)));
-  follower.setConduct(0, new Follower.Conduct() {
-    @Override public Optional<byte[]> answer(byte[] honest) { return Optional.of(honest); }
-
-    @Override public boolean swallows() { return true; }
-  });
-  Deployment payment = rig.payment();
-  follower.validator().submit(0, payment.toBytes(), _ -> {});
-  rig.world.runFor(13 * SECOND);
-  follower.setConduct(0, Follower.Conduct.HONEST);
-  long backMicros = rig.world.nowMicros();
-
-  deploy(follower, payment);
-
-  assertThat(rig.world.nowMicros() - backMicros).isLessThan(SECOND);
-}
-
-@Test
-void oneThatRestartsWithItsSourceIsNeverReadyBelowWhatItHasShown() {
-  Follower follower = ready(follower(Rig.SETTINGS, rig.member(0)));
-  rig.payFor(3);
-  long shown = follower.validator().status().height();
-  follower.losePower();
-  rig.members().forEach(it -> rig.member(it).losePower());
-  rig.start(0);
-  follower.restart();
-
-  assertThat(rig.world.runUntil(() -> follower.isReady() && follower.validator().status().height() < shown, 9 * SECOND)).isFalse();
-}
-
-@Test
-void threeThatNameEachOtherStallOnlyOnce() {
-  List<Follower> all = new ArrayList<>();
-  for (int i = 0; i < 3; i++) {
-    List<Machine> sources = List.of(later(all, (i + 1) % 3), later(all, (i + 2) % 3), rig.member(0), rig.member(1));
-    all.add(new Follower(rig.cluster, 7 + i, sources, ARCHIVE, false));
+    assertThat(shown).hasSize(1);
   }
-  rig.payFor(10);
 
-  assertThat(rig.world.runUntil(() -> all.stream().anyMatch(it -> it.validator().status().ageMs() > 1_500), 30 * SECOND)).isFalse();
-}
+  @Test
+  void whatIsSentAgainAfterAnOutageIsPassedOnAtOnce() {
+    Follower follower = ready(follower(Rig.SETTINGS, rig.member(0)));
+    follower.setConduct(
+        0,
+        new Follower.Conduct() {
+          @Override
+          public Optional<byte[]> answer(byte[] honest) {
+            return Optional.of(honest);
+          }
+
+          @Override
+          public boolean swallows() {
+            return true;
+          }
+        });
+    Deployment payment = rig.payment();
+    follower.validator().submit(0, payment.toBytes(), _ -> {});
+    rig.world.runFor(13 * SECOND);
+    follower.setConduct(0, Follower.Conduct.HONEST);
+    long backMicros = rig.world.nowMicros();
+
+    deploy(follower, payment);
+
+    assertThat(rig.world.nowMicros() - backMicros).isLessThan(SECOND);
+  }
+
+  @Test
+  void oneThatRestartsWithItsSourceIsNeverReadyBelowWhatItHasShown() {
+    Rig usual = new Rig(39, 4, Settings.STANDARD);
+    Follower follower =
+        new Follower(usual.cluster, 8, List.of(usual.member(0)), Settings.STANDARD, false);
+    usual.payFor(6);
+    long shown = follower.validator().status().height();
+    follower.losePower();
+    usual.members().forEach(usual::kill);
+    usual.start(0);
+    follower.restart();
+
+    assertThat(
+            usual.world.runUntil(
+                () -> follower.isReady() && follower.validator().status().height() < shown,
+                9 * SECOND))
+        .isFalse();
+  }
+
+  @Test
+  void threeThatNameEachOtherStallOnlyOnce() {
+    List<Follower> all = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      List<Machine> sources =
+          List.of(later(all, (i + 1) % 3), later(all, (i + 2) % 3), rig.member(0), rig.member(1));
+      all.add(new Follower(rig.cluster, 7 + i, sources, ARCHIVE, false));
+    }
+    rig.payFor(10);
+
+    assertThat(
+            rig.world.runUntil(
+                () -> all.stream().anyMatch(it -> it.validator().status().ageMs() > 1_500),
+                30 * SECOND))
+        .isFalse();
+  }
 
   @Test
   void aPaymentGoesThroughAChainOfTwoAndIsSeenThere() {
@@ -364,8 +383,12 @@ void threeThatNameEachOtherStallOnlyOnce() {
     rig.assertHasAllSaved(ready(follower));
   }
 
-/** Stands for one that is yet to be made. */
-private static Machine later(List<Follower> all, int index) {
-  return (Machine) Proxy.newProxyInstance(Machine.class.getClassLoader(), new Class<?>[] {Machine.class}, (_, method, arguments) -> method.invoke(all.get(index), arguments));
-}
+  /** Stands for one that is yet to be made. */
+  private static Machine later(List<Follower> all, int index) {
+    return (Machine)
+        Proxy.newProxyInstance(
+            Machine.class.getClassLoader(),
+            new Class<?>[] {Machine.class},
+            (_, method, arguments) -> method.invoke(all.get(index), arguments));
+  }
 }

@@ -101,7 +101,8 @@ class LastCopyTest {
     rig.payFor(3);
     stop(archive);
     Follower heir = lateHeir();
-    rig.world.runFor(25 * SECOND); rig.members().forEach(it -> archive.setConduct(it, _ -> Optional.empty()));
+    rig.world.runFor(25 * SECOND);
+    rig.members().forEach(it -> archive.setConduct(it, _ -> Optional.empty()));
     archive.restart();
     rig.world.runFor(15 * SECOND);
     List<Gap> left = status(heir).cutGaps();
