@@ -3,9 +3,12 @@ package tollgate.node;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.SetupException;
 import tollgate.protocol.Checkpoint;
@@ -25,8 +28,24 @@ public final class Replay {
 
   private Replay() {}
 
-  /** The greatest height that a source says it has run. */
-  public static long heightOf(URI source, NetworkFile network) {
+  /** The greatest height of the sources that are current. Throws if none is. */
+  public static long presentHeight(List<URI> sources, NetworkFile network) {
+    long height = 0;
+    List<SetupException> failures = new ArrayList<>();
+    for (URI source : sources) {
+      try {
+        height = Math.max(height, heightOf(source, network));
+      } catch (SetupException failure) {
+        failures.add(failure);
+      }
+    }
+    if (failures.size() == sources.size()) {
+      throw failures.getFirst();
+    }
+    return Math.max(1, height);
+  }
+
+  private static long heightOf(URI source, NetworkFile network) {
     JsonValue status;
     try {
       status = new ApiQuery(source, SOURCE_SILENCE_MAX).hold(ApiQuery::status);
@@ -35,6 +54,13 @@ public final class Replay {
     }
     if (!status.get("networkId").hash().equals(network.networkId())) {
       throw new SetupException("other-network", BaseUrl.of(source) + " is of another network");
+    }
+    String phase = status.get("phase").text();
+    if (Stream.of(Phase.READY, Phase.FILLING).map(Json::word).noneMatch(phase::equals)) {
+      throw new SetupException(
+          "not-ready",
+          "%s is %s, so its height may not be the history's. Wait for it, or name a height with --to"
+              .formatted(BaseUrl.of(source), phase));
     }
     return status.get("executedHeight").nat();
   }

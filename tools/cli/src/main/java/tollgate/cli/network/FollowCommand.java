@@ -104,7 +104,8 @@ final class FollowCommand implements Action {
     NodeConfig.Follow given =
         new NodeConfig.Follow(
             sources.stream().map(BaseUrl::parse).toList(),
-            onlySources || kept.follow().filter(NodeConfig.Follow::onlySources).isPresent(), kept.follow().filter(NodeConfig.Follow::everyCut).isPresent());
+            onlySources || kept.follow().filter(NodeConfig.Follow::onlySources).isPresent(),
+            kept.follow().filter(NodeConfig.Follow::everyCut).isPresent());
     InetSocketAddress api =
         listen
             .map(Addresses::parse)

@@ -47,7 +47,7 @@ final class ReplayCommand implements Action {
   @Option(
       names = "--to",
       paramLabel = "HEIGHT",
-      description = "Default: the first source's height now.")
+      description = "Default: the greatest height of a source that is current.")
   Optional<Long> to = Optional.empty();
 
   @Option(
@@ -65,7 +65,7 @@ final class ReplayCommand implements Action {
     NetworkFile file = NetworkFile.read(network);
     List<URI> apis = sources.stream().map(BaseUrl::parse).toList();
     requireOwnFolder();
-    long height = to.isPresent() ? to.get() : Math.max(1, Replay.heightOf(apis.getFirst(), file));
+    long height = to.isPresent() ? to.get() : Replay.presentHeight(apis, file);
     NodeConfig config =
         NodeConfig.beside(NetworkFile.fileIn(network).toAbsolutePath(), NodeConfig.Development.OFF)
             .following(

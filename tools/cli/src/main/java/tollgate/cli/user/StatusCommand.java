@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.crypto.PublicKey;
@@ -23,7 +24,8 @@ import tollgate.schema.Status;
 
 @Command(name = "status", description = "Asks every validator how it is. Fails if none is ready.")
 final class StatusCommand implements Action {
-  private static final long TIMEOUT_MS = 3_000; private static final String LEFT = "not-a-member";
+  private static final long TIMEOUT_MS = 3_000;
+  private static final String LEFT = "not-a-member";
 
   @Mixin Target target;
 
@@ -49,10 +51,12 @@ final class StatusCommand implements Action {
     try (var _ = target) {
       Client client = target.session().client();
       NetworkFile listed = client.network();
-List<Row> rows = askAll(client);
-if (target.validator == null && rows.stream().anyMatch(it -> it.ready() || it.phase().equals(LEFT)) && hasChanged(client, listed, console)) {
-  rows = askAll(client);
-}
+      List<Row> rows = askAll(client);
+      if (target.validator == null
+          && rows.stream().anyMatch(it -> it.ready() || it.phase().equals(LEFT))
+          && hasChanged(client, listed, console)) {
+        rows = askAll(client);
+      }
       long ready = rows.stream().filter(Row::ready).count();
       StringJoiner lines = new StringJoiner("\n");
       lines.add(ready + " of " + rows.size() + " ready in network " + client.network().networkId());
@@ -81,22 +85,25 @@ if (target.validator == null && rows.stream().anyMatch(it -> it.ready() || it.ph
   }
 
   private List<Row> askAll(Client client) {
-  List<CompletableFuture<Row>> asked = IntStream.range(0, client.network().validators().size())
-      .filter(index -> target.validator == null || target.validator == index).mapToObj(index -> ask(client, index)).toList();
-  return asked.stream().map(CompletableFuture::join).toList();
-}
-
-/** Moves the client to the present committee, which an old file does not list. */
-private static boolean hasChanged(Client client, NetworkFile listed, Console console) {
-  try {
-    return Session.await(client.followCommittee()).currentEpoch() > listed.currentEpoch();
-  } catch (Failure unknown) {
-    console.progress("the committee may have changed: " + unknown.getMessage());
-    return false;
+    List<CompletableFuture<Row>> asked =
+        IntStream.range(0, client.network().validators().size())
+            .filter(index -> target.validator == null || target.validator == index)
+            .mapToObj(index -> ask(client, index))
+            .toList();
+    return asked.stream().map(CompletableFuture::join).toList();
   }
-}
 
-private static String describe(Status.Storage storage) {
+  /** Moves the client to the present committee, which an old file does not list. */
+  private static boolean hasChanged(Client client, NetworkFile listed, Console console) {
+    try {
+      return Session.await(client.followCommittee()).currentEpoch() > listed.currentEpoch();
+    } catch (Failure unknown) {
+      console.progress("the committee may have changed: " + unknown.getMessage());
+      return false;
+    }
+  }
+
+  private static String describe(Status.Storage storage) {
     return String.format(
         Locale.ROOT,
         "the ledger keeps %,d of %,d bytes (%.1f%%), for a deposit of %,d for each %d",
@@ -142,7 +149,10 @@ private static String describe(Status.Storage storage) {
     if (!said.networkId().equals(client.network().networkId())) {
       return CompletableFuture.completedFuture(Optional.of("other-network"));
     }
-    if (said.validator() < 0) { return CompletableFuture.completedFuture(Optional.of(LEFT)); } if (said.validator() == index) {
+    if (said.validator() < 0) {
+      return CompletableFuture.completedFuture(Optional.of(LEFT));
+    }
+    if (said.validator() == index) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     PublicKey asked = client.network().validators().get(index).member().identity();

@@ -1,13 +1,13 @@
 package tollgate.cli.load;
 
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.io.InputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,40 +72,54 @@ class LoadCommandTest {
   }
 
   @Test
-void anAuditThatLeavesSomethingOutFails() throws IOException {
-  load("planned", "--warm-up 0");
-  String record = Files.readString(dir.resolve("planned"));
-  Files.writeString(dir.resolve("short"), record.replaceFirst("\\{\"line\":\"Sent\".*\n(.*\"sent\":)90", "$189"));
+  void anAuditThatLeavesSomethingOutFails() throws IOException {
+    load("planned", "--warm-up 0");
+    String record = Files.readString(dir.resolve("planned"));
+    Files.writeString(
+        dir.resolve("short"),
+        record.replaceFirst("\\{\"line\":\"Sent\".*\n(.*\"sent\":)90", "$189"));
 
-  JsonValue result = audit(1, "short");
+    JsonValue result = audit(1, "short");
 
-  assertThat(result.get("violationCount").nat()).isZero();
-}
-
-@Test
-void aValidatorThatReportsAForkIsAViolation() throws IOException {
-  load("forked", "--warm-up 0");
-  byte[] status;
-  try (InputStream in = devnet.validator(0).api().resolve("/v1/status").toURL().openStream()) {
-    status = new String(in.readAllBytes(), UTF_8).replace(":\"ready\"", ":\"forked\"").replaceFirst("\"height\":\\d+", "\"height\":0").getBytes(UTF_8);
+    assertThat(result.get("violationCount").nat()).isZero();
   }
-  var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), devnet.validator(3).api().getPort());
-  HttpServer standIn = HttpServer.create(address, 0, "/", exchange -> {
-    try (exchange) {
-      exchange.getResponseHeaders().add("Content-Type", "application/json");
-      exchange.sendResponseHeaders(503, status.length);
-      exchange.getResponseBody().write(status);
+
+  @Test
+  void aValidatorThatReportsAForkIsAViolation() throws IOException {
+    load("forked", "--warm-up 0");
+    byte[] status;
+    try (InputStream in = devnet.validator(0).api().resolve("/v1/status").toURL().openStream()) {
+      status =
+          new String(in.readAllBytes(), UTF_8)
+              .replace(":\"ready\"", ":\"forked\"")
+              .replaceFirst("\"height\":\\d+", "\"height\":0")
+              .getBytes(UTF_8);
     }
-  });
-  standIn.start();
-  try {
-    assertThat(audit(1, "forked").get("violations").list(one -> one.get("promise").text())).containsOnly("state-agrees");
-  } finally {
-    standIn.stop(0);
+    var address =
+        new InetSocketAddress(
+            InetAddress.getLoopbackAddress(), devnet.validator(3).api().getPort());
+    HttpServer standIn =
+        HttpServer.create(
+            address,
+            0,
+            "/",
+            exchange -> {
+              try (exchange) {
+                exchange.getResponseHeaders().add("Content-Type", "application/json");
+                exchange.sendResponseHeaders(503, status.length);
+                exchange.getResponseBody().write(status);
+              }
+            });
+    standIn.start();
+    try {
+      assertThat(audit(1, "forked").get("violations").list(one -> one.get("promise").text()))
+          .containsOnly("state-agrees");
+    } finally {
+      standIn.stop(0);
+    }
   }
-}
 
-@Test
+  @Test
   void badCallsSendNothing() {
     for (String options :
         List.of(

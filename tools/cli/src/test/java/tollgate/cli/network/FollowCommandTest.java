@@ -73,8 +73,10 @@ class FollowCommandTest {
   }
 
   @Test
-  void aHostListsItsFollowers() throws IOException { Path host = newHost(dir);
-String data = "--data=" + dir.resolve("data"); Path logs = dir.resolve("logs");
+  void aHostListsItsFollowers() throws IOException {
+    Path host = newHost(dir);
+    String data = "--data=" + dir.resolve("data");
+    Path logs = dir.resolve("logs");
     int own = FoundingCommandsTest.freePortPair();
     try {
       ok(
@@ -95,52 +97,57 @@ String data = "--data=" + dir.resolve("data"); Path logs = dir.resolve("logs");
   }
 
   @Test
-void aHostsFollowersTakeItsAddressAndMoveWithItsData() throws IOException {
-  Path host = newHost(dir);
-  Path logs = dir.resolve("logs");
-  Path config = logs.resolve("follower-0").resolve(NodeConfig.NAME);
-  String port = "--follower-port=" + FoundingCommandsTest.freePortPair();
-  Path data = dir.resolve("data");
-  Path moved = dir.resolve("moved");
-  try {
-    ok("host", "start", "--dir", host, "--logs", logs, "--data", data, "--listen=127.0.0.1");
-    ok("host", "start", "--dir", host, "--logs", logs, "--data", data, "--followers=1", port);
-    String first = NodeConfig.read(config).listen().api().orElseThrow().getHostString();
-    ok("host", "stop", "--dir", host, "--logs", logs);
-    Files.move(data, moved);
-    ok("host", "start", "--dir", host, "--logs", logs, "--data", moved, "--listen=localhost");
+  void aHostsFollowersTakeItsAddressAndMoveWithItsData() throws IOException {
+    Path host = newHost(dir);
+    Path logs = dir.resolve("logs");
+    Path config = logs.resolve("follower-0").resolve(NodeConfig.NAME);
+    String port = "--follower-port=" + FoundingCommandsTest.freePortPair();
+    Path data = dir.resolve("data");
+    Path moved = dir.resolve("moved");
+    try {
+      ok("host", "start", "--dir", host, "--logs", logs, "--data", data, "--listen=127.0.0.1");
+      ok("host", "start", "--dir", host, "--logs", logs, "--data", data, "--followers=1", port);
+      String first = NodeConfig.read(config).listen().api().orElseThrow().getHostString();
+      ok("host", "stop", "--dir", host, "--logs", logs);
+      Files.move(data, moved);
+      ok("host", "start", "--dir", host, "--logs", logs, "--data", moved, "--listen=localhost");
 
-    NodeConfig now = NodeConfig.read(config);
-    assertThat(List.of(first, now.listen().api().orElseThrow().getHostString(), "" + now.data()))
-        .containsExactly("127.0.0.1", "localhost", "" + moved.resolve("follower-0"));
-  } finally {
-    ok("host", "stop", "--dir", host, "--logs", logs);
-  }
-}
-
-@Test
-void aNewSourceLeavesEveryCutOn() {
-  FollowCommand command = new FollowCommand();
-  command.sources = List.of("http://127.0.0.1:1");
-  NodeConfig kept = NodeConfig.beside(dir, NodeConfig.Development.OFF).following(new NodeConfig.Follow(List.of(), false, true), Addresses.parse("127.0.0.1:2"));
-
-  assertThat(command.updated(kept).follow().orElseThrow().everyCut()).isTrue();
-}
-
-@Test
-void aReplayTakesNoHeightFromASourceThatIsBehind() throws Exception {
-  Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(2, 8, false));
-  devnet.start(0);
-  while (!Call.of("status", "--dir", dir).out().contains("catching-up")) {
-    Thread.sleep(100);
+      NodeConfig now = NodeConfig.read(config);
+      assertThat(List.of(first, now.listen().api().orElseThrow().getHostString(), "" + now.data()))
+          .containsExactly("127.0.0.1", "localhost", "" + moved.resolve("follower-0"));
+    } finally {
+      ok("host", "stop", "--dir", host, "--logs", logs);
+    }
   }
 
-  JsonValue said = replay("--source", devnet.validator(0).api(), "--dir", dir.resolve("audit"), "--timeout", 1);
+  @Test
+  void aNewSourceLeavesEveryCutOn() {
+    FollowCommand command = new FollowCommand();
+    command.sources = List.of("http://127.0.0.1:1");
+    NodeConfig kept =
+        NodeConfig.beside(dir, NodeConfig.Development.OFF)
+            .following(
+                new NodeConfig.Follow(List.of(), false, true), Addresses.parse("127.0.0.1:2"));
 
-  assertThat(said.get("error").get("code").text()).isEqualTo("not-ready");
-}
+    assertThat(command.updated(kept).follow().orElseThrow().everyCut()).isTrue();
+  }
 
-@Test
+  @Test
+  void aReplayTakesNoHeightFromASourceThatIsBehind() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(2, 8, false));
+    devnet.start(0);
+    while (!Call.of("status", "--dir", dir).out().contains("catching-up")) {
+      Thread.sleep(100);
+    }
+
+    JsonValue said =
+        replay(
+            "--source", devnet.validator(0).api(), "--dir", dir.resolve("audit"), "--timeout", 1);
+
+    assertThat(said.get("error").get("code").text()).isEqualTo("not-ready");
+  }
+
+  @Test
   void wrongCallsChangeNothing() throws IOException {
     Devnet.openOrCreate(dir, new Devnet.Shape(1, 100, false));
     Path own = dir.resolve("validator-0");
@@ -235,11 +242,13 @@ void aReplayTakesNoHeightFromASourceThatIsBehind() throws Exception {
     return JsonValue.parse(process.getInputStream().readAllBytes());
   }
 
-static Path newHost(Path dir) throws IOException {
-int port = FoundingCommandsTest.freePortPair();
-Path hosts = Files.writeString(dir.resolve("hosts.csv"), "host,region\nlocalhost,here\n");
-Path net = dir.resolve("net");
-ok("inventory", hosts, "--out", net, "--purses=8", "--base-port", port, "--per-host=1");
-Path host = net.resolve("hosts/localhost");
-ok("host", "format", "--dir", host, "--data", dir.resolve("data")); return host; }
+  static Path newHost(Path dir) throws IOException {
+    int port = FoundingCommandsTest.freePortPair();
+    Path hosts = Files.writeString(dir.resolve("hosts.csv"), "host,region\nlocalhost,here\n");
+    Path net = dir.resolve("net");
+    ok("inventory", hosts, "--out", net, "--purses=8", "--base-port", port, "--per-host=1");
+    Path host = net.resolve("hosts/localhost");
+    ok("host", "format", "--dir", host, "--data", dir.resolve("data"));
+    return host;
+  }
 }

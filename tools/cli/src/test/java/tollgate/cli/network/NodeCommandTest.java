@@ -80,27 +80,35 @@ class NodeCommandTest {
   }
 
   @Test
-void oneIsStillSeenToBeReadyOnceItsCertificateIsRenewedOnDisk() throws Exception {
-  Path host = FollowCommandTest.newHost(dir);
-  Path logs = dir.resolve("logs");
-  Path config = logs.resolve("validator-0/config.json");
-  Object[] start = {"host", "start", "--dir=" + host, "--logs=" + logs, "--data=" + dir.resolve("data"), "--listen=127.0.0.1", "--ready"};
-  Object[] stop = {"host", "stop", "--dir", host, "--logs", logs};
-  try {
-    succeed(start);
-    succeed(stop);
-    turnTlsOn(config);
-    succeed(start);
+  void oneIsStillSeenToBeReadyOnceItsCertificateIsRenewedOnDisk() throws Exception {
+    Path host = FollowCommandTest.newHost(dir);
+    Path logs = dir.resolve("logs");
+    Path config = logs.resolve("validator-0/config.json");
+    Object[] start = {
+      "host",
+      "start",
+      "--dir=" + host,
+      "--logs=" + logs,
+      "--data=" + dir.resolve("data"),
+      "--listen=127.0.0.1",
+      "--ready"
+    };
+    Object[] stop = {"host", "stop", "--dir", host, "--logs", logs};
+    try {
+      succeed(start);
+      succeed(stop);
+      turnTlsOn(config);
+      succeed(start);
 
-    issueCertificate(config);
+      issueCertificate(config);
 
-    assertThat(Call.of("host", "status", "--dir", host, "--logs", logs).out()).contains(" ready");
-  } finally {
-    succeed(stop);
+      assertThat(Call.of("host", "status", "--dir", host, "--logs", logs).out()).contains(" ready");
+    } finally {
+      succeed(stop);
+    }
   }
-}
 
-private static List<String> listing(Path folder) throws IOException {
+  private static List<String> listing(Path folder) throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
       return all.filter(Files::isRegularFile)
           .map(Path::toFile)
@@ -122,11 +130,12 @@ private static List<String> listing(Path folder) throws IOException {
 
   /** Returns the file of the authority that clients must trust. */
   private Path turnTlsOn(Path config) throws Exception {
-String setting = "{\"apiTls\": {\"certificate\": \"chain.pem\", \"key\": \"key.pem\"},";
-Files.writeString(config, Files.readString(config).replaceFirst("\\{", setting));
-return issueCertificate(config); }
+    String setting = "{\"apiTls\": {\"certificate\": \"chain.pem\", \"key\": \"key.pem\"},";
+    Files.writeString(config, Files.readString(config).replaceFirst("\\{", setting));
+    return issueCertificate(config);
+  }
 
-private Path issueCertificate(Path config) throws Exception {
+  private Path issueCertificate(Path config) throws Exception {
     X509Bundle own =
         new CertificateBuilder()
             .subject("CN=validator")
@@ -134,7 +143,7 @@ private Path issueCertificate(Path config) throws Exception {
             .setIsCertificateAuthority(true)
             .buildSelfSigned();
     Files.writeString(config.resolveSibling("key.pem"), own.getPrivateKeyPEM());
-    
+
     return Files.writeString(config.resolveSibling("chain.pem"), own.getCertificatePEM());
   }
 

@@ -1,9 +1,9 @@
 package tollgate.cli.network;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -213,30 +213,30 @@ class RunbooksTest {
   }
 
   @Test
-void aFileFromBeforeAChangeStillShowsWhoIsMissing() throws Exception {
-  Devnet.openOrCreate(dir, new Devnet.Shape(3, 8, false)).up(_ -> {});
-  Path old = Files.copy(dir.resolve(NetworkFile.NAME), dir.resolve("old.json"));
-  Path change = approved(3, "--add", newJoiner().resolve("card.json"));
-  ok("committee", "submit", change, "--network", dir);
+  void aFileFromBeforeAChangeStillShowsWhoIsMissing() throws Exception {
+    Devnet.openOrCreate(dir, new Devnet.Shape(3, 8, false)).up(_ -> {});
+    Path old = Files.copy(dir.resolve(NetworkFile.NAME), dir.resolve("old.json"));
+    Path change = approved(3, "--add", newJoiner().resolve("card.json"));
+    ok("committee", "submit", change, "--network", dir);
 
-  String said;
-  do {
-    said = Call.of("status", "--network", old).out();
-  } while (!said.startsWith("3 of"));
+    String said;
+    do {
+      said = Call.of("status", "--network", old).out();
+    } while (!said.startsWith("3 of"));
 
-  assertThat(said).startsWith("3 of 4 ready");
-}
+    assertThat(said).startsWith("3 of 4 ready");
+  }
 
-private Path newJoiner() throws IOException {
-int port = FoundingCommandsTest.freePortPair();
+  private Path newJoiner() throws IOException {
+    int port = FoundingCommandsTest.freePortPair();
     Path joiner = dir.resolve("joiner");
     String peer = "127.0.0.1:" + port;
     String api = "http://127.0.0.1:" + (port + 1);
     ok("validator-key", "--dir", joiner, "--region", "local", "--peer", peer, "--api", api);
-  return joiner;
-}
+    return joiner;
+  }
 
-private static Call recover(Path change, Devnet devnet, int validator) {
+  private static Call recover(Path change, Devnet devnet, int validator) {
     Path config = devnet.validator(validator).configFile();
     return Call.of("committee", "recover", change, "--config", config, "--json");
   }
