@@ -1,9 +1,9 @@
 # `committee submit` gives up in seconds, whatever its `--timeout`
 
 - Ids: `commands/K26-committee-submit-ignores-timeout`, K26
-- Status: open
+- Status: fixed
 - Found by: a model tester, on 0.6.0
-- Test: none yet
+- Test: [`RunbooksTest.aChangeIsTriedForAsLongAsItsTimeoutWhileAllAreDown`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java)
 
 **Steps.** Approve a change. While the validators are down, run `committee submit --timeout 45`.
 
@@ -12,3 +12,7 @@
 **Seen.** "no validator answers", after 6 or 7 s.
 
 **Cause** in 0.6.0 (read). tools/cli/src/main/java/tollgate/cli/user/CommitteeCommand.java:193 calls `follow()` before the loop that retries, and a read stops after 8 rebuffs (Target.java:27).
+
+**Fix.** The first read is tried until the timeout too.
+
+**Cost.** None.

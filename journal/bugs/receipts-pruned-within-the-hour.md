@@ -1,10 +1,14 @@
 # Receipts can be pruned after 20 minutes
 
 - Ids: K5
-- Status: open
+- Status: fixed
 - Found by: a model, reading the records of 0.6.0
-- Test: none yet
+- Test: [`ShelfTest.noAmountOfNewerReceiptsShortensTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java)
 
 **Seen.** Receipts can be pruned after 20 minutes, once 16 GiB of newer ones have come. A paid flood cuts the hour to 57 minutes. docs/cli.md still says "an hour or more".
 
 **Cause.** `historyCeilingMiB` caps the last hour's receipts. See [network/validator/README.md](../../network/validator/README.md).
+
+**Fix.** The ceiling is gone. `historyCeilingMiB` is still accepted, and does nothing.
+
+**Cost.** Past 13,000 deployments a second the hour takes over 16 GiB. A disk that cannot hold it slows admission down.

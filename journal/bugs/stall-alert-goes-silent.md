@@ -1,9 +1,9 @@
 # After a restart of many, the alert that the network has stalled does not fire
 
 - Ids: `operator/stall-alert-goes-silent`
-- Status: open
+- Status: fixed
 - Found by: a model tester, on 0.6.0
-- Test: none yet
+- Test: [`FreshnessTest.oneThatHasSeenNoCertifiedCutDoesNotPassForFresh`](../../network/validator/src/test/java/tollgate/validator/FreshnessTest.java)
 
 **Steps.** Kill all four validators, and delete one's data. Start all four, as the runbook says. Three log `WAITING`, and nothing goes on until operators `resume`. Scrape `/metrics`, and run the shipped rules on those samples with promtool.
 
@@ -14,3 +14,7 @@
 Nodes that stopped at a fork as they started reported 0 too.
 
 **Cause** in 0.6.0 (read, and it fits the samples). network/validator/src/main/java/tollgate/validator/Freshness.java:84 gives an age of 0 while the process has had no certified cut. network/api/src/main/java/tollgate/api/MetricsRoute.java:65 publishes that, and examples/monitoring/alerts.yml:11 takes `min`.
+
+**Fix.** With no certified cut, the age counts from the genesis, whose time is 0.
+
+**Cost.** A graph of the age has a spike at each start.

@@ -69,7 +69,6 @@ final class ReadyProbe {
   /** Its certificate names its public host, and not the address that this machine reaches. */
   private static void trustOwnCertificate(HttpsURLConnection secure, ValidatorProcess validator)
       throws IOException, GeneralSecurityException {
-
     KeyStore own = KeyStore.getInstance(KeyStore.getDefaultType());
     own.load(null, null);
     Path atStart = validator.folder().resolve(CERTIFICATE_AT_START);

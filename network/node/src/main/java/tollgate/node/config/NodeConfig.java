@@ -289,7 +289,6 @@ public record NodeConfig(
     }
     Retention usual = Retention.STANDARD;
     long budgetBytes = readHistoryBytes(json, "historyMiB").orElse(usual.budgetBytes());
-
     return isSet(json, "archive")
         ? Retention.ARCHIVE
         : new Retention(usual.keepMsMin(), budgetBytes);

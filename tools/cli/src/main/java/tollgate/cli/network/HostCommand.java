@@ -118,7 +118,6 @@ final class HostCommand {
           new HostFolder.Options(
               data, listen, cores, archive, pruneArchive, regionDelays, followers, followerPort);
       Fleet fleet = host.start(logs, options, lies.main());
-
       Fleet following = host.followers(logs).start(Cores.NONE, fleet);
       Duration timeout = Duration.ofSeconds(timeoutSeconds);
       for (Fleet each : List.of(fleet, following)) {

@@ -190,7 +190,7 @@ final class CommitteeCommand {
       Lineup next = change.next();
       Session session = target.session();
       long deadlineMs = System.currentTimeMillis() + session.timeoutMs();
-      NetworkFile network = follow();
+      NetworkFile network = followBy(deadlineMs);
       if (network.currentEpoch() < next.epoch()) {
         change.check(network.newCommittee());
         new FoundersMoves(file, next, network).checkByAsking(session);
@@ -212,6 +212,19 @@ final class CommitteeCommand {
         throw Failure.of("superseded", "another change began epoch " + next.epoch());
       }
       show(network, console);
+    }
+
+    private NetworkFile followBy(long deadlineMs) throws IOException, InterruptedException {
+      while (true) {
+        try {
+          return follow();
+        } catch (Failure unanswered) {
+          if (System.currentTimeMillis() > deadlineMs) {
+            throw unanswered;
+          }
+          Thread.sleep(POLL_MS);
+        }
+      }
     }
 
     /** A refusal means nothing if the epoch has just ended, since this change may have ended it. */

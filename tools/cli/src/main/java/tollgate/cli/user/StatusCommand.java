@@ -50,12 +50,11 @@ final class StatusCommand implements Action {
   public int run(Console console) throws IOException {
     try (var _ = target) {
       Client client = target.session().client();
-      NetworkFile listed = client.network();
       List<Row> rows = askAll(client);
       if (target.validator == null
           && rows.stream().anyMatch(it -> it.ready() || it.phase().equals(LEFT))
-          && hasChanged(client, listed, console)) {
-        rows = askAll(client);
+          && followCommittee(client, console)) {
+        rows = askAll(target.session().client());
       }
       long ready = rows.stream().filter(Row::ready).count();
       StringJoiner lines = new StringJoiner("\n");
@@ -93,10 +92,12 @@ final class StatusCommand implements Action {
     return asked.stream().map(CompletableFuture::join).toList();
   }
 
-  /** Moves the client to the present committee, which an old file does not list. */
-  private static boolean hasChanged(Client client, NetworkFile listed, Console console) {
+  /** Moves the target to the present committee. Returns whether the file lists an earlier one. */
+  private boolean followCommittee(Client client, Console console) {
     try {
-      return Session.await(client.followCommittee()).currentEpoch() > listed.currentEpoch();
+      NetworkFile latest = Session.await(client.followCommittee(), TIMEOUT_MS);
+      target.moveTo(latest);
+      return latest.currentEpoch() > client.network().currentEpoch();
     } catch (Failure unknown) {
       console.progress("the committee may have changed: " + unknown.getMessage());
       return false;

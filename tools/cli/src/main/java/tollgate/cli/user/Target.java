@@ -85,6 +85,13 @@ final class Target implements AutoCloseable {
     return session;
   }
 
+  /** Ends the session. The next one is of this later file, which is not saved. */
+  void moveTo(NetworkFile latest) {
+    close();
+    session = null;
+    network = latest;
+  }
+
   /** For a command that also works offline: an answer, if it comes soon. */
   <T> Optional<T> askIfInReach(Function<Client, CompletableFuture<T>> question) throws IOException {
     try {

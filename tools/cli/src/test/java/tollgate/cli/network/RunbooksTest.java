@@ -227,6 +227,18 @@ class RunbooksTest {
     assertThat(said).startsWith("3 of 4 ready");
   }
 
+  @Test
+  void aChangeIsTriedForAsLongAsItsTimeoutWhileAllAreDown() throws Exception {
+    Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false)).up(_ -> {});
+    Path change = approved(1, "--add", newJoiner().resolve("card.json"));
+    ok("devnet", "down", "--dir", dir);
+
+    long startNanos = System.nanoTime();
+    Call.of("committee", "submit", change, "--network", dir, "--timeout", 12);
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(12_000_000_000L);
+  }
+
   private Path newJoiner() throws IOException {
     int port = FoundingCommandsTest.freePortPair();
     Path joiner = dir.resolve("joiner");
