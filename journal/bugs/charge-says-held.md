@@ -1,7 +1,7 @@
 # A charge says that a deposit is held which its receipt gave back
 
 - Ids: `ledger/charge-says-held-of-what-came-back`
-- Status: open
+- Status: fixed
 - Found by: a model tester
 - Test: [`BooksAddUpTest.aChargeHoldsNoDepositThatItsReceiptGaveBack`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java)
 
@@ -9,4 +9,6 @@
 
 **Cause.** The change opens the agent's purse, and the machine closes it at the end of the same cut. `Progress.joined` adds that refund to the credits, but keeps the first charge.
 
-No fix has been tried yet.
+**Fix.** Under rules 7 a call's `Bill` gives its charge from all of the receipt's credits, once both engines have run.
+
+**Cost.** None.

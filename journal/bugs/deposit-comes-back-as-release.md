@@ -1,7 +1,7 @@
 # When a plain run frees over 32 deposits, the rest are booked as releases
 
 - Ids: `plain/deposit-comes-back-as-release`
-- Status: open
+- Status: fixed
 - Found by: a model tester
 - Test: [`BooksAddUpTest.manyDepositsThatOneRunFreesComeBackAsDeposits`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java)
 
@@ -9,4 +9,6 @@
 
 **Cause.** `DepositPool` queues each freed deposit past 32 as a `Task.Payment`, which does not know that it is a deposit.
 
-No fix has been tried yet.
+**Fix.** Under rules 7 a queued payment says whether it is a deposit. That also covers a deposit of many homes that a slice has no room for.
+
+**Cost.** A new form of stored task.

@@ -1,7 +1,7 @@
 # A purse is charged for opening itself, and never gets that back
 
 - Ids: `plain/purse-keeps-its-own-deposit`
-- Status: open
+- Status: fixed
 - Found by: a model tester
 - Test: [`BooksAddUpTest.aPurseWhoseTokensAreAllHeldIsNotChargedForOpeningItself`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java)
 
@@ -9,4 +9,6 @@
 
 **Cause.** `DirectCalls.hasPurse` does not count what services hold, so the purse is opened again at its own expense. That deposit then keeps it open.
 
-No fix has been tried yet.
+**Fix.** Under rules 7 the merge and both engines ask `Pricing` whether services hold anything for a purse, or have paid it in this cut.
+
+**Cost.** One more read for each payee with no balance. A purse that already keeps its own deposit goes on doing so.

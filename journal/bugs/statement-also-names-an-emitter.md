@@ -1,7 +1,7 @@
 # If a program imports one name twice, a statement can name a contract that only emitted
 
 - Ids: `commands/K15-statement-names-an-emitter`, K15
-- Status: open
+- Status: fixed
 - Found by: a model developer, reading the fix of [an earlier bug](statement-names-the-import.md)
 - Test: [`BooksTest.aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java)
 
@@ -12,4 +12,5 @@ What publishes is found by its label. That goes wrong only if a later name's lab
 
 **Why the events do not settle it.** They say who emitted, but an import may emit too. A call that imports both `relay` and `crier` can have the same names and events, and there `relay | crier` is right.
 Leaving out emitters would spoil that common case for this rare one. The deployment would tell, but only a follower with `--archive` is sure to keep it.
-The fix is for receipts to keep repeated imports, which changes the rules.
+
+**Fix.** Under rules 7 a receipt keeps repeated imports. Earlier receipts cannot tell.

@@ -9,6 +9,6 @@
 
 **Cause.** Past its limit on legs a receipt dropped those of purses that it did not move, and what no leg explains is a hold or a release.
 
-**Fix.** Under rules 7 those legs keep their kind and their sum, and name the zero address. Keeping them all would let a loop of rehomings fill receipts. Aborting would lock funds that already run.
+**Fix.** Under rules 7 [each payer is named](held-money-leaves-no-item.md). Legs of homes that money only passed through keep their kind and their sum, and name the zero address. Keeping them all would let a loop of rehomings fill receipts. Aborting would lock funds that already run.
 
-**Cost.** Such a payment does not name its payers.
+**Cost.** A receipt grows with its payers.

@@ -25,6 +25,8 @@ database.exec(`
     height INTEGER, place INTEGER, purse TEXT, asset TEXT, kind TEXT, amount INTEGER, counterparty TEXT
   ) STRICT;
   CREATE INDEX IF NOT EXISTS items_by_purse ON items (purse, height);
+  -- All that an exchange may credit. For receipts of rules 6, see docs/cli.md, Keeping books.
+  CREATE VIEW IF NOT EXISTS deposits AS SELECT * FROM items WHERE kind = 'payment' AND amount > 0;
 `);
 database
   .prepare("INSERT INTO progress SELECT ?, ? WHERE NOT EXISTS (SELECT * FROM progress)")

@@ -67,7 +67,7 @@ def services_work_together(evidence: Evidence) -> Iterator[Finding]:
         own = books.get(errand.club) if errand and errand.kind != "open" else None
         if errand and own and receipt.status in (Status.EXECUTED, Status.FAULTED):
             yield own.call(errand, receipt)
-        for purse, tokens in (credit for credit in receipt.credits if credit[0] in roles):
+        for purse, tokens in (it for it in receipt.credits if it[0] in roles and it[1]):
             club, role = roles[purse]
             yield books[club].pay(role, tokens, receipt, errand)
         if own:

@@ -30,7 +30,7 @@ class _Service:
 
     def paid(self, receipt: Receipt) -> list[tuple[bytes, int]]:
         """Its credits, but for fuel and deposits. The load's payers pay nothing else."""
-        return [credit for credit in receipt.credits if credit[0] not in self._payers]
+        return [(purse, it) for purse, it in receipt.credits if it and purse not in self._payers]
 
     def is_close(self, call: Receipt) -> bool:
         is_call = self.terms.kind == "OpenAuction" and call.id != self.id
@@ -79,7 +79,9 @@ def services_end_empty(evidence: Evidence) -> Iterator[Finding]:
         if max(end_ms, service.calls[0].time_ms) < settled_ms:
             receipts = [each for call in service.calls for each in evidence.receipts[call.id]]
             kept = -net(receipts).total() - sum(each.burnt for each in receipts)
-            yield expect(kept == 0, f"{name} has ended, and kept {kept}")
+            # An early end keeps the label, and its deposit, until the end that was declared.
+            label = evidence.deposit_price if service.terms.ends_ms >= settled_ms else 0
+            yield expect(kept in (0, label), f"{name} has ended, and kept {kept}")
 
 
 def _follow_auction(auction: _Service, follow_ups: list[Receipt]) -> Iterator[Finding]:

@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,9 @@ import tollgate.machine.value.Value;
  * nothing lasts until {@link #close}, so a dry run just throws its books away.
  */
 final class Books {
+  /** Work that is put off remembers what it is for, so that its legs are not lost. */
+  static final Gate KEEPS_EVERY_LEG = Gate.since(7);
+
   private static final int RUN_OF_TOKENS_TICKS = 16;
 
   /** So many runs of a stack are paid however little is left of the slice. */
@@ -142,54 +146,47 @@ final class Books {
     reductions += steps;
     Stack.Halves halves = hand.split(steps);
     spent += steps;
-    release(halves.first(), Fate.SPENT);
+    release(halves.first(), Fate.SPENT, null);
     return halves.rest();
   }
 
   void sendHome(Stack stack) {
-    pay(stack, null);
+    pay(stack, null, false);
   }
 
   /** The same for deposits that have come free, or were not needed. */
   void returnDeposit(Stack stack) {
-    for (int i = pay(stack, null) - 1; i >= 0; i--) {
-      Stack.Tokens run = stack.run(i);
-      report().add(new Leg(Leg.Kind.DEPOSIT_BACK, run.home(), run.count()));
-    }
+    pay(stack, null, true);
   }
 
   void deposit(Stack stack, Hash purse) {
-    pay(stack, purse);
+    pay(stack, purse, false);
   }
 
-  /**
-   * Pays into a purse, or else each token's home. What the slice has no room for becomes a task.
-   *
-   * @return how many of the stack's runs were paid now
-   */
-  int pay(Stack stack, @Nullable Hash purse) {
+  /** Pays into a purse, or else each token's home. What the slice has no room for becomes a task. */
+  void pay(Stack stack, @Nullable Hash purse, boolean isDeposit) {
     for (int i = 0; i < stack.runCount(); i++) {
-      if (defers(stack, i, rest -> new Task.Payment(rest, purse))) {
-        return i;
+      if (defers(stack, i, rest -> new Task.Payment(rest, purse, isDeposit && keepsEveryLeg()))) {
+        return;
       }
       Stack.Tokens run = stack.run(i);
       Hash payee = purse == null ? run.home() : purse;
       credit(payee, release(run, run.home().equals(payee) ? Fate.RETURNED : Fate.PAID));
       note(Leg.Kind.PAYMENT, run, payee);
+      if (isDeposit) {
+        note(new Leg(Leg.Kind.DEPOSIT_BACK, run.home(), run.count()));
+      }
     }
-    return stack.runCount();
   }
 
   void rehome(Stack stack, Hash home) {
-    for (int i = release(stack, Fate.PAID) - 1; i >= 0; i--) {
-      note(Leg.Kind.REHOME, stack.run(i), home);
-    }
+    release(stack, Fate.PAID, home);
     changeHeld(home, stack.tokens());
   }
 
   void resume(Task.Release rest) {
     unreleased -= rest.stack().tokens();
-    release(rest.stack(), rest.isSpent() ? Fate.SPENT : Fate.PAID);
+    release(rest.stack(), rest.isSpent() ? Fate.SPENT : Fate.PAID, rest.newHome());
   }
 
   void pair(Task.Firing firing) {
@@ -279,20 +276,31 @@ final class Books {
 
   private void note(Leg.Kind kind, Stack.Tokens run, Hash payee) {
     if (!run.home().equals(payee)) {
-      report().add(new Leg(kind, Hash.ZERO, run.home(), payee, run.count()));
+      note(new Leg(kind, Hash.ZERO, run.home(), payee, run.count()));
     }
   }
 
-  /** Returns how many of the stack's runs were released now. */
-  private int release(Stack stack, Fate fate) {
-    for (int i = 0; i < stack.runCount(); i++) {
-      if (defers(stack, i, rest -> new Task.Release(rest, fate == Fate.SPENT))) {
-        unreleased += stack.runs().slice(i, stack.runCount()).tokens();
-        return i;
+  private void note(Leg leg) {
+    report().add(leg, keepsEveryLeg());
+  }
+
+  private boolean keepsEveryLeg() {
+    return state.edition().has(KEEPS_EVERY_LEG);
+  }
+
+  private void release(Stack stack, Fate fate, @Nullable Hash newHome) {
+    Hash remembered = keepsEveryLeg() ? newHome : null;
+    int done = 0;
+    for (; done < stack.runCount(); done++) {
+      if (defers(stack, done, rest -> new Task.Release(rest, fate == Fate.SPENT, remembered))) {
+        unreleased += stack.runs().slice(done, stack.runCount()).tokens();
+        break;
       }
-      release(stack.run(i), fate);
+      release(stack.run(done), fate);
     }
-    return stack.runCount();
+    while (newHome != null && done > 0) {
+      note(Leg.Kind.REHOME, stack.run(--done), newHome);
+    }
   }
 
   /** Queues the runs of a stack from an index on, if the slice has no room for them. */
@@ -310,7 +318,7 @@ final class Books {
     meter.count(RUN_OF_TOKENS_TICKS);
     changeHeld(run.home(), -run.count());
     if (fate == Fate.SPENT) {
-      report().add(new Leg(Leg.Kind.FUEL, run.home(), run.count()));
+      note(new Leg(Leg.Kind.FUEL, run.home(), run.count()));
     }
     Account account = accountOf(run.source());
     if (account != null) {

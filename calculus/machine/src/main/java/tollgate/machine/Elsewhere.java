@@ -51,6 +51,11 @@ public interface Elsewhere {
     return 0;
   }
 
+  /** Whether a purse is open because of what services hold for it, or have just sent home. */
+  default boolean keepsOpen(Hash purse) {
+    return false;
+  }
+
   /** What this cut's services paid to a purse, less what they took from it. */
   default long moved(Hash purse) {
     return 0;

@@ -64,6 +64,10 @@ public record Progress(
    */
   public record Event(Hash topic, String text, Hash emitter, Hash signer, List<String> labels) {}
 
+  public Progress with(Charge other) {
+    return new Progress(deployment, phase, reductions, other, credits, legs, output, errorOutput, events, notices);
+  }
+
   /** One for each deployment, in the order of their first parts. */
   public static List<Progress> joinedById(List<Progress> parts) {
     HashIndex ids = new HashIndex(parts.size());

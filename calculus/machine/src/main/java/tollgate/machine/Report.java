@@ -67,9 +67,10 @@ final class Report {
     credits.computeIfAbsent(purse, _ -> new long[1])[0] += amount;
   }
 
-  void add(Leg leg) {
+  /** Under rules 6 a sum is not exact, and may wrap. */
+  void add(Leg leg, boolean isExact) {
     for (int i = legs.size() - 1; i >= Math.max(0, legs.size() - RECENT_LEGS); i--) {
-      if (Leg.compareParties(legs.get(i), leg) == 0) {
+      if (isExact ? legs.get(i).addsUpWith(leg) : Leg.compareParties(legs.get(i), leg) == 0) {
         legs.set(i, legs.get(i).plus(leg.amount()));
         return;
       }

@@ -207,7 +207,7 @@ final class Worker {
       case Task.Payment payment -> {
         state.remove(task);
         slice.advance();
-        cut.books().pay(payment.stack(), payment.purse());
+        cut.books().pay(payment.stack(), payment.purse(), payment.isDeposit());
       }
       case Task.Release release -> {
         state.remove(task);

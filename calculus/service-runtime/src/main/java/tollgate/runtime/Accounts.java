@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,9 @@ import tollgate.runtime.value.Value;
  * what is left in them at the end. So nothing need notice where a stack is dropped.
  */
 final class Accounts {
+  /** An account that a call empties makes room, though it closes only at the cut's end. */
+  private static final Gate COUNTS_EMPTIED_ACCOUNTS = Gate.since(7);
+
   /** Entering a movement, and showing it in a receipt. Its purse counts once in a cut. */
   private static final int MOVEMENT_TICKS = 60;
 
@@ -264,7 +268,8 @@ final class Accounts {
 
   /** How much more the ledger keeps, or less if it is negative. */
   long growthUnits() {
-    return units + (long) Prices.HOME_ROOM * opened.size();
+    long emptied = assets != null && cut.has(COUNTS_EMPTIED_ACCOUNTS) ? assets.emptiedAccounts() : 0;
+    return units + Prices.HOME_ROOM * (opened.size() - emptied);
   }
 
   /** Each purse once. */
@@ -291,34 +296,28 @@ final class Accounts {
     return collected;
   }
 
-  /**
-   * The fate of the debits, each purse's by its net change: what more is held for it, then what it
-   * got back. The rest went to others.
-   */
-  Progress.Charge charge(long steps) {
-    long held = 0;
-    long returned = 0;
-    long paid = 0;
+  Bill bill(long steps) {
+    List<Bill.Part> parts = new ArrayList<>(2);
     for (Movement debit : movements) {
       if (debit instanceof Movement.Debit(Hash purse, long tokens, boolean _)) {
-        long left = purse.equals(payer) ? tokens - steps : tokens;
-        long kept = 0;
-        long credited = 0;
-        for (Movement other : movements) {
-          if (purse.equals(other instanceof Movement.Open ? payer : other.purse())) {
-            boolean isKept = other instanceof Movement.Hold || other instanceof Movement.Open;
-            kept += isKept ? other.tokens() : 0;
-            credited += other instanceof Movement.Credit ? other.tokens() : 0;
-          }
-        }
-        kept = Math.clamp(kept, 0, left);
-        credited = Math.min(credited, left - kept);
-        held += kept;
-        returned += credited;
-        paid += left - kept - credited;
+        parts.add(new Bill.Part(purse, purse.equals(payer) ? tokens - steps : tokens, stillOwn(purse)));
       }
     }
-    return new Progress.Charge(steps, held, returned, paid);
+    return new Bill(steps, parts);
+  }
+
+  private long stillOwn(Hash purse) {
+    long tokens = 0;
+    for (Movement movement : movements) {
+      boolean isOwn =
+          switch (movement) {
+            case Movement.Hold _, Movement.Credit _ -> purse.equals(movement.purse());
+            case Movement.Open _ -> purse.equals(payer);
+            case Movement.Debit _, Movement.Forward _ -> false;
+          };
+      tokens += isOwn ? movement.tokens() : 0;
+    }
+    return tokens;
   }
 
   private long collectable(Hash address) {

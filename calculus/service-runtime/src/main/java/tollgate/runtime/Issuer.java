@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.edition.Gate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
@@ -11,6 +12,8 @@ import tollgate.runtime.value.Value;
 
 /** What a service does with its own assets. Each gives null if it fails, and changes nothing. */
 record Issuer(Transaction transaction, Scope scope) {
+  private static final Gate BOUNDS_A_CUTS_MINTS = Gate.since(7);
+
   /** Records a new service's assets, of which there is none yet. */
   void declare() {
     Bindings own = scope.bindings;
@@ -24,6 +27,7 @@ record Issuer(Transaction transaction, Scope scope) {
     if (!(amount instanceof Value.Int(long count))
         || count < 0
         || (count > 0 && transaction.cut.assets.isFrozen(asset, self()))
+        || (transaction.cut.has(BOUNDS_A_CUTS_MINTS) && count > transaction.cut.assets.mintable(asset))
         || !addSupply(asset, self(), count)) {
       return null;
     }

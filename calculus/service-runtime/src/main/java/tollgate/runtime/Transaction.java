@@ -249,15 +249,15 @@ final class Transaction {
     cut.add(letters);
     long bytes = receiptBytes();
     cut.count(START_TICKS + work + RECEIPT_BYTE_TICKS * bytes + ofLongOutput(bytes));
-    Progress.Charge charge =
-        phase == Progress.Phase.LATER ? Progress.Charge.NONE : accounts.charge(steps);
+    Bill bill = phase == Progress.Phase.LATER ? Bill.NONE : accounts.bill(steps);
+    List<Progress.Credit> credits = accounts.credits();
     return new Result(
         new Progress(
             deployment,
             phase,
             steps,
-            charge,
-            accounts.credits(),
+            bill.charge(credits),
+            credits,
             accounts.legs(),
             output,
             List.of(),
@@ -265,7 +265,7 @@ final class Transaction {
             notices),
         accounts.collected(),
         accounts.assetMoves(),
-        new Cost(steps + stepsSetAside, room, work));
+        new Cost(steps + stepsSetAside, room, work), bill);
   }
 
   /** An account's deposit is listed among what its asset's issuer holds. */

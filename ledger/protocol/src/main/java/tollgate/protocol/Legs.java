@@ -12,7 +12,7 @@ import tollgate.kernel.Leg;
 
 /** Which {@link Leg}s a receipt stores, and which it leaves to be read from its sums. */
 public final class Legs {
-  /** Past so many, and some for each purse that moved, all other parties count as one. */
+  /** Past so many, and some for each purse, the homes that money only passed count as one. */
   private static final int LEGS_MAX = 64;
 
   private static final int MORE_FOR_EACH_PURSE = 4;
@@ -27,14 +27,16 @@ public final class Legs {
   private Legs() {}
 
   /**
-   * The receipt with any legs that it has, and those of its work that concern a purse whose balance
-   * it moved, added up and in order. It stays as it is if its sums imply just those, as a
-   * transfer's do.
+   * The receipt with any legs that it has and those of its work, added up and in order. It {@linkplain
+   * Bystanders names} each purse whose held money they changed. It stays as it is if its sums imply
+   * just those legs, as a transfer's do.
    */
-  public static Receipt addTo(Receipt receipt, List<Leg> ofWork) {
+  public static Receipt addTo(Receipt draft, List<Leg> ofWork) {
+    List<Leg> all = withStored(new ArrayList<>(OwnMoney.unmask(ofWork)), draft);
+    addUp(all);
+    Receipt receipt = Bystanders.addTo(draft, all);
     HashIndex purses = receipt.movements().purses();
-    List<Leg> legs = concerning(receipt, purses, OwnMoney.unmask(ofWork));
-    addUp(withStored(legs, receipt));
+    List<Leg> legs = concerning(receipt, purses, all);
     if (areTooMany(legs, purses)) {
       legs.replaceAll(leg -> unnamed(leg, purses));
       addUp(legs);

@@ -13,15 +13,6 @@ import tollgate.kernel.Leg;
  * in the receipt.
  */
 final class OwnMoney {
-  private record Account(Hash asset, Hash purse) implements Comparable<Account> {
-    /** Programs choose the homes, so a map needs an order to fall back on. */
-    @Override
-    public int compareTo(Account other) {
-      int order = asset.compareTo(other.asset);
-      return order != 0 ? order : purse.compareTo(other.purse);
-    }
-  }
-
   /** A purse, in a set of those between whom money was rehomed. */
   private static final class Party {
     private Party parent = this;

@@ -62,7 +62,7 @@ final class CutRun {
     this.workers = workers;
     this.pricing = new Pricing(books, workers, entries, cut.timeMs());
     this.direct = new DirectCalls(books, pricing, cut.height(), cut.timeMs());
-    this.writer = new Receipts(cut.height(), cut.timeMs(), direct);
+    this.writer = new Receipts(cut.height(), cut.timeMs(), direct, books.rules().edition());
     this.started = HashMap.newHashMap(entries);
   }
 
@@ -286,7 +286,7 @@ final class CutRun {
   /** It changes nothing, so any thread may ask. */
   private Receipt receipt(Progress progress, @Nullable Receipt soFar) {
     if (soFar != null) {
-      return writer.continued(soFar, progress, books.rules().edition());
+      return writer.continued(soFar, progress);
     }
     if (progress.phase() == Progress.Phase.LATER) {
       return writer.followUp(progress);

@@ -42,6 +42,9 @@ final class DirectCalls implements Elsewhere {
   /** Delayed calls get half of the time before new ones run, and afterwards what those leave. */
   private static final Gate SHARES_TIME = Gate.since(7);
 
+  /** A call's charge allows for the deposits that come back at the end of its cut. */
+  private static final Gate CHARGES_LAST = Gate.since(7);
+
   /** What is kept for each plain deployment that comes earlier in the order. */
   private static final int PLAIN_TICKS = 4_000;
 
@@ -52,6 +55,7 @@ final class DirectCalls implements Elsewhere {
   private static final int CUTS_PER_PAUSE = 16;
 
   private final Books books;
+  private final Pricing pricing;
   private final Balances balances;
   private final ServiceCut cut;
   private final Post post;
@@ -71,6 +75,7 @@ final class DirectCalls implements Elsewhere {
   DirectCalls(Books books, Pricing pricing, long height, long timeMs) {
     boolean pauses = height % CUTS_PER_PAUSE == 0 && books.carried().size() > 0;
     this.books = books;
+    this.pricing = pricing;
     this.balances = pricing.balances();
     this.height = height;
     this.timeMs = timeMs;
@@ -79,13 +84,17 @@ final class DirectCalls implements Elsewhere {
         books
             .services()
             .begin(
-                height, timeMs, new Before(books.machine(), balances, pricing.freeBytes(), post));
+                height, timeMs, new Before());
     this.isCold = books.keptBytes() > Cost.WARM_BYTES_MAX;
     this.fullTicks = books.rules().cutSize().fullTicks(isCold) / (pauses ? 2 : 1);
   }
 
-  private record Before(Machine machine, Balances balances, long freeBytes, Post post)
-      implements World {
+  private final class Before implements World {
+    @Override
+    public long freeBytes() {
+      return pricing.freeBytes();
+    }
+
     @Override
     public @Nullable Fault whyNot(Letter letter, int earlier, LongConsumer ticks) {
       return post.whyNot(letter, earlier, ticks);
@@ -98,17 +107,17 @@ final class DirectCalls implements Elsewhere {
 
     @Override
     public boolean mustWaitToSend(Hash service) {
-      return machine.isSwamped(service);
+      return books.machine().isSwamped(service);
     }
 
     @Override
     public boolean hasPurse(Hash address) {
-      return balance(address) > 0 || machine.hasEmptyPurse(address);
+      return pricing.hasPurse(address, moved(address));
     }
 
     @Override
     public boolean hasLabel(Hash publisher, String label) {
-      return machine.programBehind(Directory.labelKey(publisher, label)).isPresent();
+      return books.machine().programBehind(Directory.labelKey(publisher, label)).isPresent();
     }
   }
 
@@ -230,7 +239,19 @@ final class DirectCalls implements Elsewhere {
     due.forEach(result -> all.add(result.progress()));
     calls.forEach(result -> all.add(result.progress()));
     all.addAll(ofMachine);
-    return Progress.joinedById(all);
+    List<Progress> joined = Progress.joinedById(all);
+    if (joined.size() < all.size() && books.has(CHARGES_LAST)) {
+      Map<Hash, Result> byId = HashMap.newHashMap(calls.size());
+      calls.forEach(call -> byId.putIfAbsent(call.progress().deployment(), call));
+      joined.replaceAll(it -> charged(it, byId.get(it.deployment())));
+    }
+    return joined;
+  }
+
+  private static Progress charged(Progress whole, @Nullable Result call) {
+    return call == null || call.progress().phase() == Progress.Phase.LATER
+        ? whole
+        : whole.with(call.bill().charge(whole.credits()));
   }
 
   /** What a deployment's work took from the balances of services. */
@@ -261,6 +282,11 @@ final class DirectCalls implements Elsewhere {
   @Override
   public long held(Hash purse) {
     return books.services().held(purse);
+  }
+
+  @Override
+  public boolean keepsOpen(Hash purse) {
+    return pricing.isKeptOpenByServices(purse, moved(purse));
   }
 
   @Override

@@ -27,7 +27,7 @@ final class DryRun {
     this.timeMs = last.timeMs();
     this.pricing = new Pricing(books, Workers.NONE, 1, timeMs);
     this.direct = new DirectCalls(books, pricing, last.height() + 1, timeMs);
-    this.writer = new Receipts(last.height() + 1, timeMs, direct);
+    this.writer = new Receipts(last.height() + 1, timeMs, direct, books.rules().edition());
   }
 
   Receipt of(Call call) {

@@ -1,5 +1,9 @@
 package tollgate.state;
 
+import tollgate.codec.Hash;
+import java.util.HashMap;
+import java.util.Map;
+import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +25,11 @@ import tollgate.runtime.DirectCall;
 
 /** Works out deposits, and what fits, from the state before one cut. */
 final class Pricing {
+  /** A purse whose tokens are all in services is open. */
+  private static final Gate COUNTS_SERVICES_HOLDINGS = Gate.since(7);
+
   private final Books books;
+  private final Map<Hash, Boolean> heldInServices = new HashMap<>();
   private final Balances balances;
   private final Imports imports;
   private final Tariff tariff;
@@ -45,6 +53,21 @@ final class Pricing {
 
   Balances balances() {
     return balances;
+  }
+
+  /**
+   * Whether paying an address opens nothing, for the merge and both engines. No purse closes before
+   * the cut's end, so services' holdings are read once.
+   *
+   * @param moved what this cut's services have paid there so far
+   */
+  boolean hasPurse(Hash address, long moved) {
+    return balances.balance(address) > 0 || books.machine().hasEmptyPurse(address) || isKeptOpenByServices(address, moved);
+  }
+
+  boolean isKeptOpenByServices(Hash address, long moved) {
+    return books.has(COUNTS_SERVICES_HOLDINGS)
+        && (moved > 0 || heldInServices.computeIfAbsent(address, it -> books.services().held(it) > 0));
   }
 
   Imports imports() {
@@ -99,7 +122,7 @@ final class Pricing {
     return need.deposit(
         tariff,
         growths,
-        payee -> balances.balance(payee) == 0 && !books.machine().hasEmptyPurse(payee));
+        payee -> !hasPurse(payee, 0));
   }
 
   private Deposit directDeposit(DirectCall call) {

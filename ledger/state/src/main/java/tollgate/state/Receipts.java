@@ -32,11 +32,14 @@ import tollgate.protocol.Surcharge;
  *
  * @param direct knows what each deployment's work collected, and did with assets
  */
-record Receipts(long height, long timeMs, DirectCalls direct) {
+record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
   private static final Gate ITEMISES = Gate.since(6);
 
   /** No purse's own money is a payment to it, and no size turns one kind of item into another. */
   private static final Gate TRUE_PAYMENTS = Gate.since(7);
+
+  /** A name that is imported twice is listed twice, so a program tells where emitters begin. */
+  private static final Gate REPEATS_IMPORTS = Gate.since(7);
 
   /** The receipt, which then also says what its sums were for. */
   static Receipt itemised(Receipt receipt, Progress progress, Books books) {
@@ -113,7 +116,7 @@ record Receipts(long height, long timeMs, DirectCalls direct) {
   }
 
   /** For a later cut of the same run. It adds to the output and faults so far. */
-  Receipt continued(Receipt soFar, Progress progress, Edition edition) {
+  Receipt continued(Receipt soFar, Progress progress) {
     Effects effects =
         CarriedRuns.joined(soFar, effects(progress, soFar.effects().names()), edition);
     return new Receipt(
@@ -187,15 +190,16 @@ record Receipts(long height, long timeMs, DirectCalls direct) {
   }
 
   /** Whoever follows a name hears of each receipt that lists it. */
-  private static List<Name> withEmitters(List<Name> names, List<Progress.Event> events) {
+  private List<Name> withEmitters(List<Name> names, List<Progress.Event> events) {
     if (events.isEmpty()) {
       return names;
     }
     Set<Name> all = new LinkedHashSet<>(names);
+    int given = all.size();
     for (Progress.Event event : events) {
       event.labels().forEach(label -> all.add(new Name(event.signer(), label)));
     }
-    return List.copyOf(all);
+    return edition.has(REPEATS_IMPORTS) ? Stream.concat(names.stream(), all.stream().skip(given)).toList() : List.copyOf(all);
   }
 
   private static Effects.Event event(Progress.Event event) {

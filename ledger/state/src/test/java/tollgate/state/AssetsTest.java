@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import tollgate.kernel.Tariff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -48,6 +49,33 @@ class AssetsTest {
   private final ServiceStory story = new ServiceStory(exchange);
   private final Published bank = story.deploy("bank", "ends never {\n" + MEMBERS + "}");
   private final Hash usd = story.name("usd", dollarOf(bank));
+
+  @Test
+  void aFullLedgerRunsACallThatEmptiesAsManyAccountsAsItOpens() {
+    Exchange small = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
+    ServiceStory full = new ServiceStory(small);
+    Published escrow =
+        full.deploy(
+            "escrow",
+            """
+            ends never {
+              asset coin
+              cell pot: Stack<coin>
+              cell last: Nat
+              table notes: Nat -> Nat
+              method fill() { last += 1; notes.put(last, 0) }
+              method keep() { pot = rehome(mint(coin, 9), caller()) }
+              method release() { deposit(pot, caller()) }
+            }""");
+    full.call(1, "escrow.keep()", escrow);
+    small.cutOf(List.of(Stream.generate(() -> full.block(3, "escrow.fill()", escrow)).limit(512).toList()));
+    CheckedCut.Entry release = full.block(2, "escrow.release()", escrow);
+    CheckedCut.Entry refill = full.block(1, "escrow.keep()", escrow);
+    small.cut(release, refill);
+
+    assertThat(small.fate(release)).isEqualTo("EXECUTED");
+    assertThat(Exchange.faults(small.answer(refill))).containsExactly("no-room");
+  }
 
   @Test
   void anAssetIsMintedPaidAndBurntAndItsAccountsGoWithTheirDeposits() {

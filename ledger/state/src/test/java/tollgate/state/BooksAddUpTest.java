@@ -16,7 +16,6 @@ class BooksAddUpTest {
   private final ServiceStory story = new ServiceStory(exchange);
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/charge-says-held.md", withExceptions = AssertionError.class)
   void aChargeHoldsNoDepositThatItsReceiptGaveBack() {
     Published shop =
         story.deploy(
@@ -40,9 +39,6 @@ class BooksAddUpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/mints-wrap-to-a-burn.md",
-      withExceptions = AssertionError.class)
   void timersThatOnlyMintBurnNothing() {
     Published bank =
         story.deploy(
@@ -67,9 +63,6 @@ class BooksAddUpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/deposit-comes-back-as-release.md",
-      withExceptions = AssertionError.class)
   void manyDepositsThatOneRunFreesComeBackAsDeposits() {
     Published book =
         story.deployPlain(
@@ -90,9 +83,6 @@ class BooksAddUpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/held-money-leaves-no-item.md",
-      withExceptions = AssertionError.class)
   void theDepositOfATimerPaidFromAHeldStackIsPutUpBeforeItComesBack() {
     Published bell =
         story.deploy(
@@ -109,9 +99,6 @@ class BooksAddUpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/held-money-leaves-no-item.md",
-      withExceptions = AssertionError.class)
   void theFuelOfAMessageThatWaitedIsNoLongerPrepaid() {
     Published till =
         story.deployPlain(
@@ -130,9 +117,6 @@ class BooksAddUpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/purse-keeps-its-own-deposit.md",
-      withExceptions = AssertionError.class)
   void aPurseWhoseTokensAreAllHeldIsNotChargedForOpeningItself() {
     Published safe =
         story.deploy(
@@ -146,6 +130,33 @@ class BooksAddUpTest {
     story.call(1, "safe.open()", safe);
     exchange.runOut();
     assertThat(exchange.ledger.held(Exchange.wallet(0).address())).isZero();
+  }
+
+  /** The {@link Exchange} holds each purse's items against the ledger. */
+  @Test
+  void aRehomingThatTakesSeveralCutsIsBookedInFull() {
+    Exchange slow = new Exchange(new Budget(1, 20, 40, 40, 2, 12));
+    ServiceStory tale = new ServiceStory(slow);
+    Published pool =
+        tale.draftPlain(
+            "pool",
+            """
+            new pool, pot in {
+              publish pool | pot!(()) |
+              contract pool(@more: Stack) = {
+                for (@all: Stack <- pot) {
+                  if (count(more) > 1) { pot!(rehome(all, deployer())) } else { pot!(join(all, more)) }
+                }
+              }
+            }""");
+    slow.cut(pool.entry());
+    for (int i = 0; i <= 12; i++) {
+      slow.settle();
+      String call = "purse w\nimport pool from \"pool.rho\"\npool!(draw(w, %d))".formatted(1 + i / 12);
+      slow.cut(tale.entry(1 + i % 7, call, pool));
+    }
+    slow.runOut();
+    assertThat(slow.receipts.stream().flatMap(it -> it.items().stream()).filter(it -> it.kind() == Item.Kind.REHOME).mapToLong(it -> Math.max(0, it.amount())).sum()).isEqualTo(12);
   }
 
   private long sum(Item.Kind kind, Hash purse) {

@@ -1,5 +1,10 @@
 package tollgate.state;
 
+import java.util.stream.Collectors;
+import tollgate.machine.Holding;
+import tollgate.protocol.Movements;
+import tollgate.protocol.TrialBalance;
+import tollgate.machine.edition.Gate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.protocol.DevelopmentPurses.key;
 
@@ -76,6 +81,8 @@ final class Exchange {
   private final Rulebook rulebook;
   private final Map<Hash, Receipt> answers = new HashMap<>();
   private final Map<String, VerifiedProgram> pinned = new HashMap<>();
+  private final TrialBalance books = new TrialBalance();
+  private final boolean hasWholeBooks;
   private long nonce;
   private boolean isChecked = true;
   private boolean isSwitching;
@@ -109,6 +116,7 @@ final class Exchange {
                 .map(it -> new GatedRules(it, budget, tariff))
                 .toArray(Rules[]::new));
     this.ledger = Ledger.create(Genesis.of(balances), rulebook, storage);
+    this.hasWholeBooks = edition.has(Gate.since(TrialBalance.FIRST_RULES));
   }
 
   /** For measuring: no copy is restored, and no receipt is kept. */
@@ -315,26 +323,43 @@ final class Exchange {
       receipts.add(receipt);
       assertThat(Decoder.whole(receipt.toBytes(), Receipt::decode).movements())
           .isEqualTo(receipt.movements());
-      assertThatPaymentsArrived(receipt);
+      if (applied.checkpoint().rules() >= TrialBalance.FIRST_RULES) {
+        assertThat(TrialBalance.flawIn(receipt)).as("%s", receipt).isEmpty();
+        books.enter(receipt);
+      }
       if (receipt.status().isFinal()) {
         assertThat(answers.put(receipt.id(), receipt)).as("an earlier answer").isNull();
       }
     }
+    if (hasWholeBooks && !applied.hasCarriedWork() && !applied.receipts().isEmpty()) {
+      assertThatItemsAddUp();
+    }
     return applied;
   }
 
-  private static void assertThatPaymentsArrived(Receipt receipt) {
-    Map<List<Hash>, Long> credited = new HashMap<>();
-    for (AssetFlow flow : receipt.movements().flows()) {
-      flow.credits().forEach(it -> credited.put(List.of(flow.asset(), it.purse()), it.tokens()));
-    }
-    for (Item item : receipt.items()) {
-      if (item.kind() == Item.Kind.PAYMENT && item.amount() > 0) {
-        assertThat(credited.merge(List.of(item.asset(), item.purse()), -item.amount(), Long::sum))
-            .as("what was credited, less the payments")
-            .isNotNegative();
+  private void assertThatItemsAddUp() {
+    books.supplies().forEach((asset, supply) -> assertThat(ledger.asset(asset).orElseThrow().supply()).isEqualTo(supply));
+    long tokens = 0;
+    for (TrialBalance.Held said : books.held()) {
+      assertThat(List.of(said.deposited(), said.prepaid(), said.inContracts())).as("%s", said).allMatch(it -> it >= 0);
+      if (said.asset().equals(Movements.TOKEN)) {
+        tokens += said.total();
+        assertThatTokensAreHeld(said);
+      } else {
+        assertThat(ledger.account(said.asset(), said.purse()).held()).as("%s", said).isEqualTo(said.total());
       }
     }
+    assertThat(tokens).isEqualTo(ledger.checkpoint().supply().held());
+  }
+
+  /** The search for holdings is bounded, so it may find only some. */
+  private void assertThatTokensAreHeld(TrialBalance.Held said) {
+    assertThat(ledger.held(said.purse())).as("%s", said).isEqualTo(said.total());
+    Map<Boolean, Long> found =
+        ledger.holdings(said.purse(), 100).stream()
+            .collect(Collectors.partitioningBy(it -> it.kind() == Holding.Kind.DEPOSIT, Collectors.summingLong(Holding::amount)));
+    assertThat(found.get(true)).as("%s", said).isLessThanOrEqualTo(said.deposited());
+    assertThat(found.get(false)).as("%s", said).isLessThanOrEqualTo(said.prepaid() + said.inContracts());
   }
 
   private static Applied apply(CheckedCut cut, Ledger to, boolean switches, Workers workers) {

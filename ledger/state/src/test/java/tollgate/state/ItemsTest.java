@@ -67,7 +67,7 @@ class ItemsTest {
   void anAuctionHoldsBidsReleasesTheLosersAndGivesEveryDepositBack() {
     auction(exchange);
     assertThat(linesOf("w"))
-        .containsExactly("w1 hold -10", "w2 hold -25", "w1 release 10", "w0 payment 25 w2");
+        .containsExactly("w1 hold -10", "w2 hold -25", "w1 release 10", "w0 payment 25 w2", "w2 payment -25 w0", "w2 release 25");
     assertThat(linesOf("f0 deposit")).hasSizeGreaterThan(1);
     assertThat(sum(Item.Kind.DEPOSIT)).isZero();
   }
@@ -88,9 +88,9 @@ class ItemsTest {
             "w0 payment 50 w1",
             "w1 payment $100 other",
             "w1 hold $-30",
-            "w2 release $30",
+"w1 rehome $-30 w2", "w1 release $30", "w2 rehome $30 w1", "w2 hold $-30", "w2 release $30",
             "w1 burn $-5",
-            "w1 rehome $-7 w3");
+            "w1 rehome $-7 w3", "w3 rehome $7 w1", "w3 hold $-7");
     assertThat(linesOf("other")).containsExactly("other mint $100", "other payment $-100 w1");
     assertThat(linesOf("f1 deposit")).isNotEmpty();
     assertThat(-sum(Item.Kind.FUEL)).isEqualTo(exchange.ledger.checkpoint().supply().spent());
@@ -184,7 +184,7 @@ class ItemsTest {
       story.call(1, "fund.back(draw(wallet, 10), \"%s\".toAddress())".formatted(home), fund);
     }
     story.call(2, "fund.cashIn(wallet)", fund);
-    assertThat(linesOf("w2")).containsExactly("w2 payment 1000 other");
+    assertThat(linesOf("w2")).hasSize(100).containsOnly("w2 payment 10 other");
   }
 
   @Test
@@ -220,9 +220,6 @@ class ItemsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/held-money-leaves-no-item.md",
-      withExceptions = AssertionError.class)
   void soIsItsRehoming() {
     banking();
     assertThat(linesOf("w1")).contains("w1 rehome $-30 w2");

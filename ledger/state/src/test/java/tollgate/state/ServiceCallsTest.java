@@ -357,9 +357,6 @@ class ServiceCallsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/full-ledger-and-services.md",
-      withExceptions = AssertionError.class)
   void aFullLedgerPaysAPurseWhoseTokensAreAllInAService() {
     story.call(1, "vault.put(1, \"a\", draw(wallet, %d))".formatted(MONEY), vault);
     fillTheLedger();

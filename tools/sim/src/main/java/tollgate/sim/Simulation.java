@@ -167,6 +167,7 @@ public final class Simulation {
       tell("the club paid rightly for " + club.check(history) + " calls");
     }
     loads.forEach((plan, clients) -> audit(plan, clients, startMs, witnesses));
+    witnesses.getFirst().checkBooks();
   }
 
   private List<Receipt> receipts() {

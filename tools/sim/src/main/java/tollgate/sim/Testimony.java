@@ -1,5 +1,7 @@
 package tollgate.sim;
 
+import tollgate.protocol.Movements;
+import tollgate.protocol.TrialBalance;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +25,13 @@ import tollgate.validator.history.CutRecord;
 
 /** What one validator says at the end. It is taken beforehand, since the audit uses threads. */
 final class Testimony implements Witness {
+  private record Money(long balance, long held) {}
+
   private final Cluster cluster;
   private final Machine member;
   private final List<Cut> cuts = new ArrayList<>();
   private final Map<Hash, Receipt> receipts = new HashMap<>();
-  private final Map<Hash, Long> balances = new HashMap<>();
+  private final Map<Hash, Money> balances = new HashMap<>();
   private long balancesHeight;
 
   Testimony(Cluster cluster, Machine member) {
@@ -38,8 +42,8 @@ final class Testimony implements Witness {
   void takeBalances(List<Hash> purses, Runnable done) {
     insist(
         (Validator validator,
-            Consumer<Answer<tollgate.validator.answer.Reading<List<Long>>>> answer) ->
-            validator.read(0, ledger -> purses.stream().map(ledger::balance).toList(), answer),
+            Consumer<Answer<tollgate.validator.answer.Reading<List<Money>>>> answer) ->
+            validator.read(0, ledger -> purses.stream().map(it -> new Money(ledger.balance(it), ledger.held(it))).toList(), answer),
         reading -> {
           balancesHeight = reading.certified().checkpoint().height();
           for (int i = 0; i < purses.size(); i++) {
@@ -47,6 +51,19 @@ final class Testimony implements Witness {
           }
           done.run();
         });
+  }
+
+  /** Items must add up to what is held for each purse, if the rules have always itemised that. */
+  void checkBooks() {
+    if (checkpoint(0).rules() < TrialBalance.FIRST_RULES) {
+      return;
+    }
+    TrialBalance books = new TrialBalance();
+    cuts.stream().limit(balancesHeight + 1).forEach(cut -> cut.receipts().forEach(books::enter));
+    for (TrialBalance.Held said : books.held()) {
+      Money real = said.asset().equals(Movements.TOKEN) ? balances.get(said.purse()) : null;
+      BrokenPromise.unless(real == null || real.held() == said.total(), "items say " + said + " of " + real);
+    }
   }
 
   long balancesHeight() {
@@ -116,7 +133,7 @@ final class Testimony implements Witness {
     return new Reading(
         balancesHeight,
         purses,
-        purses.stream().map(purse -> Objects.requireNonNull(balances.get(purse))).toList());
+        purses.stream().map(purse -> Objects.requireNonNull(balances.get(purse)).balance()).toList());
   }
 
   /** Asks until the answer is given. Liars can still stall the network now and then. */

@@ -285,8 +285,10 @@ final class RecordReader {
       case ARRIVING_CONTINUATION -> Task.Delivery.of(continuation());
       case DELIVERY -> delivery(false);
       case SEARCH -> delivery(true);
-      case PAYMENT -> new Task.Payment(new Stack(rope()), optional());
-      case RELEASE -> new Task.Release(new Stack(rope()), in.bool());
+      case PAYMENT -> new Task.Payment(new Stack(rope()), optional(), false);
+      case REFUND -> new Task.Payment(new Stack(rope()), optional(), true);
+      case RELEASE -> new Task.Release(new Stack(rope()), in.bool(), null);
+      case REHOMING -> new Task.Release(new Stack(rope()), false, optional());
       case CLEANUP -> new Task.Cleanup();
       case WINDING_UP -> new Task.WindingUp();
     };

@@ -48,7 +48,11 @@ final class RecordWriter {
     RELEASE,
     WINDING_UP,
     /** A delivery that has stopped in a search. */
-    SEARCH
+    SEARCH,
+    /** A payment of a deposit. */
+    REFUND,
+    /** A release that knows the new home. */
+    REHOMING
   }
 
   enum PortForm {
@@ -262,13 +266,15 @@ final class RecordWriter {
                 .bool(search.isGivenBack());
       }
       case Task.Payment payment -> {
-        out.tag(WorkForm.PAYMENT);
+        out.tag(payment.isDeposit() ? WorkForm.REFUND : WorkForm.PAYMENT);
         stack(payment.stack());
         yield optional(payment.purse());
       }
       case Task.Release release -> {
-        out.tag(WorkForm.RELEASE);
-        yield stack(release.stack()).bool(release.isSpent());
+        Hash home = release.newHome();
+        out.tag(home == null ? WorkForm.RELEASE : WorkForm.REHOMING);
+        stack(release.stack());
+        yield home == null ? out.bool(release.isSpent()) : optional(home);
       }
       case Task.Cleanup _ -> out.tag(WorkForm.CLEANUP);
       case Task.WindingUp _ -> out.tag(WorkForm.WINDING_UP);

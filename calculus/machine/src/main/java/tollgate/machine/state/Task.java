@@ -216,7 +216,7 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
   }
 
   /** The rest of a long stack, on its way to a purse or, if it names none, home. */
-  public record Payment(Stack stack, @Nullable Hash purse) implements Work {
+  public record Payment(Stack stack, @Nullable Hash purse, boolean isDeposit) implements Work {
     @Override
     public List<Stack> stacks() {
       return List.of(stack);
@@ -231,8 +231,10 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
   /**
    * The rest of a long stack that was burnt or given a new home. Its tokens are gone, and only the
    * totals that are held for their old homes have yet to be lowered.
+   *
+   * @param newHome absent if it was burnt, and before rules 7
    */
-  public record Release(Stack stack, boolean isSpent) implements Chore {}
+  public record Release(Stack stack, boolean isSpent, @Nullable Hash newHome) implements Chore {}
 
   /** What is left of clearing up after a run. */
   public record Cleanup() implements Chore {}

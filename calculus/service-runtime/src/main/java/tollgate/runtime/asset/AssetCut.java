@@ -34,6 +34,16 @@ public final class AssetCut {
       this.depositor = before.isEmpty() ? null : before.depositor();
     }
 
+    void take(AssetMove move) {
+      switch (move.kind()) {
+        case DEBIT -> debited += move.amount();
+        case CREDIT -> credited += move.amount();
+        case HOLD -> held += move.amount();
+        case FREEZE -> isFrozen = move.amount() > 0;
+        case ISSUE -> {}
+      }
+    }
+
     AssetAccount after() {
       long balance = before.balance() - debited + credited;
       Hash payer = depositor == null ? Hash.ZERO : depositor;
@@ -56,6 +66,7 @@ public final class AssetCut {
   private final AssetRecords records;
   private final Map<Holder, Entry> entries = new LinkedHashMap<>();
   private final Map<Hash, Sums> touched = new LinkedHashMap<>();
+  private final Map<Hash, Long> burnt = new LinkedHashMap<>();
   private int changedLists;
 
   public AssetCut(AssetRecords records) {
@@ -85,6 +96,26 @@ public final class AssetCut {
     entry(asset, purse).depositor = depositor;
   }
 
+  /**
+   * How much more may be minted before a receipt's sums could overflow. The supply at the start of
+   * the cut and all that transactions add to it must fit in 63 bits, whatever others burn.
+   */
+  public long mintable(Hash asset) {
+    return Long.MAX_VALUE - burnt.getOrDefault(asset, 0L) - records.issue(asset).orElseThrow().supply();
+  }
+
+  void addBurnt(Hash asset, long amount) {
+    burnt.merge(asset, amount, Long::sum);
+  }
+
+  /** 1 if these moves of one account would empty it, -1 if they would fill it again, or else 0. */
+  int emptiedBy(List<AssetMove> moves) {
+    Entry now = entry(moves.getFirst().asset(), moves.getFirst().purse());
+    Entry trial = new Entry(now.key, now.after());
+    moves.forEach(trial::take);
+    return Boolean.compare(trial.after().isEmpty(), trial.before.isEmpty());
+  }
+
   /** The records that it has read or will write, by which its work is counted. */
   public int recordCount() {
     return entries.size() + touched.size() + changedLists;
@@ -95,13 +126,7 @@ public final class AssetCut {
     touched.computeIfAbsent(move.asset(), _ -> new Sums());
     Entry entry = entry(move.asset(), move.purse());
     entry.lastDeployment = deployment;
-    switch (move.kind()) {
-      case DEBIT -> entry.debited += move.amount();
-      case CREDIT -> entry.credited += move.amount();
-      case HOLD -> entry.held += move.amount();
-      case FREEZE -> entry.isFrozen = move.amount() > 0;
-      case ISSUE -> {}
-    }
+    entry.take(move);
     Invariant.check(entry.debited <= entry.before.balance(), "no account is overdrawn");
     if (!entry.changesList && entry.before.isEmpty() != entry.after().isEmpty()) {
       entry.changesList = true;

@@ -63,6 +63,17 @@ public final class AssetMoves {
     return unopened.values().stream().map(AssetMove::asset).toList();
   }
 
+  /** How many open accounts the moves leave empty, less those that they fill again. */
+  public long emptiedAccounts() {
+    Map<Holder, List<AssetMove>> byHolder = new LinkedHashMap<>();
+    for (AssetMove move : moves) {
+      if (move.kind() != Kind.ISSUE && cut.isOpen(move.asset(), move.purse())) {
+        byHolder.computeIfAbsent(new Holder(move.asset(), move.purse()), _ -> new ArrayList<>()).add(move);
+      }
+    }
+    return byHolder.values().stream().mapToLong(cut::emptiedBy).sum();
+  }
+
   public void savepoint() {
     movesAtSavepoint = moves.size();
   }
@@ -77,6 +88,13 @@ public final class AssetMoves {
   public void settle(Hash deployment, Hash payer) {
     opening.values().forEach(move -> cut.open(move.asset(), move.purse(), payer));
     moves.forEach(move -> cut.enter(move, deployment));
+    Map<Hash, Long> issued = new LinkedHashMap<>();
+    for (AssetMove move : moves) {
+      if (move.kind() == Kind.ISSUE) {
+        issued.merge(move.asset(), move.amount(), Long::sum);
+      }
+    }
+    issued.forEach((asset, net) -> cut.addBurnt(asset, Math.max(0, -net)));
   }
 
   public List<AssetMove> all() {

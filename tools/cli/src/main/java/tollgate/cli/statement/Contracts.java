@@ -39,7 +39,7 @@ final class Contracts {
     }
 
     List<Name> pick(List<Name> names) {
-      // The imports may end sooner: a receipt with events lists only once what was imported twice.
+      // The imports may end sooner: before rules 7, a receipt with events lists each name once.
       int end = Math.clamp(names.size() - (long) publications, 0, imports);
       return publications > 0
           ? names.subList(0, end + 1).reversed().stream()

@@ -225,9 +225,6 @@ class BooksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/statement-also-names-an-emitter.md",
-      withExceptions = AssertionError.class)
   void aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter() throws IOException {
     deploy(20, "twice", importsOfOneRelay(20) + "purse p\natomic as p { a.ask(); b.ask() }");
     assertThat(contractsOf(20, network)).last().isEqualTo("executed relay");

@@ -1,5 +1,6 @@
 package tollgate.load.audit;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +33,7 @@ final class EscrowCheck implements Check {
   private final List<Escrow> ending = new ArrayList<>();
 
   private long timeMs;
+  private long commonDeposit;
 
   EscrowCheck(Subject subject, LateDeposits late, Findings findings) {
     this.late = late;
@@ -60,7 +62,7 @@ final class EscrowCheck implements Check {
   }
 
   boolean isAnyEnding() {
-    return ending.stream().anyMatch(it -> !it.isClosed() || it.held() != 0);
+    return ending.stream().anyMatch(it -> !it.isClosed() || !isEmpty(it));
   }
 
   @Override
@@ -71,6 +73,7 @@ final class EscrowCheck implements Check {
         refused.put(receipt.id(), true);
         continue;
       }
+      commonDeposit = BigInteger.valueOf(commonDeposit).gcd(BigInteger.valueOf(receipt.surcharge().deposit())).longValue();
       Escrow escrow = escrowOf(receipt);
       if (escrow != null) {
         // What a follow-up collects was a stranger's gift, and goes to the heir's fuel purse.
@@ -97,12 +100,10 @@ final class EscrowCheck implements Check {
           String name = subject.describe(sent.id());
           boolean isOverdue = escrow.closedBefore(timeMs - OVERDUE_MS);
           // A service sends its stacks home after its last word, with its deposits.
-          boolean isWindingUp = subject.usesServices() && escrow.isClosed() && escrow.held() != 0;
+          boolean isWindingUp = subject.usesServices() && escrow.isClosed() && !isEmpty(escrow);
           late.judge(!isWindingUp, isOverdue, () -> judge(name, opening, escrow));
-          if (escrow.isClosed() && !escrow.keepsLabelAt(timeMs)) {
-            late.judge(
-                escrow.held() == 0,
-                isOverdue && !escrow.keepsLabelAt(timeMs - OVERDUE_MS),
+          if (escrow.isClosed()) {
+ late.judge(isEmpty(escrow), isOverdue,
                 () -> checkAllWentHome(name, escrow));
           }
         } else if (sent.answer() != null && !sent.answer().refused() && !refused.has(sent.id())) {
@@ -117,7 +118,7 @@ final class EscrowCheck implements Check {
     late.await(
         () -> {
           judge(name, opening, escrow);
-          if (escrow.isClosed() && !escrow.keepsLabelAt(timeMs - OVERDUE_MS)) {
+          if (escrow.isClosed()) {
             checkAllWentHome(name, escrow);
           }
         });
@@ -144,8 +145,12 @@ final class EscrowCheck implements Check {
     }
   }
 
+  private boolean isEmpty(Escrow escrow) {
+    return escrow.isEmptyAt(timeMs - OVERDUE_MS, commonDeposit);
+  }
+
   private void checkAllWentHome(String name, Escrow escrow) {
-    if (escrow.held() == 0) {
+    if (isEmpty(escrow)) {
       findings.checked("depositsReturned", 1);
     } else {
       findings.broke(

@@ -18,6 +18,8 @@ public enum Promise {
   REFUSAL_JUSTIFIED,
   /** Payments moved what was signed for, and balances are the sum of their receipts. */
   BALANCES_MATCH,
+  /** Items show both sides of each payment, and all that was minted or burnt. */
+  ITEMS_ADD_UP,
   /** An auction ends on time, the best bid pays the seller, and all other escrow goes home. */
   RIGHT_WINNER,
   /** Each call and timer of a service did just what its state and its arguments ask for. */

@@ -1,5 +1,6 @@
 package tollgate.load.audit;
 
+import tollgate.protocol.TrialBalance;
 import java.util.HashMap;
 import java.util.Map;
 import tollgate.codec.Hash;
@@ -27,6 +28,10 @@ final class SupplyCheck implements Check {
       moved.move(receipt.movements().debits(), receipt.movements().credits());
       burnt += receipt.movements().burnt();
       checkReductions(receipt);
+      if (cut.checkpoint().rules() >= TrialBalance.FIRST_RULES) {
+        TrialBalance.flawIn(receipt)
+            .ifPresent(it -> findings.broke(Promise.ITEMS_ADD_UP, "a receipt of " + receipt.id() + " " + it));
+      }
     }
     if (!after.isConserved()
         || after.genesis() != before.genesis()

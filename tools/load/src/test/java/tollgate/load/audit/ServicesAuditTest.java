@@ -130,7 +130,21 @@ class ServicesAuditTest {
     }
     Receipt payout = first(Action.Payout.class, Status.EXECUTED, _ -> true);
     assertThat(broken(TRUE.replacing(payout, payingTheThief(payout))))
-        .containsOnly(Promise.BALANCES_MATCH);
+        .containsOnly(Promise.BALANCES_MATCH, Promise.ITEMS_ADD_UP);
+  }
+
+  @Test
+  void aServiceThatEndedEarlyMayKeepOnlyItsLabelsDepositUntilItIsDue() {
+    Receipt opening = first(Action.OpenAuction.class, Status.EXECUTED, _ -> true);
+    Amount debit = opening.movements().debits().getFirst();
+    for (long kept : List.of(0L, 10L, 11L, 20L)) {
+      Escrow escrow = new Escrow(Contracts.SERVICES, opening, 5_000);
+      Amount back = new Amount(debit.purse(), debit.tokens() - opening.reductions() - kept);
+      escrow.add(crediting(opening, List.of(back)), List.of(), List.of());
+
+      assertThat(escrow.isEmptyAt(4_999, 10)).isEqualTo(kept <= 10);
+      assertThat(escrow.isEmptyAt(5_000, 10)).isEqualTo(kept == 0);
+    }
   }
 
   @Test

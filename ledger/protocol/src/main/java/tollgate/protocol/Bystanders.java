@@ -1,0 +1,62 @@
+package tollgate.protocol;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tollgate.codec.Hash;
+import tollgate.kernel.Leg;
+
+/**
+ * The purses whose held money a receipt changes, and not their balance. Each is credited with 0,
+ * which gives it items and puts the receipt into its history, in every client that knows items.
+ */
+final class Bystanders {
+  private Bystanders() {}
+
+  static Receipt addTo(Receipt receipt, List<Leg> legs) {
+    Movements sums = receipt.movements();
+    Set<Account> missing = concernedBy(legs);
+    for (AssetFlow flow : sums.flows()) {
+      flow.debits().forEach(it -> missing.remove(new Account(flow.asset(), it.purse())));
+      flow.credits().forEach(it -> missing.remove(new Account(flow.asset(), it.purse())));
+    }
+    return missing.isEmpty() ? receipt : receipt.with(crediting(missing, sums), receipt.effects());
+  }
+
+  /** All but the homes that passed on just what they got. */
+  private static Set<Account> concernedBy(List<Leg> legs) {
+    Map<Account, Long> gains = new LinkedHashMap<>();
+    Set<Account> withOwnLegs = new HashSet<>();
+    for (Leg leg : legs) {
+      Account own = new Account(leg.asset(), leg.purse());
+      gains.merge(own, -leg.amount(), Long::sum);
+      if (leg.kind().hasPayee()) {
+        gains.merge(new Account(leg.asset(), leg.payee()), leg.amount(), Long::sum);
+      } else {
+        withOwnLegs.add(own);
+      }
+    }
+    gains.entrySet().removeIf(it -> it.getValue() == 0 && !withOwnLegs.contains(it.getKey()));
+    return gains.keySet();
+  }
+
+  private static Movements crediting(Set<Account> accounts, Movements sums) {
+    Map<Hash, AssetFlow> flows = new LinkedHashMap<>();
+    for (AssetFlow it : sums.flows()) {
+      List<Amount> credits = new ArrayList<>(it.credits());
+      flows.put(it.asset(), new AssetFlow(it.asset(), it.debits(), credits, it.minted(), it.burnt()));
+    }
+    for (Account account : accounts) {
+      flows
+          .computeIfAbsent(account.asset(), it -> new AssetFlow(it, List.of(), new ArrayList<>(), 0, 0))
+          .credits()
+          .add(new Amount(account.purse(), 0));
+    }
+    List<AssetFlow> assets = new ArrayList<>(flows.values());
+    AssetFlow tokens = assets.removeFirst();
+    return new Movements(sums.debits(), tokens.credits(), sums.burnt(), assets);
+  }
+}
