@@ -1,6 +1,5 @@
 package tollgate.machine;
 
-import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import tollgate.kernel.Leg;
 import tollgate.kernel.Position;
 import tollgate.kernel.Proc;
 import tollgate.kernel.check.Instance;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.primitive.Meter;
 import tollgate.machine.state.Account;
 import tollgate.machine.state.Account.Fate;
@@ -163,7 +163,9 @@ final class Books {
     pay(stack, purse, false);
   }
 
-  /** Pays into a purse, or else each token's home. What the slice has no room for becomes a task. */
+  /**
+   * Pays into a purse, or else each token's home. What the slice has no room for becomes a task.
+   */
   void pay(Stack stack, @Nullable Hash purse, boolean isDeposit) {
     for (int i = 0; i < stack.runCount(); i++) {
       if (defers(stack, i, rest -> new Task.Payment(rest, purse, isDeposit && keepsEveryLeg()))) {

@@ -88,7 +88,11 @@ final class DepositPool {
       Freed oldest = freed.removeFirst();
       givenUp += oldest.deposit().tokens();
       if (marksChannels && oldest.mark() != null && run.hasTasks()) {
-        var refund = new Task.Payment(marked(oldest.deposit(), oldest.mark()), null, state.edition().has(Books.KEEPS_EVERY_LEG));
+        var refund =
+            new Task.Payment(
+                marked(oldest.deposit(), oldest.mark()),
+                null,
+                state.edition().has(Books.KEEPS_EVERY_LEG));
         queues.add(run, Task.NO_AUTHOR, refund, Task.Turn.LAST);
       } else {
         books.returnDeposit(oldest.deposit());

@@ -169,7 +169,9 @@ final class Placeholders {
   }
 
   private boolean hasPurse(Hash address) {
-    return purses.balance(address) > 0 || isOpenWhileEmpty(address, state) || purses.elsewhere().keepsOpen(address);
+    return purses.balance(address) > 0
+        || isOpenWhileEmpty(address, state)
+        || purses.elsewhere().keepsOpen(address);
   }
 
   private void remove(Subject subject) {

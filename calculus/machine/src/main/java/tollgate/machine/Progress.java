@@ -65,7 +65,8 @@ public record Progress(
   public record Event(Hash topic, String text, Hash emitter, Hash signer, List<String> labels) {}
 
   public Progress with(Charge other) {
-    return new Progress(deployment, phase, reductions, other, credits, legs, output, errorOutput, events, notices);
+    return new Progress(
+        deployment, phase, reductions, other, credits, legs, output, errorOutput, events, notices);
   }
 
   /** One for each deployment, in the order of their first parts. */

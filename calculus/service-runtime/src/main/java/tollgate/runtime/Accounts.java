@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import tollgate.kernel.Tariff;
 import tollgate.kernel.check.Instance;
 import tollgate.kernel.service.Prices;
 import tollgate.machine.Progress;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Fault;
 import tollgate.runtime.asset.AssetMove;
 import tollgate.runtime.asset.AssetMove.Kind;
@@ -268,7 +268,8 @@ final class Accounts {
 
   /** How much more the ledger keeps, or less if it is negative. */
   long growthUnits() {
-    long emptied = assets != null && cut.has(COUNTS_EMPTIED_ACCOUNTS) ? assets.emptiedAccounts() : 0;
+    long emptied =
+        assets != null && cut.has(COUNTS_EMPTIED_ACCOUNTS) ? assets.emptiedAccounts() : 0;
     return units + Prices.HOME_ROOM * (opened.size() - emptied);
   }
 
@@ -300,7 +301,8 @@ final class Accounts {
     List<Bill.Part> parts = new ArrayList<>(2);
     for (Movement debit : movements) {
       if (debit instanceof Movement.Debit(Hash purse, long tokens, boolean _)) {
-        parts.add(new Bill.Part(purse, purse.equals(payer) ? tokens - steps : tokens, stillOwn(purse)));
+        parts.add(
+            new Bill.Part(purse, purse.equals(payer) ? tokens - steps : tokens, stillOwn(purse)));
       }
     }
     return new Bill(steps, parts);

@@ -1,10 +1,10 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Gate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
 import tollgate.kernel.service.Service;
+import tollgate.machine.edition.Gate;
 import tollgate.runtime.asset.AssetMove.Kind;
 import tollgate.runtime.asset.Issue;
 import tollgate.runtime.value.Stack;
@@ -27,7 +27,8 @@ record Issuer(Transaction transaction, Scope scope) {
     if (!(amount instanceof Value.Int(long count))
         || count < 0
         || (count > 0 && transaction.cut.assets.isFrozen(asset, self()))
-        || (transaction.cut.has(BOUNDS_A_CUTS_MINTS) && count > transaction.cut.assets.mintable(asset))
+        || (transaction.cut.has(BOUNDS_A_CUTS_MINTS)
+            && count > transaction.cut.assets.mintable(asset))
         || !addSupply(asset, self(), count)) {
       return null;
     }

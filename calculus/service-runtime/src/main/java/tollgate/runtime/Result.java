@@ -15,4 +15,8 @@ import tollgate.runtime.asset.AssetMove;
  *     unwrapping, and the room includes a service's program
  */
 public record Result(
-    Progress progress, List<Instance.Claim> collected, List<AssetMove> assets, Cost used, Bill bill) {}
+    Progress progress,
+    List<Instance.Claim> collected,
+    List<AssetMove> assets,
+    Cost used,
+    Bill bill) {}

@@ -265,7 +265,8 @@ final class Transaction {
             notices),
         accounts.collected(),
         accounts.assetMoves(),
-        new Cost(steps + stepsSetAside, room, work), bill);
+        new Cost(steps + stepsSetAside, room, work),
+        bill);
   }
 
   /** An account's deposit is listed among what its asset's issuer holds. */

@@ -47,11 +47,13 @@ final class Bystanders {
     Map<Hash, AssetFlow> flows = new LinkedHashMap<>();
     for (AssetFlow it : sums.flows()) {
       List<Amount> credits = new ArrayList<>(it.credits());
-      flows.put(it.asset(), new AssetFlow(it.asset(), it.debits(), credits, it.minted(), it.burnt()));
+      flows.put(
+          it.asset(), new AssetFlow(it.asset(), it.debits(), credits, it.minted(), it.burnt()));
     }
     for (Account account : accounts) {
       flows
-          .computeIfAbsent(account.asset(), it -> new AssetFlow(it, List.of(), new ArrayList<>(), 0, 0))
+          .computeIfAbsent(
+              account.asset(), it -> new AssetFlow(it, List.of(), new ArrayList<>(), 0, 0))
           .credits()
           .add(new Amount(account.purse(), 0));
     }

@@ -27,9 +27,9 @@ public final class Legs {
   private Legs() {}
 
   /**
-   * The receipt with any legs that it has and those of its work, added up and in order. It {@linkplain
-   * Bystanders names} each purse whose held money they changed. It stays as it is if its sums imply
-   * just those legs, as a transfer's do.
+   * The receipt with any legs that it has and those of its work, added up and in order. It
+   * {@linkplain Bystanders names} each purse whose held money they changed. It stays as it is if
+   * its sums imply just those legs, as a transfer's do.
    */
   public static Receipt addTo(Receipt draft, List<Leg> ofWork) {
     List<Leg> all = withStored(new ArrayList<>(OwnMoney.unmask(ofWork)), draft);

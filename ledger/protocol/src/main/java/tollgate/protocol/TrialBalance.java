@@ -19,7 +19,12 @@ public final class TrialBalance {
     }
 
     private Held plus(Held more) {
-      return new Held(asset, purse, deposited + more.deposited, prepaid + more.prepaid, inContracts + more.inContracts);
+      return new Held(
+          asset,
+          purse,
+          deposited + more.deposited,
+          prepaid + more.prepaid,
+          inContracts + more.inContracts);
     }
   }
 
@@ -32,7 +37,8 @@ public final class TrialBalance {
     Map<Hash, Long> issued = new HashMap<>();
     Map<Hash, Long> handedOver = new HashMap<>();
     for (AssetFlow flow : receipt.movements().flows()) {
-      flow.credits().forEach(it -> credited.put(new Account(flow.asset(), it.purse()), it.tokens()));
+      flow.credits()
+          .forEach(it -> credited.put(new Account(flow.asset(), it.purse()), it.tokens()));
       issued.put(flow.asset(), flow.minted() - flow.burnt());
     }
     for (Item item : receipt.items()) {
@@ -45,7 +51,8 @@ public final class TrialBalance {
         }
       }
       if (item.kind() == Item.Kind.PAYMENT && item.amount() > 0) {
-        long left = credited.merge(new Account(item.asset(), item.purse()), -item.amount(), Long::sum);
+        long left =
+            credited.merge(new Account(item.asset(), item.purse()), -item.amount(), Long::sum);
         if (left < 0 || item.purse().equals(item.counterparty())) {
           return Optional.of("shows a payment that no one else made to that balance");
         }

@@ -16,7 +16,6 @@ import tollgate.codec.Workers;
 import tollgate.kernel.check.Instance;
 import tollgate.machine.Budget;
 import tollgate.machine.Elsewhere;
-import tollgate.machine.Machine;
 import tollgate.machine.Progress;
 import tollgate.machine.Purses;
 import tollgate.machine.edition.Gate;
@@ -80,11 +79,7 @@ final class DirectCalls implements Elsewhere {
     this.height = height;
     this.timeMs = timeMs;
     this.post = new Post(books.machine(), pricing);
-    this.cut =
-        books
-            .services()
-            .begin(
-                height, timeMs, new Before());
+    this.cut = books.services().begin(height, timeMs, new Before());
     this.isCold = books.keptBytes() > Cost.WARM_BYTES_MAX;
     this.fullTicks = books.rules().cutSize().fullTicks(isCold) / (pauses ? 2 : 1);
   }

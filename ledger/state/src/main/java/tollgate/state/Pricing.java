@@ -1,20 +1,20 @@
 package tollgate.state;
 
-import tollgate.codec.Hash;
-import java.util.HashMap;
-import java.util.Map;
-import tollgate.machine.edition.Gate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.Tariff;
 import tollgate.machine.Deposit;
 import tollgate.machine.KeptId;
 import tollgate.machine.Need;
 import tollgate.machine.Publication;
+import tollgate.machine.edition.Gate;
 import tollgate.machine.value.Growth;
 import tollgate.merge.Demand;
 import tollgate.protocol.Amount;
@@ -62,12 +62,15 @@ final class Pricing {
    * @param moved what this cut's services have paid there so far
    */
   boolean hasPurse(Hash address, long moved) {
-    return balances.balance(address) > 0 || books.machine().hasEmptyPurse(address) || isKeptOpenByServices(address, moved);
+    return balances.balance(address) > 0
+        || books.machine().hasEmptyPurse(address)
+        || isKeptOpenByServices(address, moved);
   }
 
   boolean isKeptOpenByServices(Hash address, long moved) {
     return books.has(COUNTS_SERVICES_HOLDINGS)
-        && (moved > 0 || heldInServices.computeIfAbsent(address, it -> books.services().held(it) > 0));
+        && (moved > 0
+            || heldInServices.computeIfAbsent(address, it -> books.services().held(it) > 0));
   }
 
   Imports imports() {
@@ -119,10 +122,7 @@ final class Pricing {
         growths.add(found.growth());
       }
     }
-    return need.deposit(
-        tariff,
-        growths,
-        payee -> !hasPurse(payee, 0));
+    return need.deposit(tariff, growths, payee -> !hasPurse(payee, 0));
   }
 
   private Deposit directDeposit(DirectCall call) {

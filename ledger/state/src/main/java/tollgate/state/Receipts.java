@@ -199,7 +199,9 @@ record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
     for (Progress.Event event : events) {
       event.labels().forEach(label -> all.add(new Name(event.signer(), label)));
     }
-    return edition.has(REPEATS_IMPORTS) ? Stream.concat(names.stream(), all.stream().skip(given)).toList() : List.copyOf(all);
+    return edition.has(REPEATS_IMPORTS)
+        ? Stream.concat(names.stream(), all.stream().skip(given)).toList()
+        : List.copyOf(all);
   }
 
   private static Effects.Event event(Progress.Event event) {

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import tollgate.kernel.Tariff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.service.AssetAccount;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
@@ -68,7 +68,8 @@ class AssetsTest {
               method release() { deposit(pot, caller()) }
             }""");
     full.call(1, "escrow.keep()", escrow);
-    small.cutOf(List.of(Stream.generate(() -> full.block(3, "escrow.fill()", escrow)).limit(512).toList()));
+    small.cutOf(
+        List.of(Stream.generate(() -> full.block(3, "escrow.fill()", escrow)).limit(512).toList()));
     CheckedCut.Entry release = full.block(2, "escrow.release()", escrow);
     CheckedCut.Entry refill = full.block(1, "escrow.keep()", escrow);
     small.cut(release, refill);

@@ -3,7 +3,6 @@ package tollgate.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.machine.Budget;
 import tollgate.protocol.Item;
@@ -152,11 +151,18 @@ class BooksAddUpTest {
     slow.cut(pool.entry());
     for (int i = 0; i <= 12; i++) {
       slow.settle();
-      String call = "purse w\nimport pool from \"pool.rho\"\npool!(draw(w, %d))".formatted(1 + i / 12);
+      String call =
+          "purse w\nimport pool from \"pool.rho\"\npool!(draw(w, %d))".formatted(1 + i / 12);
       slow.cut(tale.entry(1 + i % 7, call, pool));
     }
     slow.runOut();
-    assertThat(slow.receipts.stream().flatMap(it -> it.items().stream()).filter(it -> it.kind() == Item.Kind.REHOME).mapToLong(it -> Math.max(0, it.amount())).sum()).isEqualTo(12);
+    assertThat(
+            slow.receipts.stream()
+                .flatMap(it -> it.items().stream())
+                .filter(it -> it.kind() == Item.Kind.REHOME)
+                .mapToLong(it -> Math.max(0, it.amount()))
+                .sum())
+        .isEqualTo(12);
   }
 
   private long sum(Item.Kind kind, Hash purse) {

@@ -1,10 +1,5 @@
 package tollgate.state;
 
-import java.util.stream.Collectors;
-import tollgate.machine.Holding;
-import tollgate.protocol.Movements;
-import tollgate.protocol.TrialBalance;
-import tollgate.machine.edition.Gate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.protocol.DevelopmentPurses.key;
 
@@ -22,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
@@ -33,10 +29,11 @@ import tollgate.kernel.Data;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.machine.Budget;
+import tollgate.machine.Holding;
 import tollgate.machine.edition.Edition;
+import tollgate.machine.edition.Gate;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
-import tollgate.protocol.AssetFlow;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
@@ -44,10 +41,11 @@ import tollgate.protocol.Effects;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
-import tollgate.protocol.Item;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.TrialBalance;
 import tollgate.protocol.Window;
 import tollgate.prover.Imports;
 import tollgate.prover.Options;
@@ -338,15 +336,23 @@ final class Exchange {
   }
 
   private void assertThatItemsAddUp() {
-    books.supplies().forEach((asset, supply) -> assertThat(ledger.asset(asset).orElseThrow().supply()).isEqualTo(supply));
+    books
+        .supplies()
+        .forEach(
+            (asset, supply) ->
+                assertThat(ledger.asset(asset).orElseThrow().supply()).isEqualTo(supply));
     long tokens = 0;
     for (TrialBalance.Held said : books.held()) {
-      assertThat(List.of(said.deposited(), said.prepaid(), said.inContracts())).as("%s", said).allMatch(it -> it >= 0);
+      assertThat(List.of(said.deposited(), said.prepaid(), said.inContracts()))
+          .as("%s", said)
+          .allMatch(it -> it >= 0);
       if (said.asset().equals(Movements.TOKEN)) {
         tokens += said.total();
         assertThatTokensAreHeld(said);
       } else {
-        assertThat(ledger.account(said.asset(), said.purse()).held()).as("%s", said).isEqualTo(said.total());
+        assertThat(ledger.account(said.asset(), said.purse()).held())
+            .as("%s", said)
+            .isEqualTo(said.total());
       }
     }
     assertThat(tokens).isEqualTo(ledger.checkpoint().supply().held());
@@ -357,9 +363,14 @@ final class Exchange {
     assertThat(ledger.held(said.purse())).as("%s", said).isEqualTo(said.total());
     Map<Boolean, Long> found =
         ledger.holdings(said.purse(), 100).stream()
-            .collect(Collectors.partitioningBy(it -> it.kind() == Holding.Kind.DEPOSIT, Collectors.summingLong(Holding::amount)));
+            .collect(
+                Collectors.partitioningBy(
+                    it -> it.kind() == Holding.Kind.DEPOSIT,
+                    Collectors.summingLong(Holding::amount)));
     assertThat(found.get(true)).as("%s", said).isLessThanOrEqualTo(said.deposited());
-    assertThat(found.get(false)).as("%s", said).isLessThanOrEqualTo(said.prepaid() + said.inContracts());
+    assertThat(found.get(false))
+        .as("%s", said)
+        .isLessThanOrEqualTo(said.prepaid() + said.inContracts());
   }
 
   private static Applied apply(CheckedCut cut, Ledger to, boolean switches, Workers workers) {

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -67,7 +66,13 @@ class ItemsTest {
   void anAuctionHoldsBidsReleasesTheLosersAndGivesEveryDepositBack() {
     auction(exchange);
     assertThat(linesOf("w"))
-        .containsExactly("w1 hold -10", "w2 hold -25", "w1 release 10", "w0 payment 25 w2", "w2 payment -25 w0", "w2 release 25");
+        .containsExactly(
+            "w1 hold -10",
+            "w2 hold -25",
+            "w1 release 10",
+            "w0 payment 25 w2",
+            "w2 payment -25 w0",
+            "w2 release 25");
     assertThat(linesOf("f0 deposit")).hasSizeGreaterThan(1);
     assertThat(sum(Item.Kind.DEPOSIT)).isZero();
   }
@@ -88,9 +93,15 @@ class ItemsTest {
             "w0 payment 50 w1",
             "w1 payment $100 other",
             "w1 hold $-30",
-"w1 rehome $-30 w2", "w1 release $30", "w2 rehome $30 w1", "w2 hold $-30", "w2 release $30",
+            "w1 rehome $-30 w2",
+            "w1 release $30",
+            "w2 rehome $30 w1",
+            "w2 hold $-30",
+            "w2 release $30",
             "w1 burn $-5",
-            "w1 rehome $-7 w3", "w3 rehome $7 w1", "w3 hold $-7");
+            "w1 rehome $-7 w3",
+            "w3 rehome $7 w1",
+            "w3 hold $-7");
     assertThat(linesOf("other")).containsExactly("other mint $100", "other payment $-100 w1");
     assertThat(linesOf("f1 deposit")).isNotEmpty();
     assertThat(-sum(Item.Kind.FUEL)).isEqualTo(exchange.ledger.checkpoint().supply().spent());

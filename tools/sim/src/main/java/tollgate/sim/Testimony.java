@@ -1,7 +1,5 @@
 package tollgate.sim;
 
-import tollgate.protocol.Movements;
-import tollgate.protocol.TrialBalance;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +12,9 @@ import tollgate.codec.Hash;
 import tollgate.load.audit.Witness;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Checkpoint;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Receipt;
+import tollgate.protocol.TrialBalance;
 import tollgate.sim.world.BrokenPromise;
 import tollgate.sim.world.Cluster;
 import tollgate.sim.world.Machine;
@@ -43,7 +43,13 @@ final class Testimony implements Witness {
     insist(
         (Validator validator,
             Consumer<Answer<tollgate.validator.answer.Reading<List<Money>>>> answer) ->
-            validator.read(0, ledger -> purses.stream().map(it -> new Money(ledger.balance(it), ledger.held(it))).toList(), answer),
+            validator.read(
+                0,
+                ledger ->
+                    purses.stream()
+                        .map(it -> new Money(ledger.balance(it), ledger.held(it)))
+                        .toList(),
+                answer),
         reading -> {
           balancesHeight = reading.certified().checkpoint().height();
           for (int i = 0; i < purses.size(); i++) {
@@ -62,7 +68,8 @@ final class Testimony implements Witness {
     cuts.stream().limit(balancesHeight + 1).forEach(cut -> cut.receipts().forEach(books::enter));
     for (TrialBalance.Held said : books.held()) {
       Money real = said.asset().equals(Movements.TOKEN) ? balances.get(said.purse()) : null;
-      BrokenPromise.unless(real == null || real.held() == said.total(), "items say " + said + " of " + real);
+      BrokenPromise.unless(
+          real == null || real.held() == said.total(), "items say " + said + " of " + real);
     }
   }
 
@@ -133,7 +140,9 @@ final class Testimony implements Witness {
     return new Reading(
         balancesHeight,
         purses,
-        purses.stream().map(purse -> Objects.requireNonNull(balances.get(purse)).balance()).toList());
+        purses.stream()
+            .map(purse -> Objects.requireNonNull(balances.get(purse)).balance())
+            .toList());
   }
 
   /** Asks until the answer is given. Liars can still stall the network now and then. */

@@ -101,7 +101,9 @@ public final class AssetCut {
    * the cut and all that transactions add to it must fit in 63 bits, whatever others burn.
    */
   public long mintable(Hash asset) {
-    return Long.MAX_VALUE - burnt.getOrDefault(asset, 0L) - records.issue(asset).orElseThrow().supply();
+    return Long.MAX_VALUE
+        - burnt.getOrDefault(asset, 0L)
+        - records.issue(asset).orElseThrow().supply();
   }
 
   void addBurnt(Hash asset, long amount) {

@@ -68,7 +68,9 @@ public final class AssetMoves {
     Map<Holder, List<AssetMove>> byHolder = new LinkedHashMap<>();
     for (AssetMove move : moves) {
       if (move.kind() != Kind.ISSUE && cut.isOpen(move.asset(), move.purse())) {
-        byHolder.computeIfAbsent(new Holder(move.asset(), move.purse()), _ -> new ArrayList<>()).add(move);
+        byHolder
+            .computeIfAbsent(new Holder(move.asset(), move.purse()), _ -> new ArrayList<>())
+            .add(move);
       }
     }
     return byHolder.values().stream().mapToLong(cut::emptiedBy).sum();

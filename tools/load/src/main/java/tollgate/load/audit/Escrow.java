@@ -126,7 +126,10 @@ final class Escrow {
    */
   boolean isEmptyAt(long timeMs, long commonDeposit) {
     return held == 0
-        || (contracts == Contracts.SERVICES && timeMs < dueMs && held > 0 && commonDeposit % held == 0);
+        || (contracts == Contracts.SERVICES
+            && timeMs < dueMs
+            && held > 0
+            && commonDeposit % held == 0);
   }
 
   boolean closedUnaskedBefore(long timeMs) {

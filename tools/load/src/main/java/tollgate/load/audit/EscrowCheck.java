@@ -73,7 +73,10 @@ final class EscrowCheck implements Check {
         refused.put(receipt.id(), true);
         continue;
       }
-      commonDeposit = BigInteger.valueOf(commonDeposit).gcd(BigInteger.valueOf(receipt.surcharge().deposit())).longValue();
+      commonDeposit =
+          BigInteger.valueOf(commonDeposit)
+              .gcd(BigInteger.valueOf(receipt.surcharge().deposit()))
+              .longValue();
       Escrow escrow = escrowOf(receipt);
       if (escrow != null) {
         // What a follow-up collects was a stranger's gift, and goes to the heir's fuel purse.
@@ -103,8 +106,7 @@ final class EscrowCheck implements Check {
           boolean isWindingUp = subject.usesServices() && escrow.isClosed() && !isEmpty(escrow);
           late.judge(!isWindingUp, isOverdue, () -> judge(name, opening, escrow));
           if (escrow.isClosed()) {
- late.judge(isEmpty(escrow), isOverdue,
-                () -> checkAllWentHome(name, escrow));
+            late.judge(isEmpty(escrow), isOverdue, () -> checkAllWentHome(name, escrow));
           }
         } else if (sent.answer() != null && !sent.answer().refused() && !refused.has(sent.id())) {
           findings.broke(Promise.RIGHT_WINNER, subject.describe(sent.id()) + " published nothing");

@@ -190,7 +190,9 @@ final class Subject {
 
   /** The amounts that are not fuel. A credit of 0 only names a purse. */
   List<Amount> money(List<Amount> amounts) {
-    return amounts.stream().filter(amount -> amount.tokens() > 0 && !fuelPurses.contains(amount.purse())).toList();
+    return amounts.stream()
+        .filter(amount -> amount.tokens() > 0 && !fuelPurses.contains(amount.purse()))
+        .toList();
   }
 
   List<Amount> addressed(List<Action.Sum> sums) {

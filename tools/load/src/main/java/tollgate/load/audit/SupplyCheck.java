@@ -1,12 +1,12 @@
 package tollgate.load.audit;
 
-import tollgate.protocol.TrialBalance;
 import java.util.HashMap;
 import java.util.Map;
 import tollgate.codec.Hash;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Supply;
+import tollgate.protocol.TrialBalance;
 
 /** Each checkpoint's supply adds up, and differs from the last by what the cut's receipts say. */
 final class SupplyCheck implements Check {
@@ -30,7 +30,10 @@ final class SupplyCheck implements Check {
       checkReductions(receipt);
       if (cut.checkpoint().rules() >= TrialBalance.FIRST_RULES) {
         TrialBalance.flawIn(receipt)
-            .ifPresent(it -> findings.broke(Promise.ITEMS_ADD_UP, "a receipt of " + receipt.id() + " " + it));
+            .ifPresent(
+                it ->
+                    findings.broke(
+                        Promise.ITEMS_ADD_UP, "a receipt of " + receipt.id() + " " + it));
       }
     }
     if (!after.isConserved()
