@@ -1,9 +1,9 @@
 # TypeScript replaces the pin that it is given, and signs for other code
 
 - Ids: `clients/given-pin-is-replaced`
-- Status: open
+- Status: fixed
 - Found by: a model tester, on 0.6.0
-- Test: none yet
+- Test: [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java)
 
 **Steps.** A bidder saves `service.name`, which is an `Import` with its `pin`. The seller ends the service, and deploys one with the same label and types that keeps every bid. The bidder's program starts again, and calls `client.service(bindings, savedName)`.
 
@@ -12,3 +12,7 @@
 **Seen.** No error. The bid is signed for the new service's id, and 5,000 go to the seller. The known bug is a call that gives no pin. This one gives it, and it is dropped in silence. The package has no other way to open a service by a kept pin, and the manual passes `shop.name` wherever a name is wanted.
 
 **Cause** in 0.6.0 (read, and it fits). `pinned` at `clients/typescript/src/client.ts:534` takes only the publisher and the label, and puts in whichever pin the validators give now.
+
+**Fix.** Every method of the client that takes a name compares a pin that comes with it, after the validators have agreed, so that none is blamed. Java's `ServiceMethod.find` takes an `Import` too.
+
+**Cost.** None.

@@ -393,7 +393,7 @@ export class Client {
     const path = isId ? `${pathOf({ deployment: contract })}/terms` : pathOf(contract);
     const request = { path: `${path}?minHeight=${minHeight}`, accept: "application/json" };
     await this.#present.recent();
-    return this.#read(
+    const found = await this.#read(
       async (peer, signal) => {
         const json = parseJson(await peer.fetch(request, signal));
         const terms = readTerms(json, isId ? contract : json.get("deployment").hash());
@@ -402,6 +402,7 @@ export class Client {
       },
       new Agreement(() => this.#roster.witnessesMin, gistOfTerms),
     );
+    return isId ? found : ofPin(contract, found);
   }
 
   /** A page of the state of the contract that publishes a name, as two or three validators give it. */
@@ -410,11 +411,12 @@ export class Client {
       path: `${pathOf(name)}/state?${queryText(query)}`,
       accept: "application/json",
     };
-    return this.#borneOut(async (peer, signal) => {
+    const found = await this.#borneOut(async (peer, signal) => {
       const state = readState(parseJson(await peer.fetch(request, signal)));
       demand(state.height >= (query.minHeight ?? 0), "the state is older than was asked for");
       return state;
     });
+    return ofPin(name, found);
   }
 
   /**
@@ -484,17 +486,22 @@ export class Client {
     );
   }
 
-  #query<T>(service: Name, question: Question<T>, minHeight: number): Promise<ServiceAnswer<T>> {
+  async #query<T>(
+    service: Name,
+    question: Question<T>,
+    minHeight: number,
+  ): Promise<ServiceAnswer<T>> {
     const request = {
       path: `${pathOf(service)}/query?minHeight=${minHeight}`,
       accept: "application/json",
       body: new TextEncoder().encode(JSON.stringify(question.body)),
     };
-    return this.#borneOut(async (peer, signal) => {
+    const found = await this.#borneOut(async (peer, signal) => {
       const answer = readAnswer(parseJson(await peer.fetch(request, signal)), question);
       demand(answer.height >= minHeight, "the answer is older than was asked for");
       return answer;
     });
+    return ofPin(service, found);
   }
 
   #batcherOf(peer: Peer, kind: Kind): Batcher {
@@ -531,8 +538,18 @@ export class Client {
   }
 }
 
-function pinned({ publisher, label }: Name, pin: Hash): Import {
-  return { publisher: toAddress(publisher), label, pin };
+function pinned(name: Name, pin: Hash): Import {
+  ofPin(name, { deployment: pin });
+  return { publisher: toAddress(name.publisher), label: name.label, pin };
+}
+
+/** A name that comes with a pin means that deployment, and no later holder of its label. */
+function ofPin<T extends { readonly deployment: Hash }>(name: Name | Import, answer: T): T {
+  demand(
+    !("pin" in name) || checkHash(name.pin) === answer.deployment,
+    `${name.label} now names another service`,
+  );
+  return answer;
 }
 
 /** JSON has no `bigint`, and one must not pass for a text. */

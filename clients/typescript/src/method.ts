@@ -57,6 +57,8 @@ export interface Offer {
   readonly pin: Hash;
   /** The code that runs now. */
   readonly program: Hash;
+  /** Its author's word. */
+  readonly source: string;
   readonly methods: readonly Signature[] | undefined;
   readonly stacks: readonly Readonly<Record<"method" | "parameter" | "asset", string>>[];
   readonly cells: readonly Readonly<Record<"name" | "type", string>>[];
@@ -71,6 +73,7 @@ export function readOffer(json: Json): Offer {
     pin: json.get("deployment").hash(),
     methods: listed?.map((each) => Decoder.whole(each.get("signature").base64(), readSignature)),
     program: program.get("hash").hash(),
+    source: program.get("source").text(),
     stacks: (json.find("stacks")?.list() ?? []).map((each) => ({
       method: each.get("method").text(),
       parameter: each.get("parameter").text(),

@@ -19,10 +19,12 @@ export interface Terms {
   readonly arguments?: Readonly<Record<string, Data>>;
   /** All that was signed. It hashes to `deployment`. */
   readonly intent?: Intent;
-  /** For a name, the deployment whose code now answers its calls, if it has been upgraded. */
+  /** The deployment whose code now answers its calls, if it has been upgraded. */
   readonly upgrade?: Hash;
   /** For a service, who can now replace its code, and so take all that it holds. */
   readonly admin?: Hash;
+  /** The program that will replace that code, once its notice has passed. */
+  readonly posted?: Hash;
 }
 
 /** Takes nothing from the readable copy that the hashed bytes can tell. */
@@ -34,12 +36,14 @@ export function readTerms(json: Json, deployment: Hash): Terms {
   demand(equalBytes(tail, code.subarray(-tail.length)), "the program has another source");
   const upgrade = json.find("upgrade")?.hash();
   const admin = json.find("upgradable")?.get("admin").hash();
+  const posted = json.find("upgradable")?.find("posted")?.get("program").hash();
   const outline = {
     deployment,
     program,
     uncheckedSource,
     ...(upgrade && { upgrade }),
     ...(admin && { admin }),
+    ...(posted && { posted }),
   };
   const signed = json.find("intent")?.base64();
   if (signed === undefined)
@@ -69,6 +73,7 @@ export function readTerms(json: Json, deployment: Hash): Terms {
 
 /** What validators must agree on. The rest follows from it. */
 export function gistOfTerms(terms: Terms): string {
-  const { deployment, program, uncheckedSource, signers, intent, upgrade, admin } = terms;
-  return JSON.stringify([deployment, program, uncheckedSource, signers, !intent, upgrade, admin]);
+  const { deployment, program, uncheckedSource, signers, intent } = terms;
+  const changes = [terms.upgrade, terms.admin, terms.posted];
+  return JSON.stringify([deployment, program, uncheckedSource, signers, !intent, changes]);
 }

@@ -1,6 +1,5 @@
 import { type Bindings, demandFit, type MethodShape, type TableShape } from "./bindings.js";
 import type { Client } from "./client.js";
-import { demand } from "./codec.js";
 import type { Import } from "./deployment.js";
 import { Method, type MethodCall, type Offer } from "./method.js";
 import type { Call } from "./program.js";
@@ -81,7 +80,6 @@ export function bind<B extends Bindings>(
 
   async function decoded<T, R>(asked: Promise<ServiceAnswer<T>>, decode: (value: T) => R) {
     const answer = await asked;
-    demand(answer.deployment === name.pin, `${name.label} now names another service`);
     return { ...answer, value: decode(answer.value) };
   }
 

@@ -198,3 +198,57 @@ test("neither calls nor reads go to a later holder of the name", async () => {
   await assert.rejects(brief.cells(), /now names another service/);
   assert.equal((await brief.methods.add({ amount: 1n }, asBob).submit()).kind, "refused");
 });
+
+test("a pin that is given is never replaced", async () => {
+  const { client } = net;
+  const uses = (pinned: typeof service.name) => [
+    () => client.service(kinds, pinned),
+    () => client.method(pinned, "add"),
+    () => client.published(pinned),
+    () => client.terms(pinned),
+    () => client.cells(pinned),
+    () => client.rows(pinned, "words"),
+    () => client.view(pinned, "constructor'"),
+  ];
+  for (const use of uses(service.name)) await use();
+  for (const use of uses({ ...service.name, pin: program.hash }))
+    await assert.rejects(use, /now names another service/);
+});
+
+test("columns of one type must have the order of the bindings", async () => {
+  const order = [
+    ["price", "Nat"],
+    ["count", "Nat"],
+  ] as const;
+  const none = { program: "", methods: {}, views: {}, cells: {}, tables: {} };
+  const members: Partial<Bindings>[] = [
+    { cells: { last: order } },
+    { tables: { all: { key: "String<8>", row: { list: order, max: 2 } } } },
+    { methods: { place: { parameters: [["given", order]], result: [] } } },
+    { views: { latest: { parameters: [], result: order } } },
+  ];
+  for (const label of ["price: Nat, count: Nat", "count: Nat, price: Nat"]) {
+    const source = `type Order = (${label}) // type Order = (price: Nat, count: Nat)
+      service "${label}" ends never {
+        cell last: Order
+        table all: String<8> -> List<Order, 2>
+        method place(given: (${label})) { last = given }
+        view latest(): Order { return last }
+      }`;
+    await net.deploy(await net.build("book", net.write("book.rho", source)), { signers: [owner] });
+    for (const member of members) {
+      const found = net.client.service({ ...none, ...member }, { ...name, label });
+      await (label.startsWith("price")
+        ? found
+        : assert.rejects(found, /price, count, in that order/));
+    }
+  }
+});
+
+test("terms by id tell of an upgradable service's admin, and of what is posted", async () => {
+  const meter = await net.build("meter", resolve("examples/services/meter.rho"));
+  const { id } = await net.deploy(meter, { signers: [owner], arguments: { noticeMs: 600_000n } });
+  await net.run("upgrade", "dev:0", "meter", resolve("examples/services/meter-2.rho"));
+  await until("it is posted", async () => (await net.client.terms(id)).posted !== undefined);
+  assert.equal((await net.client.terms(id)).admin, name.publisher);
+});

@@ -57,6 +57,13 @@ public record Header(
    */
   public record Publication(String label, int suffixParameter, ChannelType type) {
     public static final int NO_SUFFIX = -1;
+
+    /** The whole label, for a deployment with these arguments. */
+    public String label(List<Data> arguments) {
+      return suffixParameter == NO_SUFFIX
+          ? label
+          : label + ((Data.Text) arguments.get(suffixParameter)).value();
+    }
   }
 
   /** A literal open name and its type, which holds no stack. The merge refuses one that differs. */

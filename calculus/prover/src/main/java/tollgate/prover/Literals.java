@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,12 +8,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
 import tollgate.kernel.Limits;
 import tollgate.kernel.Notation;
+import tollgate.kernel.service.ServiceLimits;
+import tollgate.kernel.service.Type;
 import tollgate.syntax.service.Escapes;
 
 /**
@@ -22,7 +26,7 @@ import tollgate.syntax.service.Escapes;
 public final class Literals {
   /** After a number, two slashes may be meant to divide it. */
   private static final Pattern BLANKS =
-      Pattern.compile("(?s)(?:[\\s\\h]++|(?<!\\d\\h{0,80})//[^\\n]*+|/\\*.*?\\*/)*+");
+      Pattern.compile("(?s)(?:[\\s\\h]++|(?<!\\d\\h{0,80})//[^\\r\\n]*+|/\\*.*?\\*/)*+");
 
   /** A backslash keeps the character after it from closing the quotes. */
   private static final Pattern QUOTED =
@@ -33,6 +37,8 @@ public final class Literals {
   private static final Pattern PADDED = Pattern.compile("-?0\\d+");
   private static final Pattern HEX = Pattern.compile("(?:\\p{XDigit}{2})*+");
   private static final Pattern COMMA_IN_DIGITS = Pattern.compile("(?<=\\d),\\d++");
+
+  private static final int WIDE_DIGITS_MAX = 80;
 
   private final String text;
   private final boolean isForService;
@@ -45,17 +51,17 @@ public final class Literals {
 
   /** Such as {@code [("a", -1), "00ff".hexToBytes()]}. Throws a {@link MalformedException}. */
   public static Data parse(String text) {
-    return parse(text, /* isForService= */ false);
+    return parse(text, null);
   }
 
-  /** The same, with the escapes of a service's texts. */
-  public static Data parseForService(String text) {
-    return parse(text, /* isForService= */ true);
+  /** The same, with the escapes of a service's texts. The value need not fit the type. */
+  public static Data parseForService(String text, Type type) {
+    return parse(text, type);
   }
 
-  private static Data parse(String text, boolean isForService) {
-    Literals reader = new Literals(text, isForService);
-    Data value = reader.value(1);
+  private static Data parse(String text, @Nullable Type type) {
+    Literals reader = new Literals(text, type != null);
+    Data value = reader.value(1, type);
     reader.take(BLANKS);
     if (reader.offset < text.length()) {
       throw reader.unexpected("the end");
@@ -69,19 +75,57 @@ public final class Literals {
     return value;
   }
 
-  private Data value(int depth) {
+  private Data value(int depth, @Nullable Type type) {
     if (depth > Limits.VALUE_DEPTH_MAX) {
       throw complaint("a value is nested at most " + Limits.VALUE_DEPTH_MAX + " deep");
     }
     if (accept("[")) {
-      return new Data.ListOf(items("]", depth));
+      return new Data.ListOf(items("]", depth, type));
     }
     if (accept("(")) {
-      return new Data.Tuple(items(")", depth));
+      return new Data.Tuple(items(")", depth, type));
     }
     if (accept("{")) {
-      return map(items("}", depth));
+      return map(items("}", depth, null));
     }
+    Type.Kind kind = type == null ? null : type.kind();
+    // An address, an asset and a long number all travel as 32 bytes.
+    if (kind == Type.Kind.WIDE) {
+      return wide();
+    }
+    int start = offset;
+    Data value = scalar(depth);
+    if (kind == Type.Kind.ASSET
+        && TextForm.resembles(text.substring(start, offset).replaceAll("(?s)^\"|\".*", ""))) {
+      throw complaint("that is an address, and no asset");
+    }
+    return value;
+  }
+
+  private Data wide() {
+    if (!DIGITS.matcher(peek(WORD)).matches()) {
+      throw unexpected("a number");
+    }
+    String digits = take(WORD);
+    if (digits.length() > WIDE_DIGITS_MAX
+        || new BigInteger(digits).bitLength() >= ServiceLimits.NUMBER_BITS) {
+      throw complaint("this number does not fit 256 bits");
+    }
+    BigInteger number = new BigInteger(digits);
+    BigInteger complement = number.mod(BigInteger.ONE.shiftLeft(ServiceLimits.NUMBER_BITS));
+    return number.bitLength() < Long.SIZE || PADDED.matcher(digits).matches()
+        ? number(digits)
+        : new Data.Blob(Bytes.fromHex("%064x".formatted(complement)));
+  }
+
+  private static @Nullable Type partOf(@Nullable Type type, int index) {
+    if (type != null && type.kind() == Type.Kind.LIST) {
+      return type.item();
+    }
+    return type != null && index < type.parts().size() ? type.parts().get(index) : null;
+  }
+
+  private Data scalar(int depth) {
     String quoted = take(QUOTED);
     if (quoted.isEmpty()) {
       return word(depth);
@@ -100,7 +144,7 @@ public final class Literals {
       return new Data.Bool(word.equals("true"));
     }
     if (word.equals("Set") && accept("(")) {
-      return new Data.SetOf(distinct(items("Set", depth), "set"));
+      return new Data.SetOf(distinct(items("Set", depth, null), "set"));
     }
     if (DIGITS.matcher(word).matches()) {
       return number(word);
@@ -168,17 +212,17 @@ public final class Literals {
   }
 
   /** Up to and past what closes them: a bracket, or that of a {@code Set}. A map's alternate. */
-  private List<Data> items(String kind, int depth) {
+  private List<Data> items(String kind, int depth, @Nullable Type type) {
     String closer = kind.equals("Set") ? ")" : kind;
     List<Data> items = new ArrayList<>();
     int commas = 0;
     int commasInDigits = 0;
     boolean hasSpacedComma = false;
     while (!accept(closer)) {
-      items.add(value(depth + 1));
+      items.add(value(depth + 1, partOf(type, items.size())));
       if (closer.equals("}")) {
         expect(":");
-        items.add(value(depth + 1));
+        items.add(value(depth + 1, null));
       }
       String joined = peek(COMMA_IN_DIGITS);
       commasInDigits += joined.isEmpty() ? 0 : 1;

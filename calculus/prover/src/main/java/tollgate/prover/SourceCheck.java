@@ -2,6 +2,7 @@ package tollgate.prover;
 
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
@@ -26,6 +27,12 @@ public enum SourceCheck {
    * @param ledger what the header does not tell: the imports' programs, and the registry
    */
   public static SourceCheck of(VerifiedProgram built, Imports ledger) {
+    return of(built, ledger, _ -> true);
+  }
+
+  /** The same for a deployment, which binds each import to a label that the bytes do not hold. */
+  public static SourceCheck of(
+      VerifiedProgram built, Imports ledger, Predicate<ImportSpec> isBound) {
     Program program = built.program();
     if (program.source().isEmpty()) {
       return ABSENT;
@@ -36,17 +43,15 @@ public enum SourceCheck {
         Stream.of(linked, linked.withOpenNames(name -> typeOf(name, program.header())))
             .limit(program.header().opens().isEmpty() ? 1 : 2)
             .map(Options.DEFAULT.allowingFaults().acceptingTolls()::withImports)
-            .anyMatch(
-                options ->
-                    Prover.prove(program.source(), options) instanceof Proof proof
-                        && proof.program().hash().equals(built.hash()));
+            .anyMatch(options -> gives(Prover.prove(program.source(), options), built, isBound));
     return matches ? MATCHES : DIFFERS;
   }
 
   /**
    * The same for an upgrade, whose costs are those before it, and whose entry sets its new cells.
    */
-  public static SourceCheck ofUpgrade(VerifiedProgram built, Imports ledger) {
+  public static SourceCheck ofUpgrade(
+      VerifiedProgram built, Imports ledger, Predicate<ImportSpec> isBound) {
     Program program = built.program();
     if (program.source().isEmpty()) {
       return ABSENT;
@@ -54,13 +59,21 @@ public enum SourceCheck {
     Options options =
         Options.DEFAULT.withImports(ledger.orLookup(spec -> typeOf(spec, program.header())));
     for (int kept = Objects.requireNonNull(program.service()).cells().size(); kept >= 0; kept--) {
-      if (Prover.proveUpgrade(program.source(), options, withCells(program, kept))
-              instanceof Proof proof
-          && proof.program().hash().equals(built.hash())) {
+      if (gives(
+          Prover.proveUpgrade(program.source(), options, withCells(program, kept)),
+          built,
+          isBound)) {
         return MATCHES;
       }
     }
     return DIFFERS;
+  }
+
+  private static boolean gives(
+      Attempt attempt, VerifiedProgram built, Predicate<ImportSpec> isBound) {
+    return attempt instanceof Proof proof
+        && proof.program().hash().equals(built.hash())
+        && proof.imports().stream().allMatch(isBound);
   }
 
   private static Program withCells(Program program, int count) {

@@ -61,7 +61,6 @@ public final class Client implements AutoCloseable {
     this.dispatch = new Dispatch(roster, network.domain(), options, threads);
     this.histories = new Histories(dispatch);
     threads.onLoop(dispatch.present()::watch);
-    checker.execute(threads.verifier()::committee);
   }
 
   public static Client open(NetworkFile network) {
@@ -75,6 +74,8 @@ public final class Client implements AutoCloseable {
 
   /** One whose waits, and whose judgement of what is recent, go by this clock. */
   public static Client open(NetworkFile network, Options options, Clock clock) {
+    // Loads native code. A client that could verify no receipt must fail before it can pay.
+    var _ = network.newCommittee();
     return new Client(network, options, clock);
   }
 
@@ -278,7 +279,7 @@ public final class Client implements AutoCloseable {
    * keep them. The problem is {@code unknown} if it has ended, or began before rules 6.
    */
   public CompletableFuture<Terms> terms(Hash id, long minHeight) {
-    return agreed(validator -> validator.terms(id, minHeight), Terms::id);
+    return agreed(validator -> validator.terms(id, minHeight), Terms::changes);
   }
 
   /** The program that a receipt names, if any validator still has it. */

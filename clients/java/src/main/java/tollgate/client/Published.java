@@ -45,7 +45,16 @@ public record Published(
 
   /** Empty if it began before rules 6. */
   public Optional<Terms> terms() {
-    return intent.flatMap(signed -> program().map(program -> new Terms(signed, program)));
+    return intent.flatMap(
+        signed ->
+            program().map(program -> new Terms(signed, program, changes(upgrade, upgradable))));
+  }
+
+  static Terms.Changes changes(Optional<Hash> upgrade, Optional<Upgradable> terms) {
+    return new Terms.Changes(
+        upgrade,
+        terms.map(Upgradable::admin),
+        terms.flatMap(Upgradable::posted).map(Posted::program));
   }
 
   /** The publisher's program, if it was given and checks. */

@@ -11,6 +11,7 @@ import tollgate.crypto.Domain;
 import tollgate.kernel.Data;
 import tollgate.kernel.check.Refused;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Direct;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
@@ -59,6 +60,32 @@ public final class ServiceMethod {
               Signature signature = signatureIn(it, method);
               return new ServiceMethod(service, it.terms().orElseThrow(), signature);
             });
+  }
+
+  /** The same for a pin that was kept. It fails if another deployment now has the name. */
+  public static CompletableFuture<ServiceMethod> find(
+      Client client, Import service, String method) {
+    return find(client, service.name(), method)
+        .thenApply(
+            found -> {
+              if (!found.service.equals(service)) {
+                throw new MalformedException(service.name().label() + " now names another service");
+              }
+              return found;
+            });
+  }
+
+  /** Whether a program is the very block that this class builds for the method that it names. */
+  public static boolean isCall(VerifiedProgram program) {
+    Direct code = program.program().direct();
+    try {
+      return code != null
+          && code.imports().size() == 1
+          && code.imports().getFirst().size() == 1
+          && CallProgram.of(code.imports().getFirst().getFirst()).hash().equals(program.hash());
+    } catch (Refused _) {
+      return false;
+    }
   }
 
   /** The block that makes the call. */

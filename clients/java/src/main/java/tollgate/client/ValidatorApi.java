@@ -376,7 +376,12 @@ public final class ValidatorApi {
         .thenApplyAsync(
             json -> {
               Intent intent = intentIn(json, id);
-              return new Terms(intent, programIn(json, intent.program()));
+              return new Terms(
+                  intent,
+                  programIn(json, intent.program()),
+                  Published.changes(
+                      json.find("upgrade").map(JsonValue::hash),
+                      json.find("upgradable").map(ValidatorApi::upgradableIn)));
             },
             desk);
   }

@@ -25,6 +25,9 @@ final class CutStanding implements LedgerView<Candidate> {
 
   private static final Gate BOUNDS_WHOLE_QUEUE = Gate.since(6);
 
+  /** A plain caller's bytes must show that a name's code can be replaced. A service's cannot. */
+  private static final Gate CHECKS_UPGRADABLE_MARK = Gate.since(7);
+
   private final Books books;
   private final Pricing pricing;
   private final AssetDraws draws;
@@ -121,7 +124,13 @@ final class CutStanding implements LedgerView<Candidate> {
     Publication found = pricing.imports().published(wanted.key());
     if (found != null && found.deployment().equals(wanted.pin())) {
       ChannelType assumed = header(importer).imports().get(index).type();
-      return acceptIf(direct == null && allowsSends(found.type(), assumed), importer, index);
+      boolean hidesMark =
+          found.type().isUpgradable()
+              && !assumed.isUpgradable()
+              && !importer.call().isDirect()
+              && books.has(CHECKS_UPGRADABLE_MARK);
+      return acceptIf(
+          direct == null && !hidesMark && allowsSends(found.type(), assumed), importer, index);
     }
     // This looks on every shelf of ids, so one that keeps waiting asks after 1, 2, 4, 8... cuts.
     if (Long.bitCount(importer.cutsWaited()) <= 1 && hasEnded(wanted.pin())) {

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.Steps;
 import tollgate.kernel.Tariff;
@@ -384,9 +383,6 @@ class PlainAndServicesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/upgradable-mark-goes-unseen.md",
-      withExceptions = AssertionError.class)
   void aCallerThatTakesAnUpgradableNameForFinalIsRefused() {
     String source =
         "new till, log in { publish till | log!(0) | %s contract till(@m: Stack) %s = { deposit(m, deployer()) %s } }";

@@ -1,6 +1,7 @@
 package tollgate.api;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +44,25 @@ final class TermsRoutes {
 
   private record Named(PublishedName published, Optional<Terms> terms) {}
 
+  /** Of its names whose code can be replaced, {@code name} is an upgraded one if there is any. */
+  private record Contract(Terms terms, Optional<PublishedName> name) {
+    static Contract in(Ledger ledger, Terms terms) {
+      Hash id = terms.id();
+      return new Contract(
+          terms,
+          terms.replaceableNames().stream()
+              .flatMap(it -> ledger.published(it).stream())
+              .filter(it -> it.deployment().equals(id))
+              .max(Comparator.comparing(it -> it.upgrade().isPresent())));
+    }
+
+    Map<String, @Nullable Object> toJson() {
+      Map<String, @Nullable Object> json = terms.toJson();
+      name.ifPresent(it -> json.putAll(changesTo(it)));
+      return json;
+    }
+  }
+
   private final LedgerReads reads;
   private final ValidatorProxy validator;
 
@@ -73,10 +93,7 @@ final class TermsRoutes {
                 .ifPresentOrElse(
                     found ->
                         reply(
-                            Stream.concat(
-                                    Stream.of(found.published().program()),
-                                    upgradedCode(found.published()).stream())
-                                .toList(),
+                            programsOf(found.published()),
                             found.terms(),
                             exchange,
                             () -> at(reading, toJson(name, found))),
@@ -89,17 +106,13 @@ final class TermsRoutes {
     json.put("address", published.service().map(PublishedName.Standing::address));
     json.put("endsAtMs", published.service().flatMap(PublishedName.Standing::endsAtMs));
     json.put("bornAtHeight", published.service().map(PublishedName.Standing::bornAtHeight));
-    json.put(
-        "upgradable",
-        published.service().flatMap(PublishedName.Standing::upgradable).map(TermsRoutes::toJson));
-    Optional<VerifiedProgram> upgraded = upgradedCode(published);
+    json.putAll(changesTo(published));
     json.put(
         "stacks",
         found
             .terms()
             .flatMap(terms -> published.service().map(it -> terms.stacksOf(it.running()))));
-    json.put("upgradeProgram", upgraded.map(Interfaces::of));
-    json.put("upgradeCode", upgraded.map(it -> Shapes.base64(it.bytes())));
+
     json.putAll(
         found
             .terms()
@@ -109,6 +122,23 @@ final class TermsRoutes {
                     Terms.outline(
                         published.deployment(), published.signers(), published.program())));
     return json;
+  }
+
+  private static Map<String, @Nullable Object> changesTo(PublishedName published) {
+    Optional<VerifiedProgram> upgraded = upgradedCode(published);
+    return Json.object(
+        "upgrade", published.upgrade(),
+        "upgradable",
+            published
+                .service()
+                .flatMap(PublishedName.Standing::upgradable)
+                .map(TermsRoutes::toJson),
+        "upgradeProgram", upgraded.map(Interfaces::of),
+        "upgradeCode", upgraded.map(it -> Shapes.base64(it.bytes())));
+  }
+
+  private static List<VerifiedProgram> programsOf(PublishedName published) {
+    return Stream.concat(Stream.of(published.program()), upgradedCode(published).stream()).toList();
   }
 
   private static Optional<VerifiedProgram> upgradedCode(PublishedName published) {
@@ -142,15 +172,18 @@ final class TermsRoutes {
         request,
         exchange,
         LedgerRoutes.LOOKUP,
-        () -> ledger -> termsIn(ledger, id),
+        () -> ledger -> termsIn(ledger, id).map(it -> Contract.in(ledger, it)),
         reading ->
             reading
                 .value()
                 .ifPresentOrElse(
                     found ->
                         reply(
-                            List.of(found.program()),
-                            reading.value(),
+                            found
+                                .name()
+                                .map(TermsRoutes::programsOf)
+                                .orElse(List.of(found.terms().program())),
+                            Optional.of(found.terms()),
                             exchange,
                             () -> at(reading, found.toJson())),
                     () -> exchange.fail(NO_TERMS)));

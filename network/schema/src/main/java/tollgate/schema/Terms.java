@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
@@ -17,10 +18,29 @@ import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Movements;
+import tollgate.protocol.Name;
 import tollgate.protocol.Parties;
 
-/** What the signers of a running contract signed, and its program. Both follow from its id. */
-public record Terms(Intent intent, VerifiedProgram program) {
+/**
+ * What the signers of a running contract signed, and its program. Both follow from its id.
+ *
+ * @param changes what has become of that code, by the validators' word
+ */
+public record Terms(Intent intent, VerifiedProgram program, Changes changes) {
+  /**
+   * The upgrades of a contract.
+   *
+   * @param upgrade the deployment whose code now answers its calls
+   * @param admin who can replace a service's code
+   * @param posted the program that will replace it once its notice has passed
+   */
+  public record Changes(Optional<Hash> upgrade, Optional<Hash> admin, Optional<Hash> posted) {}
+
+  /** As they were signed. */
+  public Terms(Intent intent, VerifiedProgram program) {
+    this(intent, program, new Changes(Optional.empty(), Optional.empty(), Optional.empty()));
+  }
+
   public record Argument(String name, Data value) {}
 
   public Terms {
@@ -31,6 +51,22 @@ public record Terms(Intent intent, VerifiedProgram program) {
 
   public Hash id() {
     return intent.id();
+  }
+
+  /** The publications whose code an upgrade can replace. */
+  public static List<Header.Publication> replaceableIn(VerifiedProgram program) {
+    Service service = program.program().service();
+    return program.program().header().publications().stream()
+        .filter(it -> service == null ? it.type().isUpgradable() : service.upgrading() != null)
+        .toList();
+  }
+
+  /** The names that those have. */
+  public List<Name> replaceableNames() {
+    List<Header.Publication> found = replaceableIn(program);
+    List<Data> values = found.isEmpty() ? List.of() : intent.readArguments();
+    Hash publisher = Parties.of(intent).caller();
+    return found.stream().map(it -> new Name(publisher, it.label(values))).toList();
   }
 
   public List<Argument> arguments() {

@@ -39,6 +39,15 @@ public final class TextFile {
   }
 
   static String read(Path file, int bytesMax) throws IOException {
+    return readVerbatim(file, bytesMax).replace("\r\n", "\n");
+  }
+
+  /** The file's UTF-8 text with its own line ends. A byte order mark is no part of it. */
+  public static String readVerbatim(Path file) throws IOException {
+    return readVerbatim(file, BYTES_MAX);
+  }
+
+  private static String readVerbatim(Path file, int bytesMax) throws IOException {
     if (Files.isDirectory(file)) {
       throw new FileSystemException(file.toString(), null, "is a folder, not a file");
     }
@@ -51,7 +60,7 @@ public final class TextFile {
     }
     try {
       String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0).replace("\r\n", "\n");
+ return text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0);
     } catch (CharacterCodingException e) {
       throw new MalformedException(file + " is not UTF-8 text: save it as UTF-8");
     }

@@ -20,6 +20,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
+import tollgate.node.host.UnpackedLibraries;
 
 /** The entry point of the {@code tollgate} command. */
 public final class Main {
@@ -45,7 +46,8 @@ public final class Main {
   /** Such a command that has worked exits with 0 whatever follows, or a script would pay again. */
   private static boolean mayPay(String[] args) {
     String command = Arrays.stream(args).filter(it -> !it.equals(JSON)).findFirst().orElse("");
-    return List.of("deploy", "call", "transfer", "submit").contains(command);
+    return entries().stream()
+        .anyMatch(it -> it.name().equals(command) && tollgate.cli.user.Commands.sends(it));
   }
 
   /** Runs one command and returns its exit code. */
@@ -62,6 +64,8 @@ public final class Main {
       return console.fail(usageFailure(e));
     } catch (IOException | InterruptedException | RuntimeException e) {
       return console.fail(Failure.from(e));
+    } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
+      return console.fail(Failure.from(UnpackedLibraries.explain(e)));
     }
   }
 

@@ -9,6 +9,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
   @Test
@@ -58,9 +60,10 @@ class MainTest {
     assertThat(piped.waitFor()).isZero();
   }
 
-  @Test
-  void norIsItForACommandThatPays() throws Exception {
-    Process full = launch("transfer", "--help").redirectOutput(new File("/dev/full")).start();
+  @ParameterizedTest
+  @ValueSource(strings = {"transfer", "submit", "upgrade"})
+  void norIsItForACommandThatPays(String command) throws Exception {
+    Process full = launch(command, "--help").redirectOutput(new File("/dev/full")).start();
     assertThat(full.errorReader().lines()).anyMatch(it -> it.contains("do not repeat it"));
     assertThat(full.waitFor()).isZero();
   }

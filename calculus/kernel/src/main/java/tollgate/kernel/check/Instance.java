@@ -274,9 +274,8 @@ public final class Instance implements Instantiation {
 
   private String labelOf(Header.Publication publication) {
     int suffix = publication.suffixParameter();
-    String label = publication.label();
+    String label = publication.label(arguments);
     if (suffix != Header.Publication.NO_SUFFIX) {
-      label += ((Data.Text) arguments.get(suffix)).value();
       if (label.getBytes(StandardCharsets.UTF_8).length > Limits.LABEL_BYTES_MAX) {
         throw bad(suffix, "makes a label of over " + Limits.LABEL_BYTES_MAX + " bytes");
       }

@@ -36,12 +36,12 @@ public class ArgumentTexts {
     }
     Map<String, String> given = new LinkedHashMap<>(texts);
     for (Map.Entry<String, Path> file : files.entrySet()) {
-      String text = TextFile.read(file.getValue());
+      String text = TextFile.readVerbatim(file.getValue());
       if (OwnFormat.of(text).orElse("").endsWith("-key")) {
         throw Failure.usage(file.getValue() + " holds a secret key, and arguments are public");
       }
       // Editors end a file's last line. All else belongs to a String.
-      if (given.put(file.getKey(), text.replaceFirst("\n\\z", "")) != null) {
+      if (given.put(file.getKey(), text.replaceFirst("\r?\n\\z", "")) != null) {
         throw Failure.usage(file.getKey() + " is given twice, by --arg and by --arg-file");
       }
     }

@@ -5,6 +5,7 @@ import static tollgate.cli.ReceiptText.row;
 
 import java.util.List;
 import java.util.stream.Stream;
+import tollgate.cli.user.Shown;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.prover.Inspection;
 import tollgate.prover.flow.Lockups.Lockup;
@@ -13,18 +14,16 @@ import tollgate.prover.flow.Lockups.Lockup;
  * Tells a signer what a deployment can hold with no deadline, and whose code can change under it.
  */
 public final class Cautions {
+  public static final String REPLACEABLE =
+      "its publisher can replace its code, and so take what it holds";
+
   private Cautions() {}
 
   public static List<String> of(VerifiedProgram program, List<Lockup> lockups) {
     return Stream.concat(
             lockups.stream().map(it -> row("can hold", what(it) + where(it))),
             Inspection.upgradableImports(program).stream()
-                .map(
-                    it ->
-                        row(
-                            "upgradable",
-                            it
-                                + ": its publisher can replace its code, and so take what it holds")))
+                .map(it -> row("upgradable", Shown.name(it) + ": " + REPLACEABLE)))
         .toList();
   }
 

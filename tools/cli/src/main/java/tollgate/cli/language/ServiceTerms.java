@@ -32,6 +32,9 @@ public final class ServiceTerms {
   public static final String FREEZING =
       "its issuer can stop any purse from paying it or being paid it";
 
+  private static final String UNCHECKED = "unchecked";
+  private static final String NOTHING = "nothing";
+
   private final Program program;
   private final @Nullable Instance instance;
 
@@ -61,12 +64,23 @@ public final class ServiceTerms {
                       shown.apply(service(call)),
                       shown.apply(call.method()))));
     }
-    for (Hash posted : postedPrograms()) {
-      rows.add(ReceiptText.row("posts", "program " + posted));
-      rows.add(
-          ReceiptText.row(
-              "",
-              "Compare it with what `tollgate upgrade --dry-run` gives for source that you trust"));
+    for (Term.Invoke call : upgrades()) {
+      String service = shown.apply(program.header().imports().get(call.service()).name());
+      rows.addAll(
+          switch (postedBy(call)) {
+            case UNCHECKED ->
+                List.of(
+                    ReceiptText.row(
+                        "unchecked",
+                        "it can post ANY code to " + service + ": its bytes do not show which"));
+            case NOTHING -> List.of(ReceiptText.row("withdraws", "what is posted to " + service));
+            case String hash ->
+                List.of(
+                    ReceiptText.row("posts", "program " + hash + ", to " + service),
+                    ReceiptText.row(
+                        "",
+                        "Compare it with what `tollgate upgrade --dry-run` gives for source that you trust"));
+          });
     }
     Service service = program.service();
     if (service != null) {
@@ -147,7 +161,11 @@ public final class ServiceTerms {
     }
     return program.direct() == null
         ? Json.object()
-        : Json.object("speaksFor", invocations().stream().map(this::toJson).toList());
+        : Json.object(
+            "speaksFor",
+            invocations().stream().map(this::toJson).toList(),
+            "posts",
+            instance == null ? null : upgrades().stream().map(this::postedBy).toList());
   }
 
   private Map<String, @Nullable Object> toJson(Invocation call) {
@@ -175,20 +193,26 @@ public final class ServiceTerms {
             : given(given, shown));
   }
 
-  /** The arguments that are services' code, if the block calls an {@code upgrade}. */
-  private List<Hash> postedPrograms() {
+  private List<Term.Invoke> upgrades() {
+    return instance == null || program.direct() == null
+        ? List.of()
+        : Invocation.upgradesIn(program.direct());
+  }
+
+  /** The hash of the program that this very call is given, unless the block works that out. */
+  private String postedBy(Term.Invoke upgrade) {
     if (instance == null
-        || invocations().stream().noneMatch(it -> it.method().equals(Service.UPGRADE))) {
-      return List.of();
+        || upgrade.arguments().size() != 1
+        || !(upgrade.arguments().getFirst() instanceof Term.Given given)
+        || !(instance.valueOf(given) instanceof Data.Blob(Bytes code))) {
+      return UNCHECKED;
     }
-    List<Hash> posted = new ArrayList<>();
-    for (Data argument : instance.arguments()) {
-      if (argument instanceof Data.Blob(Bytes code)
-          && Checker.check(code.array()) instanceof VerifiedProgram next) {
-        posted.add(next.hash());
-      }
+    if (code.length() == 0) {
+      return NOTHING;
     }
-    return posted;
+    return Checker.check(code.array()) instanceof VerifiedProgram next
+        ? next.hash().toString()
+        : UNCHECKED;
   }
 
   private List<Invocation> invocations() {

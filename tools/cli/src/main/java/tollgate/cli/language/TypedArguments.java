@@ -1,7 +1,6 @@
 package tollgate.cli.language;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,18 +9,16 @@ import java.util.stream.Stream;
 import tollgate.cli.Failure;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
-import tollgate.codec.MalformedException;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Data;
-import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.prover.Literals;
+import tollgate.schema.TextFile;
 
 /** The arguments of a service or a block, whose types say more than a sort does. */
 public final class TypedArguments {
   private static final Pattern HEX = Pattern.compile("(?:\\p{XDigit}{2})*+");
-  private static final Pattern LONG_NUMBER = Pattern.compile("-?[1-9]\\d{18,76}");
 
   /** A development user, unless it is in a text. */
   private static final Pattern USER =
@@ -32,7 +29,9 @@ public final class TypedArguments {
   public static Data parse(String name, Type type, String text, Arguments.Addresses addresses)
       throws IOException {
     Data value =
-        type.kind() == Kind.TEXT ? new Data.Text(text) : read(type, text.strip(), addresses);
+        type.kind() == Kind.TEXT
+            ? new Data.Text(text)
+            : read(type, text.strip(), addresses);
     if (!type.admits(value)) {
       throw Failure.of("bad-argument", "--arg " + name + " does not fit its type, " + type);
     }
@@ -51,8 +50,6 @@ public final class TypedArguments {
       return blob(addresses.asset(text));
     } else if (type.family() == Kind.BYTES && HEX.matcher(text).matches()) {
       return new Data.Blob(Bytes.fromHex(text));
-    } else if (kind == Kind.WIDE && LONG_NUMBER.matcher(text).matches()) {
-      return wide(new BigInteger(text));
     }
     StringBuilder literal = new StringBuilder();
     Matcher matcher = USER.matcher(text);
@@ -61,17 +58,7 @@ public final class TypedArguments {
       matcher.appendReplacement(
           literal, user == null ? "$0" : TextForm.ADDRESS.format(addresses.of(user)));
     }
-    return Literals.parseForService(matcher.appendTail(literal).toString());
-  }
-
-  private static Data wide(BigInteger number) {
-    if (number.bitLength() >= ServiceLimits.NUMBER_BITS) {
-      throw new MalformedException("this number does not fit 256 bits");
-    }
-    BigInteger complement = number.mod(BigInteger.ONE.shiftLeft(ServiceLimits.NUMBER_BITS));
-    return number.bitLength() < Long.SIZE
-        ? new Data.Int(number.longValue())
-        : new Data.Blob(Bytes.fromHex("%064x".formatted(complement)));
+    return Literals.parseForService(matcher.appendTail(literal).toString(), type);
   }
 
   static Data blank(Type type) {

@@ -21,6 +21,7 @@ import tollgate.prover.Inspection;
 import tollgate.prover.check.Checks;
 import tollgate.schema.Interfaces;
 import tollgate.schema.Json;
+import tollgate.schema.TextFile;
 
 @Command(
     name = "build",
@@ -60,7 +61,7 @@ final class BuildCommand implements Action {
             .lines()
             .forEach(it -> console.progress("For TypeScript it is checked for " + it));
       }
-      Files.writeString(out, Json.toIndentedText(contents));
+      TextFile.replace(out, Json.toIndentedText(contents));
       Map<String, @Nullable Object> json = Interfaces.of(built.program());
       json.remove("source");
       console.result(

@@ -1,6 +1,8 @@
 package tollgate.cli.user;
 
 import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
 import tollgate.cli.Entry;
 
 /** The commands that hold keys, send deployments and read a network. */
@@ -34,4 +36,14 @@ public final class Commands {
           new Entry("purse", PurseCommand.class));
 
   private Commands() {}
+
+  /** Whether a command can send a deployment. */
+  public static boolean sends(Entry command) {
+    return sends(new CommandLine(command.type()).getCommandSpec());
+  }
+
+  private static boolean sends(CommandSpec part) {
+    return part.userObject() instanceof Sending
+        || part.mixins().values().stream().anyMatch(Commands::sends);
+  }
 }

@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 import tollgate.cli.Console;
 import tollgate.cli.language.Cautions;
 import tollgate.cli.language.ServiceTerms;
+import tollgate.client.ServiceMethod;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
 import tollgate.load.workload.Example;
 import tollgate.protocol.Admitted;
@@ -101,6 +103,10 @@ final class DeploymentFile {
             deployment.id(),
             "networkId",
             intent.domain().networkId(),
+            "epoch",
+            intent.domain().epoch(),
+            "nonce",
+            Long.toString(intent.nonce()),
             "program",
             intent.program(),
             "window",
@@ -116,7 +122,7 @@ final class DeploymentFile {
             "assetDemand",
             call.instance().assetDemand(),
             "cautions",
-            powers.stream().map(it -> it.strip().replaceFirst(" +", ": ")).toList(),
+            Powers.inJson(powers),
             "deposit",
             deposit,
             "canHold",
@@ -145,15 +151,11 @@ final class DeploymentFile {
     Intent intent = call.intent();
     List<String> lines = new ArrayList<>(List.of("deployment " + call.id()));
     lines.add(row("network", intent.domain().networkId()));
+    lines.add(row("nonce", intent.nonce() + ", in epoch " + intent.domain().epoch()));
     lines.add(row("valid from", Instant.ofEpochMilli(intent.window().fromMs())));
     lines.add(row("until", Instant.ofEpochMilli(intent.window().untilMs())));
     lines.add(row("program", intent.program()));
-    lines.add(
-        row(
-            "",
-            intent.program().equals(Example.TRANSFER.program().hash())
-                ? "That is the program of: tollgate transfer"
-                : "It decides who is paid. Compare it with what `tollgate build` gives for source that you trust"));
+    lines.add(row("", originOf(call.program())));
     lines.addAll(inputsOf(call));
     for (var amount : call.demand()) {
       lines.add(
@@ -178,6 +180,18 @@ final class DeploymentFile {
     return lines;
   }
 
+  /** A block that only imitates one of the command's own has the same rows but for this. */
+  private static String originOf(VerifiedProgram program) {
+    if (program.hash().equals(Example.TRANSFER.program().hash())
+        || (program.program().direct() != null
+            && program.hash().equals(TransferCommand.ofAsset().hash()))) {
+      return "That is the program of: tollgate transfer";
+    }
+    return ServiceMethod.isCall(program)
+        ? "That is the program of: tollgate call, or upgrade. It passes its arguments to one method"
+        : "It decides who is paid. Compare it with what `tollgate build` gives for source that you trust";
+  }
+
   /** A row for each argument, purse and import. */
   static List<String> inputsOf(Call call) {
     Intent intent = call.intent();
@@ -200,11 +214,15 @@ final class DeploymentFile {
                   + ", "
                   + PurseFile.describe(purse)));
     }
-    for (var wanted : intent.imports()) {
+    for (int i = 0; i < intent.imports().size(); i++) {
+      var wanted = intent.imports().get(i);
+      String name = Shown.name(call.program().program().header().imports().get(i).name());
       lines.add(
           row(
               "import",
-              Shown.quoted(wanted.name().label())
+              name
+                  + " = "
+                  + Shown.quoted(wanted.name().label())
                   + " of "
                   + TextForm.ADDRESS.format(wanted.name().publisher())));
       lines.add(row("", "pinned to deployment " + wanted.pin()));

@@ -2,7 +2,6 @@ package tollgate.cli.user;
 
 import static tollgate.cli.ReceiptText.row;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,9 +9,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import tollgate.cli.Failure;
-import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Published;
-import tollgate.codec.TextForm;
 import tollgate.kernel.Program;
 import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Service;
@@ -64,43 +61,21 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
     return members.get(names.indexOf(wanted));
   }
 
-  /** The services among some names, and those that they import in turn, each once. */
+  /** What is published under some names, and all that it imports in turn, each once. */
   static Map<Name, Published> reachedFrom(List<Name> first, Session session) {
     List<Name> names = new ArrayList<>(first);
-    Map<Name, Published> services = new LinkedHashMap<>();
+    Map<Name, Published> reached = new LinkedHashMap<>();
     for (int i = 0; i < Math.min(names.size(), ServiceLimits.FOOTPRINT_MAX); i++) {
-      Published found = TollProbe.published(names.get(i), session.client()).orElse(null);
-      if (found != null && isService(found)) {
-        services.put(names.get(i), found);
-        importsOf(found).stream().filter(it -> !names.contains(it)).forEach(names::add);
+      Published found = session.ifPublished(names.get(i), 0).orElse(null);
+      if (found != null) {
+        reached.put(names.get(i), found);
+        importsOf(found).stream()
+            .map(Import::name)
+            .filter(it -> !names.contains(it))
+            .forEach(names::add);
       }
     }
-    return services;
-  }
-
-  /**
-   * Who can replace the code of a service that is about to be called, or of any that it calls, and
-   * what it can freeze.
-   */
-  static List<String> upgradeRowsThrough(String label, Published called, Session session) {
-    List<String> rows = upgradeRows(Shown.quoted(label) + ": ", called);
-    if (isService(called)) {
-      for (Service.Asset asset : declaredBy(called).assets()) {
-        if (asset.isFreezable()) {
-          rows.add(
-              row(
-                  "freezable",
-                  "%s issues %s, and %s"
-                      .formatted(
-                          Shown.quoted(label), Shown.name(asset.name()), ServiceTerms.FREEZING)));
-        }
-      }
-      reachedFrom(importsOf(called), session)
-          .forEach(
-              (name, it) ->
-                  rows.addAll(upgradeRows(Shown.quoted(name.label()) + ", which it calls: ", it)));
-    }
-    return rows;
+    return reached;
   }
 
   /** The imports that still live, by the names that a program has for them. */
@@ -116,40 +91,8 @@ record LiveService(Name name, Published found, Service declared, long minHeight,
     return live;
   }
 
-  private static boolean isService(Published found) {
-    return found.program().map(it -> it.program().service()).isPresent();
-  }
-
-  private static List<Name> importsOf(Published found) {
-    return found.intent().stream().flatMap(it -> it.imports().stream()).map(Import::name).toList();
-  }
-
-  /** Who can replace a service's code as it stands, and what is posted. */
-  static List<String> upgradeRows(String opening, Published found) {
-    List<String> rows = new ArrayList<>();
-    found
-        .upgradable()
-        .ifPresent(
-            terms -> {
-              rows.add(
-                  row(
-                      "upgradable",
-                      opening
-                          + ServiceTerms.upgrading(
-                              TextForm.ADDRESS.format(terms.admin()), terms.noticeMs())));
-              terms
-                  .posted()
-                  .ifPresent(
-                      it ->
-                          rows.add(
-                              row(
-                                  "posted",
-                                  "program "
-                                      + it.program()
-                                      + " replaces its code at "
-                                      + Instant.ofEpochMilli(it.dueMs()))));
-            });
-    return rows;
+  static List<Import> importsOf(Published found) {
+    return found.intent().stream().flatMap(it -> it.imports().stream()).toList();
   }
 
   /** A row for each cell, table, method and view. */

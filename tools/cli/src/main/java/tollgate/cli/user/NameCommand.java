@@ -5,6 +5,7 @@ import static tollgate.cli.ReceiptText.row;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Mixin;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.cli.user.ContractReport.Standing;
 import tollgate.client.Published;
 import tollgate.client.Subject;
 import tollgate.client.ValidatorApi;
@@ -52,26 +54,14 @@ final class NameCommand implements Action {
       Session session = target.session();
       Answer answer = Session.await(session.client().agreed(it -> ask(it, name), Answer::gist));
       Published found = answer.published();
-      TermsReport first =
-          TermsReport.of(
-              RunningContract.behind(found)
-                  .orElseThrow(
-                      () -> Failure.of("bad-program", "this release cannot read its program")),
-              session);
-      Optional<TermsReport> upgrade =
-          found
-              .upgrade()
-              .flatMap(id -> RunningContract.upgradeOf(found, id, session))
-              .map(it -> TermsReport.of(it, session));
-      Optional<TermsReport> posted =
-          RunningContract.postedFor(found, session).map(it -> TermsReport.of(it, session));
+      RunningContract contract =
+          RunningContract.behind(found)
+              .orElseThrow(() -> Failure.of("bad-program", "this release cannot read its program"));
+      ContractReport report =
+          ContractReport.of(contract, List.of(Standing.of(name, found, session)), session);
       Map<String, @Nullable Object> json = new LinkedHashMap<>(answer.json().fields());
-      json.putAll(first.toJson());
-      json.put("upgradeTerms", upgrade.map(TermsReport::toJson));
-      json.put("postedTerms", posted.map(TermsReport::toJson));
-      String next =
-          posted.map(it -> "\n\nThe code that is posted:\n" + it.rows() + it.source()).orElse("");
-      console.result(json, describe(name, answer, first, upgrade) + next);
+      json.putAll(report.toJson());
+      console.result(json, describe(name, answer) + "\n" + report.text());
     }
     return OK;
   }
@@ -82,10 +72,9 @@ final class NameCommand implements Action {
         .thenApply(json -> new Answer(json, validator.publishedIn(json)));
   }
 
-  private static String describe(
-      Name name, Answer answer, TermsReport first, Optional<TermsReport> upgrade) {
+  private static String describe(Name name, Answer answer) {
     Published found = answer.published();
-    StringJoiner lines = new StringJoiner("\n").add(name.label());
+    StringJoiner lines = new StringJoiner("\n").add(Shown.escaped(name.label()));
     lines.add(row("publisher", TextForm.ADDRESS.format(name.publisher())));
     found.type().shapes().forEach(shape -> lines.add(row("takes", describe(shape))));
     answer
@@ -109,7 +98,7 @@ final class NameCommand implements Action {
         .json()
         .find("bornAtHeight")
         .ifPresent(it -> lines.add(row("born at", "height " + it.nat())));
-    lines.add(first.rows());
+
     found
         .running()
         .map(it -> it.program().service())
@@ -125,19 +114,7 @@ final class NameCommand implements Action {
                                     Shown.name(it.name())
                                         + ", with the id "
                                         + it.idIn(found.deployment())))));
-    LiveService.upgradeRows("now ", found).forEach(lines::add);
-    if (found.type().isUpgradable()) {
-      lines.add(row("upgradable", "its publisher can replace its code, and so take what it holds"));
-    }
-    if (found.upgrade().isPresent()) {
-      lines.add("\nIt has been upgraded, and its calls now go to:");
-      lines.add(
-          upgrade
-              .map(TermsReport::rows)
-              .orElse(
-                  row("deployment", found.upgrade().get() + ", of which nothing more is known")));
-    }
-    return lines + first.source() + upgrade.map(TermsReport::source).orElse("");
+    return lines.toString();
   }
 
   private static String describe(Shape message) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,9 +17,14 @@ import tollgate.cli.Failure;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.crypto.PublicKey;
+import tollgate.kernel.Data;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
+import tollgate.prover.Imports;
+import tollgate.prover.Inspection;
 import tollgate.prover.Options;
+import tollgate.prover.SourceCheck;
 import tollgate.schema.Json;
 import tollgate.schema.TextFile;
 
@@ -96,7 +102,31 @@ final class PurseCommand {
                     + " uses an open name, so a stranger could stop it from running, and lock the purse")
             .explained("Use emit(...), or an import, in place of the open name.");
       }
+      if (lacksARegisteredToll(built.program())) {
+        throw Failure.of(
+                "toll-unknown",
+                program
+                    + " may look up a registered name whose toll it does not offer, which would lock the purse")
+            .explained(
+                "Give the file from: tollgate build --dir NETWORK, with its source. Or use an import.");
+      }
       return built.program().hash();
+    }
+
+    /** Whether these may be the bytes that its source gives when no registry answers. */
+    private static boolean lacksARegisteredToll(VerifiedProgram program) {
+      List<Data.Uri> asked = new ArrayList<>();
+      Imports offline =
+          Imports.NONE.withRegistry(
+              uri -> {
+                asked.add(uri);
+                return Optional.empty();
+              });
+      return switch (SourceCheck.of(program, offline)) {
+        case MATCHES -> !asked.isEmpty();
+        case DIFFERS -> !asked.isEmpty() && !program.program().header().imports().isEmpty();
+        case ABSENT -> Inspection.mayBeUnderpaid(program);
+      };
     }
   }
 

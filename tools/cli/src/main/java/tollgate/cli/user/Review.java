@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tollgate.cli.ReceiptText;
 import tollgate.client.Published;
@@ -17,6 +18,7 @@ import tollgate.kernel.Program;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Import;
+import tollgate.prover.ImportSpec;
 import tollgate.prover.Imports;
 import tollgate.prover.Inspection;
 import tollgate.prover.SourceCheck;
@@ -56,8 +58,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
             .flatMap(review -> review.warnings().stream())
             .distinct()
             .map(warning -> ReceiptText.row("warning", Shown.quoted(label) + ": " + warning));
-    return Stream.concat(LiveService.upgradeRowsThrough(label, name, session).stream(), warnings)
-        .toList();
+    return Stream.concat(Powers.over(label, name, session).stream(), warnings).toList();
   }
 
   List<String> warnings() {
@@ -80,9 +81,12 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
     return warnings;
   }
 
-  Object toJson() {
+  Object toJson(boolean isReplaced) {
     return Json.object(
-        "source", source.map(Json::word).orElse("unchecked"),
+        "source",
+            source
+                .map(it -> isReplaced && it == SourceCheck.MATCHES ? "replaced" : Json.word(it))
+                .orElse("unchecked"),
         "flaw",
             flaw.map(
                 it ->
@@ -100,9 +104,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
   private static Review check(RunningContract contract, Session session) {
     VerifiedProgram program = contract.program();
     List<Import> pinned =
-        contract.terms().or(contract::replaced).stream()
-            .flatMap(it -> it.intent().imports().stream())
-            .toList();
+        contract.bindings().stream().flatMap(it -> it.intent().imports().stream()).toList();
     List<Hash> pins = pinned.stream().map(Import::pin).toList();
     List<Header.Import> imports = program.program().header().imports();
     Map<String, VerifiedProgram> callees = new LinkedHashMap<>();
@@ -117,9 +119,11 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
     // A service may have been written for what its imports' upgrades have added.
     Optional<SourceCheck> source =
         Optional.of(
-            againstFirst == SourceCheck.DIFFERS && program.program().direct() != null
-                ? sourceOf(contract, running(program.program(), pinned, session), session)
-                : againstFirst);
+                againstFirst == SourceCheck.DIFFERS && program.program().direct() != null
+                    ? sourceOf(contract, running(program.program(), pinned, session), session)
+                    : againstFirst)
+            // With no terms, the labels of its imports have not been compared.
+            .filter(it -> it != SourceCheck.MATCHES || pinned.size() == imports.size());
     Optional<Unproved> flaw =
         contract
             .terms()
@@ -147,9 +151,18 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
                 uri ->
                     Session.await(
                         session.client().borneOut(it -> it.registered(uri), Function.identity())));
+    Predicate<ImportSpec> isBound =
+        spec -> contract.bindings().stream().allMatch(it -> binds(it, spec));
     return contract.replaced().isPresent()
-        ? SourceCheck.ofUpgrade(contract.program(), ledger)
-        : SourceCheck.of(contract.program(), ledger);
+        ? SourceCheck.ofUpgrade(contract.program(), ledger, isBound)
+        : SourceCheck.of(contract.program(), ledger, isBound);
+  }
+
+  private static boolean binds(Terms terms, ImportSpec spec) {
+    List<Header.Import> imports = terms.program().program().header().imports();
+    int index = imports.stream().map(Header.Import::name).toList().indexOf(spec.name());
+    String written = spec.label(terms.intent().readArguments());
+    return index >= 0 && terms.intent().imports().get(index).name().label().equals(written);
   }
 
   /** Its arguments are judged as of when it was signed, since its deadlines may have passed. */

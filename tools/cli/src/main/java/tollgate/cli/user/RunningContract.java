@@ -27,8 +27,17 @@ record RunningContract(
     List<Hash> signers,
     Optional<Terms> terms,
     Optional<Terms> replaced) {
+  RunningContract(Terms terms) {
+    this(terms.id(), terms.program(), terms.signers(), Optional.of(terms));
+  }
+
   RunningContract(Hash id, VerifiedProgram program, List<Hash> signers, Optional<Terms> terms) {
     this(id, program, signers, terms, Optional.empty());
+  }
+
+  /** The terms that give its arguments and its imports. */
+  Optional<Terms> bindings() {
+    return terms.or(this::replaced);
   }
 
   /** The code that now answers a name, which that deployment brought. */
@@ -66,7 +75,7 @@ record RunningContract(
   /** With no terms, its receipt tells its program. */
   static Optional<RunningContract> find(Hash id, long minHeight, Session session) {
     return ifKept(session.client().terms(id, minHeight))
-        .map(terms -> new RunningContract(id, terms.program(), terms.signers(), Optional.of(terms)))
+        .map(RunningContract::new)
         .or(
             () ->
                 ifKept(session.client().receipt(id, 0))
@@ -76,7 +85,7 @@ record RunningContract(
                     .map(program -> new RunningContract(id, program, List.of(), Optional.empty())));
   }
 
-  private static <T> Optional<T> ifKept(CompletableFuture<T> answer) {
+  static <T> Optional<T> ifKept(CompletableFuture<T> answer) {
     try {
       return Optional.of(answer.join());
     } catch (CompletionException e) {

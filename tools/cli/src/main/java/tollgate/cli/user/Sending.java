@@ -36,6 +36,9 @@ final class Sending {
       run may take, or would wait for other runs.
       So far it would be\s""";
 
+  private static final String NOT_FOLLOWED =
+      "dry run: cannot tell how it would end. Its messages were not run, and may fault.\nThe call itself would be ";
+
   @Mixin Target target;
 
   @Option(
@@ -57,14 +60,19 @@ final class Sending {
   int dryRun(Deployment deployment, Console console) throws IOException {
     Session session = target.session();
     Receipt receipt = Session.await(session.client().dryRun(deployment));
+    List<Hash> messages = SentMessages.idsIn(receipt);
     String verdict =
-        receipt.status() == Receipt.Status.RUNNING ? CANNOT_TELL : "dry run: would be ";
+        receipt.status() == Receipt.Status.RUNNING
+            ? CANNOT_TELL
+            : messages.isEmpty() ? "dry run: would be " : NOT_FOLLOWED;
+    Map<String, @Nullable Object> json = Shapes.ofDryRun(receipt);
+    json.put("messagesNotRun", messages.isEmpty() ? null : messages.size());
     console.result(
-        Shapes.ofDryRun(receipt),
+        json,
         verdict
             + ReceiptText.ofDryRun(receipt, id -> AssetNames.shown(id, session))
             + sites(receipt, session, console));
-    return exitCode(receipt);
+    return messages.isEmpty() ? exitCode(receipt) : Action.BAD_RESULT;
   }
 
   /** For a deployment that is in no file. */

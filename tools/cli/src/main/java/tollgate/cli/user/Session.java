@@ -69,6 +69,12 @@ final class Session implements AutoCloseable {
     }
   }
 
+  Optional<Published> ifPublished(Name name, long minHeight) {
+    return await(
+        client.agreed(
+            it -> TollProbe.unlessDenied(it.published(name, minHeight)), Function.identity()));
+  }
+
   /** Whose an asset is, asked once. Its supply changes with each cut, and is not borne out. */
   CompletableFuture<Asset> asset(Hash id) {
     return assets.computeIfAbsent(id, _ -> client.borneOut(it -> it.asset(id, 0), Asset::identity));

@@ -86,7 +86,7 @@ public final class Shown {
   }
 
   /** A name that a program's bytes declare, which need not be one that source could spell. */
-  static String name(String name) {
+  public static String name(String name) {
     return name.matches("[\\p{L}\\p{N}_'#]+( \\(\\*\\) [\\p{L}\\p{N}_'#]+)*") ? name : quoted(name);
   }
 

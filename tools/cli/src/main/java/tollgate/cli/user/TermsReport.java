@@ -2,6 +2,8 @@ package tollgate.cli.user;
 
 import static tollgate.cli.ReceiptText.row;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -14,9 +16,23 @@ import tollgate.prover.SourceCheck;
 import tollgate.schema.Terms;
 
 /** A contract's terms as {@code name} and {@code terms} show them, with what was checked. */
-record TermsReport(RunningContract contract, Review review) {
+record TermsReport(
+    RunningContract contract, Review review, List<String> powers, boolean isReplaced) {
   static TermsReport of(RunningContract contract, Session session) {
-    return new TermsReport(contract, Review.of(contract, session));
+    List<String> powers = new ArrayList<>();
+    contract
+        .terms()
+        .ifPresent(
+            it -> {
+              powers.addAll(
+                  Powers.freezable(Call.of(it.intent(), it.program()).orThrow(), session));
+              powers.addAll(Powers.overImports(it.intent().imports(), session));
+            });
+    return new TermsReport(contract, Review.of(contract, session), powers, false);
+  }
+
+  TermsReport replaced() {
+    return new TermsReport(contract, review, powers, true);
   }
 
   Map<String, @Nullable Object> toJson() {
@@ -25,7 +41,8 @@ record TermsReport(RunningContract contract, Review review) {
             .terms()
             .map(Terms::toJson)
             .orElseGet(() -> Terms.outline(contract.id(), contract.signers(), contract.program()));
-    json.put("checks", review.toJson());
+    json.put("checks", review.toJson(isReplaced));
+    json.put("cautions", Powers.inJson(powers));
     return json;
   }
 
@@ -55,6 +72,10 @@ record TermsReport(RunningContract contract, Review review) {
     if (isSourceTrue()) {
       lines.add(row("verified", "its source proves to that program"));
     }
+    if (isReplaced) {
+      lines.add(row("replaced", "an upgrade has since replaced code of that program"));
+    }
+    powers.forEach(lines::add);
     review.warnings().forEach(it -> lines.add(row("warning", it)));
     return lines.toString();
   }
@@ -63,12 +84,12 @@ record TermsReport(RunningContract contract, Review review) {
   String source() {
     String text = contract.program().program().source();
     String heading =
-        isSourceTrue() ? "The source of %s:" : "What %s gives as its source, NOT verified:";
+        isSourceTrue() ? "The source of %s" : "What %s gives as its source, NOT verified";
     return text.isEmpty()
         ? ""
         : "\n\n"
             + heading.formatted(contract.id())
-            + "\n"
+            + (isReplaced ? ", since REPLACED:\n" : ":\n")
             + text.stripTrailing().lines().collect(Collectors.joining("\n| ", "| ", ""));
   }
 

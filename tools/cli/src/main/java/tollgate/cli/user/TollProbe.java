@@ -96,7 +96,7 @@ final class TollProbe {
    * Empty if a validator denies the question, as it will the deployment. That skips the check, so
    * it is an answer like any other, which others must bear out.
    */
-  private static <T> CompletableFuture<Optional<T>> unlessDenied(CompletableFuture<T> answer) {
+  static <T> CompletableFuture<Optional<T>> unlessDenied(CompletableFuture<T> answer) {
     return answer
         .thenApply(Optional::of)
         .exceptionallyCompose(

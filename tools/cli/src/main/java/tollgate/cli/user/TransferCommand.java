@@ -12,6 +12,7 @@ import tollgate.cli.Failure;
 import tollgate.client.Draft;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
+import tollgate.kernel.check.VerifiedProgram;
 import tollgate.load.workload.Example;
 import tollgate.protocol.Movements;
 import tollgate.prover.Prover;
@@ -62,11 +63,13 @@ final class TransferCommand implements Action {
       Draft draft =
           money.equals(Movements.TOKEN)
               ? signing.draft(Example.TRANSFER.program(), party)
-              : signing
-                  .draft(Prover.prove(OF_ASSET).orThrow().program(), party)
-                  .argument("money", Draft.asset(money));
+              : signing.draft(ofAsset(), party).argument("money", Draft.asset(money));
       draft.argument("to", TextForm.ADDRESS.format(recipient)).argument("amount", tokens);
       return signing.finish(draft.build(), party, console);
     }
+  }
+
+  static VerifiedProgram ofAsset() {
+    return Prover.prove(OF_ASSET).orThrow().program();
   }
 }

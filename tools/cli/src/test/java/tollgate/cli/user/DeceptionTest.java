@@ -1,26 +1,44 @@
 package tollgate.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
+import tollgate.cli.Main;
+import tollgate.client.Client;
+import tollgate.client.ServiceMethod;
+import tollgate.codec.Hash;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.protocol.DevelopmentPurses;
+import tollgate.protocol.Import;
+import tollgate.protocol.Name;
+import tollgate.prover.Prover;
 import tollgate.schema.Json;
 import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Shapes;
 
 /** Neither another's file nor a slip makes a command mislead its user, or destroy a file. */
 @Timeout(300)
 class DeceptionTest {
+  private static final String UPGRADABLE =
+      "purse owner\nservice \"%s\" ends never upgradable by owner after 0 { %s }";
+
   @TempDir static Path folder;
   private static Desk desk;
   private static Lease lease;
@@ -96,17 +114,279 @@ class DeceptionTest {
         .isEqualTo("exists");
   }
 
+  @Test
+  void signNamesTheCodeThatTheUpgradeIsGiven() throws IOException {
+    deploy(UPGRADABLE.formatted("vault", ""));
+    var agreed =
+        Prover.prove(UPGRADABLE.formatted("vault", "method agreed() { }")).orThrow().program();
+    var other =
+        Prover.prove(UPGRADABLE.formatted("vault", "method other() { }")).orThrow().program();
+    String constant = '"' + HexFormat.of().formatHex(other.bytes()) + "\".hexToBytes()";
+    assertThat(posting(constant, agreed.bytes()))
+        .contains("program " + other.hash())
+        .doesNotContain(agreed.hash().toString(), "That is the program of");
+    assertThat(posting("if (now() < 0) { code } else { " + constant + " }", agreed.bytes()))
+        .contains("ANY code")
+        .doesNotContain(agreed.hash().toString());
+    assertThat(desk.run("upgrade dev:0 vault --withdraw --out back.json").out())
+        .contains("withdraws", "That is the program of");
+  }
+
+  @Test
+  void aSourceWhoseImportsAreBoundElsewhereIsNotVerified() throws IOException {
+    String feed = "service \"%s\" ends never { view ounce(): Nat { return 1 } }";
+    deploy(feed.formatted("gold"));
+    deploy(feed.formatted("silver"));
+    write(
+        "import service metal = \"silver\"\nservice \"shop\" ends never { view price(): Nat { return metal.ounce() } }");
+    desk.run("build it.rho --import metal=dev:0 --out shop.json");
+    Path built = folder.resolve("shop.json");
+    Files.writeString(built, Files.readString(built).replace("\"silver\"", "\"gold\""));
+    desk.run("deploy shop.json --out swapped.json");
+    assertThat(desk.run("sign swapped.json --network net").out())
+        .contains("metal = \"gold\"", "does not prove");
+    send("submit swapped.json");
+    assertThat(sourceCheck("name dev:0 shop")).isEqualTo("differs");
+  }
+
+  @Test
+  void anUpgradeShowsByNameAndById() throws IOException {
+    Hash id = deploy(UPGRADABLE.formatted("meter", ""));
+    write(UPGRADABLE.formatted("meter", "method grab() { }"));
+    Hash upgrade = send("upgrade dev:0 meter it.rho");
+    deploy("Nil");
+    for (String read : List.of("terms " + id, "name dev:0 meter")) {
+      assertThat(desk.run(read).out()).contains("method grab() { }", "REPLACED");
+      assertThat(sourceCheck(read)).isEqualTo("replaced");
+    }
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      assertThat(client.terms(id, 0).join().changes().upgrade()).contains(upgrade);
+      Name name = new Name(DevelopmentPurses.purse(0, 0).address(), "meter");
+      assertThat(ServiceMethod.find(client, new Import(name, id), "grab").join()).isNotNull();
+      assertThatThrownBy(ServiceMethod.find(client, new Import(name, upgrade), "grab")::join)
+          .hasMessageContaining("another service");
+    }
+  }
+
+  @Test
+  void anUpgradableImportOfAnImportIsShown() throws IOException {
+    String reader =
+        "import service %s\nservice \"%s\" ends never { view v(): Nat { return %1$s.v() } }";
+    deploy(UPGRADABLE.formatted("gauge", "view v(): Nat { return 3 }"));
+    deploy(reader.formatted("gauge", "index"));
+    Hash id = deploy(reader.formatted("index", "cover"));
+    for (String read : List.of("name dev:0 cover", "terms " + id, "terms " + id + " --json")) {
+      assertThat(desk.run(read).out()).containsPattern("upgradable.*gauge.*which it calls");
+    }
+  }
+
+  @Test
+  void soIsAnUpgradablePlainNameThatAServiceSendsOn() throws IOException {
+    deploy(
+        "new till, log in { publish till | log!(0) | upgradable<10> contract till(@n: Nat) keeps log = { emit(n) } }");
+    deploy("import till\nservice \"giving\" ends never { method give() { till!(1) } }");
+    for (String read : List.of("name dev:0 giving", "call dev:0 giving give --out give.json")) {
+      assertThat(desk.run(read).out()).containsPattern("upgradable.*till.*which it calls");
+    }
+  }
+
+  @Test
+  void aDryRunDoesNotVouchForMessagesThatItHasNotRun() throws IOException {
+    deploy("new bell in { publish bell | contract bell(@n: Nat) = { emit(n) } }");
+    deploy(
+        "import bell\nservice \"door\" ends never { method ring(n: Nat) { if (n > 0) { bell!(n) } } }");
+    assertThat(desk.run("call dev:0 door ring --arg n=1 --dry-run").out()).contains("cannot tell");
+    assertThat(desk.run("call dev:0 door ring --arg n=0 --dry-run").exitCode()).isZero();
+  }
+
+  @Test
+  void aPurseIsNotBoundToAProgramThatLacksARegisteredToll() throws IOException {
+    Hash id =
+        deploy(
+            """
+        new till, ret, insert(`rho:registry:insertArbitrary`), stdout(`rho:io:stdout`) in {
+          insert!(bundle+{*till}, *ret) | for (@uri <- ret) { stdout!(uri) } |
+          contract till(@pay: Stack) = { deposit(pay, deployer()) }
+        }""");
+    String uri = desk.run("receipt " + id).out().replaceAll("(?s).*(rho:id:\\w+).*", "$1");
+    write(
+        """
+        purse wallet
+        new found, lookup(`rho:registry:lookup`) in {
+          lookup!(`%s`, *found) | for (till <- found) { till!(draw(wallet, 5)) }
+        }"""
+            .formatted(uri));
+    Call.of("build", folder.resolve("it.rho"), "--out", folder.resolve("offline.json"));
+    desk.run("build it.rho --out online.json");
+    String bind = "purse new bound.purse --owner dev:1 --json --only-program ";
+    assertThat(desk.run(bind + "it.rho").out()).contains("toll-unknown");
+    assertThat(desk.run(bind + "offline.json").out()).contains("toll-unknown");
+    assertThat(desk.run(bind + "online.json").exitCode()).isZero();
+  }
+
+  @Test
+  void anAddressIsNeitherANumberNorAnAsset() throws IOException {
+    for (String type : List.of("Wide", "Asset")) {
+      assertThat(given(type, "--arg it=dev:1").err()).contains("--arg it");
+      assertThat(given("List<(Nat, " + type + "), 2>", "--arg it=[(1,dev:1)]").err())
+          .contains("--arg it");
+    }
+    String wide = "[" + "9".repeat(30) + "]";
+    assertThat(given("List<Wide, 2>", "--arg it=" + wide).out()).contains(wide);
+  }
+
+  @Test
+  void aTextFromAFileIsSignedAsItIs() throws IOException {
+    Files.writeString(folder.resolve("text.csv"), "a\r\nb\r\n");
+    assertThat(given("String<9>", "--arg-file it=text.csv").out()).contains("\"a\\u{D}\\u{A}b\"");
+    Files.writeString(folder.resolve("text.csv"), "\uFEFF[1, // one\r2,\r\n3]\r\n");
+    assertThat(given("List<Nat, 3>", "--arg-file it=text.csv").out()).contains("[1, 2, 3]");
+  }
+
+  @Test
+  void nothingIsSentIfNoReceiptCouldBeVerified() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process transfer =
+        new ProcessBuilder(
+                java,
+                "-Djava.io.tmpdir=" + folder.resolve("missing"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "transfer",
+                "5",
+                "--to=dev:1",
+                "--json",
+                "--dir=" + desk.net())
+            .redirectErrorStream(true)
+            .start();
+    assertThat(transfer.inputReader().readAllAsString())
+        .contains("native-code")
+        .doesNotContain("sending");
+    assertThat(transfer.waitFor()).isOne();
+  }
+
+  @Test
+  void noByteOfADeploymentChangesUnseen() throws IOException {
+    deploy(
+        "service \"stall\" ends never { method buy(note: String<8>, to: Address, pay: Stack) { deposit(pay, to) } }");
+    desk.run("purse new both.purse --owner dev:1 --owner dev:2 --threshold 2 --label ours");
+    desk.run(
+        "call dev:0 stall buy --arg note=hi --arg to=dev:3 --arg pay=7 --from both.purse --signer dev:1 --out buy.json");
+    Path file = folder.resolve("buy.json");
+    String text = Files.readString(file);
+    byte[] bytes = DeploymentFile.read(file).toBytes();
+    // The first line is the id, which tells a signer nothing.
+    List<String> shown = desk.run("sign buy.json").out().lines().skip(1).toList();
+    assertThat(shown).isNotEmpty();
+    for (int i = 0; i < bytes.length; i++) {
+      byte[] changed = bytes.clone();
+      changed[i] ^= 1;
+      Files.writeString(file, text.replace(Shapes.base64(bytes), Shapes.base64(changed)));
+      Call sign = desk.run("sign buy.json");
+      assertThat(sign.out().lines().skip(1).toList()).as("byte " + i).isNotEqualTo(shown);
+      assertThat(sign.err()).doesNotContain("a bug in");
+    }
+  }
+
+  @Test
+  void noFieldOfAReceiptOrABalanceChangesUnseen() throws IOException {
+    send("deploy examples/services/dollar.rho --key dev:6");
+    Hash id = send("call dev:6 bank issue --arg to=dev:7 --arg amount=9 --from dev:6");
+    for (String read : List.of("receipt " + id, "balance dev:7")) {
+      Map<?, ?> saved = new LinkedHashMap<>((Map<?, ?>) desk.run(read + " --json").json().plain());
+      // The reader is told of those that the proof does not cover.
+      verify(saved)
+          .err()
+          .lines()
+          .flatMap(it -> Stream.of(it.split("[:,] ")))
+          .forEach(saved::remove);
+      assertThat(verify(saved).exitCode()).isZero();
+      assertThat(changesOf(saved))
+          .hasSizeGreaterThan(8)
+          .allSatisfy(it -> assertThat(verify(it).exitCode()).isOne());
+    }
+  }
+
+  /** A copy for each of a JSON value's leaves, in which only that one differs. */
+  private static List<Object> changesOf(Object json) {
+    List<Object> all = new ArrayList<>();
+    switch (json) {
+      case Map<?, ?> fields ->
+          fields.forEach(
+              (name, value) -> {
+                for (Object changed : changesOf(value)) {
+                  Map<Object, Object> copy = new LinkedHashMap<>(fields);
+                  copy.put(name, changed);
+                  all.add(copy);
+                }
+              });
+      case List<?> items -> {
+        for (int i = 0; i < items.size(); i++) {
+          for (Object changed : changesOf(items.get(i))) {
+            List<Object> copy = new ArrayList<>(items);
+            copy.set(i, changed);
+            all.add(copy);
+          }
+        }
+      }
+      case Number number -> all.add(number.longValue() + 1);
+      case Boolean truth -> all.add(!truth);
+      default ->
+          all.add(json.toString().replaceFirst("^.?", json.toString().startsWith("0") ? "1" : "0"));
+    }
+    return all;
+  }
+
+  private static String posting(String code, byte[] argument) throws IOException {
+    write(
+        "param code: Bytes<49152>\npurse wallet\nimport service vault\natomic as wallet { vault.upgrade(%s) }"
+            .formatted(code));
+    return draft("--arg code=" + HexFormat.of().formatHex(argument)).out();
+  }
+
+  private static Call given(String type, String option) throws IOException {
+    write("param it: " + type + "\natomic { return it }");
+    return draft(option);
+  }
+
+  private static Call draft(String options) throws IOException {
+    Files.deleteIfExists(folder.resolve("out.json"));
+    return desk.run("deploy it.rho --out out.json " + options);
+  }
+
+  private static String sourceCheck(String read) {
+    return desk.run(read + " --json").json().get("checks").get("source").text();
+  }
+
+  private static void write(String source) throws IOException {
+    Files.writeString(folder.resolve("it.rho"), source);
+  }
+
+  private static Hash deploy(String source) throws IOException {
+    write(source);
+    return send("deploy it.rho");
+  }
+
+  private static Hash send(String command) throws IOException {
+    Call sent = desk.run(command + " --json");
+    assertThat(sent.exitCode()).as(sent.out()).isZero();
+    desk.awaitLaggards();
+    return sent.json().get("id").hash();
+  }
+
   private static String shown(String label, String body) throws IOException {
-    Files.writeString(
-        folder.resolve("it.rho"),
-        "service \"%s\" ends never { method m() { %s } }".formatted(label, body));
-    assertThat(desk.run("deploy it.rho").out()).contains("executed");
+    deploy("service \"%s\" ends never { method m() { %s } }".formatted(label, body));
     return desk.run("name dev:0 " + label).out();
   }
 
   private static Call verifyWith(String read, String field, Object value) throws IOException {
     Map<String, Object> saved = new LinkedHashMap<>(desk.run(read + " --json").json().fields());
     saved.put(field, value);
+    return verify(saved);
+  }
+
+  private static Call verify(Object saved) throws IOException {
     Files.writeString(folder.resolve("saved.json"), Json.toText(saved));
     return desk.run("verify saved.json");
   }

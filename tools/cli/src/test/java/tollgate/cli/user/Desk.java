@@ -89,7 +89,7 @@ record Desk(Path folder) {
   }
 
   /** With no --min-height a balance is only recent, and a test types faster than a person. */
-  private void awaitLaggards() throws IOException {
+  void awaitLaggards() throws IOException {
     try (Client client = Client.open(NetworkFile.read(net()))) {
       List<ValidatorApi> all =
           IntStream.range(0, client.network().validators().size())
