@@ -60,7 +60,7 @@ public final class TextFile {
     }
     try {
       String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
- return text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0);
+      return text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0);
     } catch (CharacterCodingException e) {
       throw new MalformedException(file + " is not UTF-8 text: save it as UTF-8");
     }

@@ -14,7 +14,6 @@ import tollgate.kernel.Data;
 import tollgate.kernel.service.Type;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.prover.Literals;
-import tollgate.schema.TextFile;
 
 /** The arguments of a service or a block, whose types say more than a sort does. */
 public final class TypedArguments {
@@ -29,9 +28,7 @@ public final class TypedArguments {
   public static Data parse(String name, Type type, String text, Arguments.Addresses addresses)
       throws IOException {
     Data value =
-        type.kind() == Kind.TEXT
-            ? new Data.Text(text)
-            : read(type, text.strip(), addresses);
+        type.kind() == Kind.TEXT ? new Data.Text(text) : read(type, text.strip(), addresses);
     if (!type.admits(value)) {
       throw Failure.of("bad-argument", "--arg " + name + " does not fit its type, " + type);
     }
