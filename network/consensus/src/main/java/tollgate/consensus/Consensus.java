@@ -24,6 +24,7 @@ public final class Consensus implements Ordering {
   private final Clocks clocks;
   private final DiskTrust trust;
   private @Nullable Run run;
+  private VoteTrace trace = VoteTrace.NONE;
   private long votedView;
   private boolean isUnbroken;
   private final BitSet survivors = new BitSet();
@@ -76,6 +77,9 @@ public final class Consensus implements Ordering {
   @Override
   public void start(Anchor anchor) {
     run = new Run(host, context, application, anchor, clocks, trust);
+    if (run.traceVotesIn(trace, trust.isPresumed())) {
+      trust.onTraced();
+    }
     run.begin(votedView, survivors, isUnbroken);
   }
 
@@ -102,6 +106,11 @@ public final class Consensus implements Ordering {
    */
   public void presumeDiskCurrent() {
     trust.presumeCurrent();
+  }
+
+  /** Before the start: a disk that fits this trace waits only 10 s for silent peers in a stall. */
+  public void traceVotesIn(VoteTrace memory) {
+    trace = memory;
   }
 
   /**

@@ -27,7 +27,10 @@ final class Gaps {
   private static final long MICROS_PER_BYTE = 2;
   private static final long MICROS_PER_BYTE_MAX = 8;
   private static final int BLOCKS_WANTED_MAX = 2048;
-  private static final int GONE_WITNESSES = 3;
+
+  /** Three seconds of asking. They are counted in ticks, so that a pause adds nothing. */
+  private static final int STUCK_TICKS = 150;
+
   private static final int RECENT_VIEWS = 16;
 
   /** A cut that we lack, or whose blocks we lack. */
@@ -43,6 +46,7 @@ final class Gaps {
   private Map<Gap, Long> dueMicros = new LinkedHashMap<>();
   private Set<Block.Id> wantedBlocks = new HashSet<>();
   private long deliveredHeight;
+  private long stuckTicks;
   private long currentView;
   private @Nullable Roster roster;
 
@@ -64,13 +68,13 @@ final class Gaps {
   }
 
   /**
-   * A false claim costs only a snapshot, so a few peers' word is enough. After a disaster, a single
-   * survivor may have come far enough to say so.
+   * Whether more say so than can lie; or some do, and since then no one has served us the next cut,
+   * though it is final. A single peer may have come far enough to know.
    */
-  boolean isHistoryGone(boolean isAfterDisaster) {
-    int witnessesNeeded =
-        isAfterDisaster ? 1 : Math.min(GONE_WITNESSES, context.committee().faultsMax() + 1);
-    return chain.isTooFarBehind() || sayHistoryIsGone.cardinality() >= witnessesNeeded;
+  boolean isHistoryGone() {
+    return chain.isTooFarBehind()
+        || sayHistoryIsGone.cardinality() > context.committee().faultsMax()
+        || stuckTicks >= STUCK_TICKS;
   }
 
   void onCuts(int sender, Cuts message) {
@@ -92,6 +96,8 @@ final class Gaps {
       deliveredHeight = chain.delivered().height();
       sayHistoryIsGone.clear();
     }
+    boolean lacksFinalCut = !chain.isLinkedUp() || chain.backlogCuts() > 0;
+    stuckTicks = lacksFinalCut && !sayHistoryIsGone.isEmpty() ? stuckTicks + 1 : 0;
     currentView = view;
     this.roster = roster;
     nearby = pickIn(context.ownGroup());

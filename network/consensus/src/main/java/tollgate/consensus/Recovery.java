@@ -294,7 +294,7 @@ final class Recovery {
 
   /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
   private boolean isNeeded(Progress progress) {
-    if (hasEpochJustBegun() && !trust.isCopy()) {
+    if (awaitsFirstCut() && trust.needsNoWait()) {
       return hasUnlostQuorum() && progress.hasCaughtUp();
     }
     return isStalled()
@@ -307,10 +307,9 @@ final class Recovery {
     return context.microsSince(finalizedMicros) > STALL_MICROS && hasUnlostQuorum();
   }
 
-  /** The waits are for disks that were restored from a backup, which takes longer than this. */
-  private boolean hasEpochJustBegun() {
-    long ageMicros = context.loop().wallMicros() - 1000 * context.committee().start().timeMs();
-    return !context.committee().isFounding() && Math.abs(ageMicros) < DiskTrust.DOUBT_MICROS;
+  /** Whether a handover has been followed by nothing final, as far as we have heard. */
+  private boolean awaitsFirstCut() {
+    return !context.committee().isFounding() && certificates.finalization() == null;
   }
 
   private void ask() {

@@ -43,7 +43,6 @@ final class Run implements Recovery.Progress {
   private long historyGoneMicros = Peers.LONG_AGO;
   private long tickedMicros;
   private boolean isDelivering;
-  private boolean isAfterDisaster;
 
   Run(
       Host host,
@@ -90,9 +89,13 @@ final class Run implements Recovery.Progress {
     agreement.restore(votes);
   }
 
+  /** See {@link VoteLog#traceIn}. */
+  boolean traceVotesIn(VoteTrace trace, boolean isCurrent) {
+    return voteLog.traceIn(trace, isCurrent);
+  }
+
   void begin(long votedView, BitSet survivors, boolean isUnbroken) {
     recovery.relyOn(survivors);
-    isAfterDisaster = !survivors.isEmpty();
     safetyWatch.expectVoteIn(resumesAfterFork ? 0 : votedView);
     if (isUnbroken) {
       recovery.carryOn();
@@ -300,7 +303,7 @@ final class Run implements Recovery.Progress {
     lanes.onTick();
     voteLog.retimeIfSlow();
     clockWatch.onTick(recovery.mayVote());
-    if (lanes.gaps().isHistoryGone(isAfterDisaster)
+    if (lanes.gaps().isHistoryGone()
         && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {
       historyGoneMicros = context.nowMicros();
       application.onHistoryGone();

@@ -121,6 +121,7 @@ final class MemberWiring implements Wiring {
     VoteMark mark = files.voteMark();
     ReachMark reach = data.reachMark(committee);
     validator.expectVoteIn(Math.max(mark.read(), reach.read()));
+    validator.traceVotesIn(files.voteTrace());
     recovery.ifPresent(validator.succession()::recover);
     if (isCopy) {
       validator.doubtDisk();

@@ -77,6 +77,9 @@ final class Epoch implements Feeder.Origin {
   private boolean hasClearedEarlier;
   private long prunedHeight;
 
+  /** Whether the ordering's files are closed. Only the bulk worker uses this. */
+  private boolean isClosed;
+
   /** Where the first epoch starts whose cuts are kept. */
   private long firstKeptHeight;
 
@@ -173,10 +176,14 @@ final class Epoch implements Feeder.Origin {
 
   @Override
   public Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight) {
-    Supplier<List<byte[]>> recent =
+    Supplier<List<byte[]>> past =
+        () -> lasting.pastCuts().read(committee.at(fromHeight), fromHeight, toHeight);
+    Supplier<List<byte[]>> open =
         fromHeight > committee.start().height() || committee.isFounding() || isEarlierOpen
             ? ordering().readCuts(fromHeight, toHeight)
-            : () -> lasting.pastCuts().read(committee.at(fromHeight), fromHeight, toHeight);
+            : past;
+    // A read waits for its turn, and the epoch may end meanwhile.
+    Supplier<List<byte[]>> recent = () -> (isClosed ? past : open).get();
     Supplier<List<byte[]>> old = lasting.cuts().read(fromHeight, toHeight);
     return () -> Optional.of(recent.get()).filter(it -> !it.isEmpty()).orElseGet(old);
   }
@@ -261,8 +268,12 @@ final class Epoch implements Feeder.Origin {
           onClosed.run();
         };
     Loop loop = host.loop();
-    loop.work(
-        Loop.Worker.SYNC, () -> {}, () -> loop.work(Loop.Worker.BULK, ordering()::close, closed));
+    loop.work(Loop.Worker.SYNC, () -> {}, () -> loop.work(Loop.Worker.BULK, this::close, closed));
+  }
+
+  private void close() {
+    isClosed = true;
+    ordering().close();
   }
 
   /**

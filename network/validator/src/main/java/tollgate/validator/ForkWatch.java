@@ -1,6 +1,7 @@
 package tollgate.validator;
 
 import java.lang.System.Logger.Level;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -45,6 +46,7 @@ final class ForkWatch {
   private final NavigableMap<Long, Ours> recent = new TreeMap<>();
   private final ServedCertificates served;
   private final List<TokenBucket> allowances;
+  private final BitSet showOldConflict = new BitSet();
   private @Nullable Votes contradicted;
   private long askedHeight = -1;
   private int roundsLeft;
@@ -130,7 +132,8 @@ final class ForkWatch {
 
   /**
    * Takes what a peer shows as a checkpoint's certificate. A short one only raises an alarm, or a
-   * third of the keys could stop every validator for good.
+   * third of the keys could stop every validator for good. For an ended committee's, see {@link
+   * #onOldConflict}.
    */
   void onClaim(int peer, Votes theirs) {
     long height = theirs.ballot().number();
@@ -139,7 +142,12 @@ final class ForkWatch {
     if (isShort && (theirs.count() < voters.overlap() || contradicted != null)) {
       return;
     }
-    Consumer<Fork> onConflict = isShort ? fork -> raiseAlarm(theirs, fork) : onFork;
+    Consumer<Fork> onConflict =
+        isShort
+            ? fork -> raiseAlarm(theirs, fork)
+            : voters.domain().equals(peers.committee().domain())
+                ? onFork
+                : fork -> onOldConflict(peer, theirs, fork);
     Ours ours = recent.get(height);
     boolean isDoubtful =
         ours == null
@@ -157,13 +165,26 @@ final class ForkWatch {
     }
   }
 
-  /** The first short certificate that a peer has shown, and a full one contradicts. */
+  /**
+   * A quorum of an ended epoch may be one liar of today's, and can sign anything for its heights.
+   * So that is a fork only once more members show it than can lie.
+   */
+  private void onOldConflict(int peer, Votes theirs, Fork fork) {
+    showOldConflict.set(peer);
+    if (peers.isMember() && showOldConflict.cardinality() > peers.census().faultsMax()) {
+      onFork.accept(fork);
+    } else if (contradicted == null) {
+      raiseAlarm(theirs, fork);
+    }
+  }
+
+  /** The first certificate, short or of an ended epoch, that a peer has shown against ours. */
   Optional<Votes> contradicted() {
     return Optional.ofNullable(contradicted);
   }
 
-  private void raiseAlarm(Votes shortCertificate, Fork fork) {
-    contradicted = shortCertificate;
+  private void raiseAlarm(Votes theirs, Fork fork) {
+    contradicted = theirs;
     LOG.log(
         Level.ERROR,
         "FALSE SHORT RECEIPT: more validators than may be faulty have signed a wrong result. This one goes on, but %s"

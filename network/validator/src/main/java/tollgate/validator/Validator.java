@@ -19,6 +19,7 @@ import tollgate.consensus.FinalCut;
 import tollgate.consensus.Fork;
 import tollgate.consensus.Ordering;
 import tollgate.consensus.PastCuts;
+import tollgate.consensus.VoteTrace;
 import tollgate.crypto.Certificate;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Signer;
@@ -197,6 +198,11 @@ public final class Validator implements Network.Receiver {
   /** Before the start: see {@link Consensus#expectVoteIn}. */
   public void expectVoteIn(long view) {
     consensus().expectVoteIn(view);
+  }
+
+  /** Before the start: see {@link Consensus#traceVotesIn}. */
+  public void traceVotesIn(VoteTrace trace) {
+    consensus().traceVotesIn(trace);
   }
 
   /** Before the start: see {@link Consensus#doubtDisk}. */

@@ -13,6 +13,7 @@ import tollgate.kernel.Tariff;
 import tollgate.node.host.DataFolder;
 import tollgate.node.host.LaunchToken;
 import tollgate.node.host.SetupException;
+import tollgate.node.host.SharedVoteTrace;
 import tollgate.protocol.Handover;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.NetworkFile.Seat;
@@ -135,6 +136,10 @@ public record NodeFiles(
     return new LaunchToken(network.fingerprint(), key.identity());
   }
 
+  public SharedVoteTrace voteTrace() {
+    return new SharedVoteTrace(network.fingerprint(), key.identity());
+  }
+
   public DataFolder openData() throws IOException {
     DataFolder data = DataFolder.open(config.data(), network.fingerprint(), key.identity());
     if (!network.handovers().isEmpty() && DataFolder.isUnused(config.data())) {
@@ -153,6 +158,7 @@ public record NodeFiles(
       Validator.format(EpochDisk.of(data.disk(), network.newCommittee()));
       data.copyWatch().onTrusted();
       launchToken().issue();
+      voteTrace().erase();
     }
   }
 

@@ -14,7 +14,7 @@ public sealed interface Message {
   int FIRST_KIND = 0x40;
 
   /** The last kind that this release reads. Frames of later ones are passed over. */
-  int LAST_KIND = FIRST_KIND + 8;
+  int LAST_KIND = FIRST_KIND + 9;
 
   int VERSION = 1;
   int OFFERS_MAX = 4;
@@ -33,13 +33,22 @@ public sealed interface Message {
    *
    * @param sinceHeight the asker has this earlier version and wants only the changes; or 0
    * @param takesKeys whether those may be the changed keys alone, which 0.5.0 does not read
+   * @param headOffset how much the asker has of a head that this server has begun to send in slices
    */
-  record PieceRequest(long height, int piece, long sinceHeight, boolean takesKeys)
+  record PieceRequest(long height, int piece, long sinceHeight, boolean takesKeys, int headOffset)
       implements Message {
     public static final int KIND_FOR_KEYS = FIRST_KIND + 8;
 
     public PieceRequest(long height, int piece, long sinceHeight) {
       this(height, piece, sinceHeight, false);
+    }
+
+    public PieceRequest(long height, int piece, long sinceHeight, boolean takesKeys) {
+      this(height, piece, sinceHeight, takesKeys, 0);
+    }
+
+    public static PieceRequest forHead(long height, int offset) {
+      return new PieceRequest(height, 0, 0, false, offset);
     }
   }
 
@@ -62,7 +71,8 @@ public sealed interface Message {
         switch (this) {
           case Offers(var heights, var liveHeight, var asks) ->
               start(0).list(heights, (height, to) -> to.nat(height)).nat(liveHeight).bool(asks);
-          case PieceRequest(var height, var piece, var since, var takesKeys) ->
+          case PieceRequest it when it.headOffset > 0 -> start(9).nat(it.height).nat(it.headOffset);
+          case PieceRequest(var height, var piece, var since, var takesKeys, _) ->
               since == 0
                   ? start(1).nat(height).nat(piece)
                   : start(takesKeys ? 8 : 7).nat(height).nat(piece).nat(since);
@@ -89,6 +99,7 @@ public sealed interface Message {
       case 5 -> new CertificateRequest(in.nat());
       case 6 -> new CertificateReply(Votes.decode(in));
       case 7, 8 -> new PieceRequest(in.nat(), small(in), in.nat(), kind == 8);
+      case 9 -> PieceRequest.forHead(in.nat(), small(in));
       default -> throw new MalformedException("unknown kind of frame");
     };
   }

@@ -17,6 +17,7 @@ import tollgate.crypto.Committee;
 import tollgate.host.Fetcher;
 import tollgate.host.Host;
 import tollgate.host.Loop;
+import tollgate.host.Network;
 import tollgate.validator.pace.TokenBucket;
 
 /**
@@ -129,8 +130,17 @@ public final class Peers {
 
   /** Sends what {@code reply} reads on the bulk worker, in turn with other peers' requests. */
   public void serve(int peer, Supplier<Optional<Message>> reply) {
+    serve(peer, UPLOADS_PER_PEER_MAX, reply);
+  }
+
+  private void serve(int peer, int queuedMax, Supplier<Optional<Message>> reply) {
     Consumer<byte[]> send = frame -> host.network().send(peer, frame);
-    queue(peer, UPLOADS_PER_PEER_MAX, framed(reply, frame -> frame.ifPresent(send)));
+    queue(peer, queuedMax, framed(reply, frame -> frame.ifPresent(send)));
+  }
+
+  /** The same, in places that no other request can take: a fetch drops a server that is silent. */
+  public void servePiece(int peer, Supplier<Optional<Message>> reply) {
+    serve(peer, 2 * UPLOADS_PER_PEER_MAX, reply);
   }
 
   /** The same for anyone who is no peer. {@code done} hears of no frame if too many wait. */
@@ -155,7 +165,7 @@ public final class Peers {
   private static Upload<Optional<byte[]>> framed(
       Supplier<Optional<Message>> reply, Consumer<Optional<byte[]>> done) {
     return new Upload<>(
-        () -> reply.get().map(Message::toFrame),
+        () -> reply.get().map(Message::toFrame).filter(it -> it.length <= Network.FRAME_BYTES_MAX),
         frame -> frame.map(bytes -> bytes.length).orElse(0),
         done);
   }

@@ -48,15 +48,29 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
     return !isAnchored(anchor, certified, committee) && certified.isValid(committee);
   }
 
+  /**
+   * Throws {@link MalformedException} unless a quorum stands behind the checkpoint and the anchor.
+   * The epoch before could since have signed anything, so only its handover says where it ended.
+   */
+  void checkCertified(Committee committee) {
+    boolean isFalseStart =
+        !committee.isFounding()
+            && height() == committee.start().height()
+            && !certified.checkpoint().hash().equals(committee.start().checkpoint());
+    if (isFalseStart
+        || !isAnchored(anchor, certified, committee)
+        || !certified.isValid(committee)) {
+      throw new MalformedException("the snapshot is not certified by this network");
+    }
+  }
+
   /** Throws {@link MalformedException} unless a quorum stands behind every part of this head. */
   Restorer beginRestoring(
       Committee committee,
       Storage storage,
       @Nullable SavedRoot base,
       @Nullable Restorer unfinished) {
-    if (!isAnchored(anchor, certified, committee) || !certified.isValid(committee)) {
-      throw new MalformedException("the snapshot is not certified by this network");
-    }
+    checkCertified(committee);
     return Restorer.begin(certified.checkpoint(), manifest.array(), storage, base, unfinished);
   }
 

@@ -24,7 +24,7 @@ final class LiveSnapshot {
   private static final long AGE_MICROS_MAX = 600_000_000;
 
   private final Loop loop;
-  private final NodeLog log;
+  private final SavedSnapshots saved;
   private final SavedRoot root;
   private final long sinceMicros;
   private long usedMicros;
@@ -33,10 +33,10 @@ final class LiveSnapshot {
   /** Absent once closed. Only the bulk worker uses it. */
   private @Nullable Source source;
 
-  LiveSnapshot(Loop loop, NodeLog log, Source pinned, SavedRoot root) {
+  LiveSnapshot(Loop loop, SavedSnapshots saved, Source pinned, SavedRoot root) {
     this.root = root;
     this.loop = loop;
-    this.log = log;
+    this.saved = saved;
     this.source = pinned;
     this.sinceMicros = loop.nowMicros();
     this.usedMicros = sinceMicros;
@@ -49,7 +49,7 @@ final class LiveSnapshot {
   /** What reads a piece on the bulk worker. */
   Supplier<Bytes> reader(Message.PieceRequest request) {
     usedMicros = loop.nowMicros();
-    return () -> source == null ? Bytes.EMPTY : source.piece(request);
+    return () -> source == null ? Bytes.EMPTY : source.piece(request, saved.sizes());
   }
 
   boolean isInMemory() {
@@ -85,8 +85,8 @@ final class LiveSnapshot {
 
   private @Nullable Source reopened(Source pinned) {
     try {
-      LedgerView view = LedgerView.saved(pinned.view().checkpoint(), log, root);
-      return new Source(view, pinned.keys(), pinned.anchor(), pinned.certified());
+      NodeLog log = saved.storage().log();
+      return pinned.through(LedgerView.saved(pinned.view().checkpoint(), log, root));
     } catch (DamagedStateException gone) {
       return null;
     }

@@ -49,7 +49,7 @@ final class LiveSnapshots {
 
   void hold(Source source, SavedRoot root) {
     if (hasRoom() && !byHeight.containsKey(source.height())) {
-      byHeight.put(source.height(), new LiveSnapshot(loop, saved.storage().log(), source, root));
+      byHeight.put(source.height(), new LiveSnapshot(loop, saved, source, root));
     } else {
       source.view().close();
     }

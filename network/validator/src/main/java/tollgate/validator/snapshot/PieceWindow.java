@@ -12,7 +12,9 @@ final class PieceWindow {
   static final int SERVERS_ENOUGH = 4;
 
   static final int PIECES_MIN = 16;
-  static final int PIECES_MAX = SERVERS_ENOUGH * Peers.UPLOADS_PER_PEER_MAX;
+
+  /** A server of 0.6.0 drops what it has no place for, and our other requests take places too. */
+  static final int PIECES_MAX = SERVERS_ENOUGH * Peers.UPLOADS_PER_PEER_MAX * 3 / 4;
 
   /** The longest round trip, and the turns of two busy loops. It is far from a timeout. */
   static final long PROMPT_MICROS = 750_000;

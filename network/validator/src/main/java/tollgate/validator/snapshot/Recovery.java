@@ -105,6 +105,7 @@ public final class Recovery {
    * @param keepsLedger whether the ledger that is open is where this epoch starts
    */
   public void takeOverFrom(Recovery before, boolean keepsLedger) {
+    before.onEpochEnded();
     isChecked = before.isChecked;
     if (before.scrubber != null) {
       before.scrubber.stop();
@@ -162,6 +163,10 @@ public final class Recovery {
   /** Peers are leaving, and our own snapshot and cuts may be the only way to the last state. */
   public void onEpochEnded() {
     hasEpochEnded = true;
+    giveUpTransfer();
+  }
+
+  private void giveUpTransfer() {
     if (transfer != null) {
       transfer.giveUp();
     }
@@ -175,6 +180,7 @@ public final class Recovery {
   public void onDrift(long height) {
     wantedHeightMin = height;
     isRepairingDrift = true;
+    giveUpTransfer();
     want();
   }
 
@@ -183,6 +189,7 @@ public final class Recovery {
     metrics.count(Count.DAMAGED_STATES);
     damage = found;
     isChecked = false;
+    giveUpTransfer();
     dropLedger(State.DAMAGED);
   }
 
@@ -207,6 +214,9 @@ public final class Recovery {
       // What peers have on disks decides whether a slow transfer may be given up.
       if (!areDisksUseful()) {
         search.askIfDue();
+      }
+      if (transfer.hasCertifiedHeadWaiting()) {
+        decideOn(transfer);
       }
       transfer.tick(areDisksUseful());
     } else if (state == State.DAMAGED) {
@@ -318,11 +328,6 @@ public final class Recovery {
   }
 
   private void fetch(long height) {
-    LOG.log(INFO, "fetching the snapshot at height " + height);
-    want();
-    snapshots.saved().discardUnnamed();
-    // A fetch of changes links to what is on the disk, unread.
-    isChecked |= snapshots.saved().newest().isEmpty();
     long begunMicros = host.loop().nowMicros();
     transfer =
         new Transfer(
@@ -333,7 +338,30 @@ public final class Recovery {
             height,
             search,
             isFetched -> onFetched(isFetched, begunMicros));
+    if (state != State.RUNNING) {
+      makeWayFor(transfer);
+    }
     transfer.tick(areDisksUseful());
+  }
+
+  /**
+   * A ledger goes only for a certified head above it, and only if it is still stuck or far behind.
+   */
+  private void decideOn(Transfer certified) {
+    if (!isFarBehind() || certified.height() <= patient.executedHeight()) {
+      certified.giveUp();
+    } else if (!patient.isWritingSnapshot()) {
+      makeWayFor(certified);
+    }
+  }
+
+  private void makeWayFor(Transfer begun) {
+    LOG.log(INFO, "fetching the snapshot at height " + begun.height());
+    want();
+    snapshots.saved().discardUnnamed();
+    // A fetch of changes links to what is on the disk, unread.
+    isChecked |= snapshots.saved().newest().isEmpty();
+    begun.proceed();
   }
 
   private void onFetched(boolean isFetched, long begunMicros) {
@@ -348,6 +376,8 @@ public final class Recovery {
           fetched.height() - patient.executedHeight(),
           patient.networkHeight() - fetched.height());
       open(fetched, () -> metrics.count(Count.SNAPSHOTS_FETCHED));
+    } else if (state != State.WANTING_SNAPSHOT) {
+      search.onFailure(wasTooHasty);
     } else {
       LOG.log(INFO, "the fetch ended unfinished, as no peer served the rest in time");
       search.onFailure(wasTooHasty);

@@ -30,6 +30,7 @@ public final class SavedSnapshots {
   private final Loop loop;
   private final Disk disk;
   private final Rulebook rulebook;
+  private final StateSizes sizes;
   private final StateLog log;
   private final Storage storage;
   private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
@@ -41,6 +42,7 @@ public final class SavedSnapshots {
     this.loop = host.loop();
     this.disk = host.disk();
     this.rulebook = rulebook;
+    this.sizes = sizes;
     this.log = new StateLog(disk, sizes.segmentBytes());
     this.storage = new Storage(log, sizes.cacheBytes(), sizes.slackBytes(), /* isWarmed= */ true);
   }
@@ -60,6 +62,10 @@ public final class SavedSnapshots {
           discardUnnamed();
           done.run();
         });
+  }
+
+  StateSizes sizes() {
+    return sizes;
   }
 
   Storage storage() {

@@ -43,6 +43,10 @@ record Snapshot(Anchor anchor, CertifiedCheckpoint certified, SavedRoot root, bo
     return certified.checkpoint().height();
   }
 
+  long timeMs() {
+    return certified.checkpoint().timeMs();
+  }
+
   String fileName() {
     return names(isOffered).of(height());
   }

@@ -31,7 +31,15 @@ public final class Snapshots {
 
   private static final long IN_USE_MICROS = 10_000_000;
 
-  /** A peer may soon after have let an unread view go, and a failed fetch costs us our ledger. */
+  /** How long readers may keep a snapshot, and with it all later cuts and log, from being freed. */
+  private static final long PINNED_MS_MIN = 600_000;
+
+  /**
+   * A large one stays for as long as a fetch at this pace takes. A slower one resumes at the next.
+   */
+  private static final long FETCHED_BYTES_PER_MS = 8 << 10;
+
+  /** A peer may soon after have let an unread view go. */
   private static final long LIVE_OFFER_MICROS = 3_000_000;
 
   /** Restart points are saved this many times as often as the snapshots that are offered. */
@@ -46,6 +54,7 @@ public final class Snapshots {
   /** A snapshot that peers are fetching. Only the bulk worker opens and reads its source. */
   private static final class InUse {
     private long untilMicros;
+    private long byMemberUntilMicros = Long.MIN_VALUE;
     private @Nullable Source source;
   }
 
@@ -61,6 +70,7 @@ public final class Snapshots {
   private long[] offeredMicros;
   private Announcer announcer;
   private long turnMicros;
+  private boolean isDiskShort;
 
   /** What was prunable before a short disk gave up its older snapshot. */
   private long sparedHeight;
@@ -126,6 +136,7 @@ public final class Snapshots {
   }
 
   public void tick(boolean isDiskShort, boolean isCramped) {
+    this.isDiskShort = isDiskShort;
     // Where a member may fail, peers can replace a lone snapshot that is damaged.
     if (isDiskShort && peers.isMember() && peers.census().faultsMax() > 0) {
       spareOlder();
@@ -225,7 +236,7 @@ public final class Snapshots {
     Supplier<Bytes> reader =
         live.reader(request)
             .filter(_ -> !peers.isMember())
-            .or(() -> diskReader(request))
+            .or(() -> diskReader(request, /* isForMember= */ false))
             .orElse(() -> Bytes.EMPTY);
     return () ->
         Optional.of(new Message.Piece(request.height(), request.piece(), unlessGone(reader)));
@@ -236,10 +247,10 @@ public final class Snapshots {
     int piece = request.piece();
     servingUntilMicros = host.loop().nowMicros() + IN_USE_MICROS;
     live.reader(request)
-        .or(() -> diskReader(request))
+        .or(() -> diskReader(request, /* isForMember= */ true))
         .ifPresentOrElse(
             reader ->
-                peers.serve(
+                peers.servePiece(
                     peer, () -> Optional.of(new Message.Piece(height, piece, unlessGone(reader)))),
             () -> peers.send(peer, new Message.Piece(height, piece, Bytes.EMPTY)));
   }
@@ -287,12 +298,24 @@ public final class Snapshots {
     long shared = ours.stream().filter(it -> it <= quorumHeight).reduce(0L, Math::max);
     int count = ours.size();
     for (long height : ours.subList(0, Math.max(0, count - keptCount))) {
-      if (height != shared && (!inUse.containsKey(height) || count > Message.OFFERS_MAX)) {
+      if (height != shared && (!isPinned(height) || count > Message.OFFERS_MAX)) {
         count--;
         inUse.remove(height);
         saved.remove(snapshot -> snapshot.height() == height);
       }
     }
+  }
+
+  /** Whether it stays for its readers' sake. A short disk keeps nothing for a guest. */
+  private boolean isPinned(long height) {
+    InUse use = inUse.get(height);
+    if (use == null || (isDiskShort && use.byMemberUntilMicros < host.loop().nowMicros())) {
+      return false;
+    }
+    Snapshot read = saved.at(height).orElseThrow();
+    long bytes = read.root().endOffset() - read.root().keepFromOffset();
+    return saved.newest().orElseThrow().timeMs() - read.timeMs()
+        < Math.max(PINNED_MS_MIN, bytes / FETCHED_BYTES_PER_MS);
   }
 
   /** The greatest height at or above which a quorum, ourselves included, has a snapshot. */
@@ -325,7 +348,7 @@ public final class Snapshots {
     return servers;
   }
 
-  private Optional<Supplier<Bytes>> diskReader(Message.PieceRequest request) {
+  private Optional<Supplier<Bytes>> diskReader(Message.PieceRequest request, boolean isForMember) {
     return saved
         .at(request.height())
         .filter(Snapshot::isOffered)
@@ -333,11 +356,12 @@ public final class Snapshots {
             snapshot -> {
               InUse use = inUse.computeIfAbsent(snapshot.height(), _ -> new InUse());
               use.untilMicros = host.loop().nowMicros() + IN_USE_MICROS;
+              use.byMemberUntilMicros = isForMember ? use.untilMicros : use.byMemberUntilMicros;
               return () -> {
                 if (use.source == null) {
                   use.source = snapshot.source(saved.storage().log());
                 }
-                return use.source.piece(request);
+                return use.source.piece(request, saved.sizes());
               };
             });
   }

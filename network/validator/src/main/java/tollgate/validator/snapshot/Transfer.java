@@ -31,6 +31,9 @@ import tollgate.validator.peers.Peers;
  * that we have. A server gets its next piece when it has delivered the last, so the fast ones do
  * most. One that lies or falls silent is dropped. A live snapshot is given up when it seems that
  * only liars still serve it. The next transfer goes on from what a failed one had got.
+ *
+ * <p>An offer is only a peer's word. So nothing is written, and the ledger that is open runs on,
+ * until a certified head is in hand and the transfer is told to {@link #proceed}.
  */
 final class Transfer {
   private static final System.Logger LOG = System.getLogger(Transfer.class.getName());
@@ -73,6 +76,12 @@ final class Transfer {
   private long patienceMicros;
   private long tickedMicros;
   private @Nullable Target target;
+  private @Nullable HeadSlices slices;
+  private boolean mayWrite;
+
+  /** Takes up the certified head that waits for leave to write. */
+  private @Nullable Runnable waiting;
+
   private int piecesInHand;
   private int silentServers;
   private long receivedBytes;
@@ -114,8 +123,25 @@ final class Transfer {
     patienceMicros -= piecesInHand == 0 ? now - tickedMicros : 0;
     tickedMicros = now;
     snapshots.serversOf(height).stream().filter(it -> !dropped.get(it)).forEach(servers::add);
-    isGivenUp |= isLive && seemsLeftToLiars(now, hasFallback);
+    isGivenUp |= isLive && waiting == null && seemsLeftToLiars(now, hasFallback);
     advance();
+  }
+
+  long height() {
+    return height;
+  }
+
+  boolean hasCertifiedHeadWaiting() {
+    return waiting != null;
+  }
+
+  /** Says that no ledger is open, so that the state's log may be written. */
+  void proceed() {
+    mayWrite = true;
+    if (waiting != null) {
+      waiting.run();
+      waiting = null;
+    }
   }
 
   /** Whether more servers were too late than can lie, so that our links may be slow. */
@@ -126,6 +152,7 @@ final class Transfer {
   /** It ends at a later tick, once the pieces in hand are checked. */
   void giveUp() {
     isGivenUp = true;
+    waiting = null;
   }
 
   void onPiece(int peer, Message.Piece piece) {
@@ -143,19 +170,31 @@ final class Transfer {
       window.onPiece(tookMicros, piecesInHand);
     }
     Request request = new Request(peer, sinceHeightOf(piece.piece()) > 0, piece.bytes());
-    piecesInHand++;
     receivedBytes += bytes.length;
     patienceMicros += IDLE_MICROS_PER_PIECE;
     if (piece.piece() == 0) {
-      takeHead(request, bytes);
+      takeSlice(request, bytes);
     } else {
       takeChunk(request, piece.piece(), bytes);
     }
   }
 
+  private void takeSlice(Request request, byte[] bytes) {
+    try {
+      Objects.requireNonNull(slices)
+          .add(bytes, snapshots.saved().sizes())
+          .ifPresent(whole -> takeHead(request, whole));
+    } catch (MalformedException lie) {
+      onWrong(request, 0, lie);
+    }
+    if (slices != null) {
+      fetcher.want(0);
+      advance();
+    }
+  }
+
   private void takeHead(Request request, byte[] bytes) {
-    Optional<Snapshot> base = snapshots.saved().newestBelow(height);
-    Restorer unfinished = snapshots.saved().unfinished();
+    slices = null;
     check(
         request,
         0,
@@ -167,6 +206,23 @@ final class Transfer {
           if (head.mayEndEpoch(peers.committee())) {
             return () -> onUnusableHead(request.server());
           }
+          head.checkCertified(peers.committee());
+          return () -> {
+            waiting = isGivenUp ? null : () -> beginRestoring(request, head);
+            if (mayWrite) {
+              proceed();
+            }
+          };
+        });
+  }
+
+  private void beginRestoring(Request request, Head head) {
+    Optional<Snapshot> base = snapshots.saved().newestBelow(height);
+    Restorer unfinished = snapshots.saved().unfinished();
+    check(
+        request,
+        0,
+        () -> {
           Restorer restorer =
               head.beginRestoring(
                   peers.committee(),
@@ -212,6 +268,7 @@ final class Transfer {
 
   /** Runs a check on the worker, and then on the loop whatever it returns. */
   private void check(Request request, int piece, Supplier<Runnable> check) {
+    piecesInHand++;
     host.loop()
         .<Runnable>work(
             Loop.Worker.EXECUTE,
@@ -274,6 +331,7 @@ final class Transfer {
 
   /** It is not asked again. */
   private void drop(int server) {
+    slices = null;
     dropped.set(server);
     servers.remove(server);
     fetcher.takeBackFrom(server);
@@ -287,7 +345,7 @@ final class Transfer {
       List.copyOf(servers).forEach(this::drop);
     }
     fetcher.advance(window.pieces() - piecesInHand, window.piecesEach());
-    if (fetcher.owedCount() == 0 && piecesInHand == 0) {
+    if (fetcher.owedCount() == 0 && piecesInHand == 0 && waiting == null) {
       isOver = true;
       end();
     }
@@ -320,7 +378,8 @@ final class Transfer {
   private final class Requests implements Fetcher.Kind<Integer> {
     @Override
     public List<Integer> servers(Integer piece, int attempt) {
-      return List.copyOf(servers);
+      // Heads differ in their certificates, so one server must send all slices.
+      return slices == null ? List.copyOf(servers) : List.of(slices.server());
     }
 
     @Override
@@ -331,6 +390,11 @@ final class Transfer {
 
     @Override
     public void ask(int server, List<Integer> pieces) {
+      if (target == null) {
+        slices = slices == null ? new HeadSlices(server) : slices;
+        peers.send(server, Message.PieceRequest.forHead(height, slices.offset()));
+        return;
+      }
       boolean takesKeys = host.network().understands(server, Message.PieceRequest.KIND_FOR_KEYS);
       for (int piece : pieces) {
         peers.send(

@@ -60,6 +60,15 @@ class PeersTest {
   }
 
   @Test
+  void aReplyThatNoFrameHoldsFailsOnlyItself() {
+    peers.serve(1, () -> Optional.of(new Message.Piece(1, 0, Bytes.wrap(new byte[4 * MIB]))));
+    serve(2);
+    world.runFor(3_000_000);
+
+    assertThat(received).startsWith(0, 0, 1);
+  }
+
+  @Test
   void ourOwnRegionIsAskedFirst() {
     assertThat(peers.linked().subList(0, 3)).containsExactlyInAnyOrder(2, 4, 6);
   }

@@ -9,9 +9,9 @@ class PieceWindowTest {
   private final PieceWindow window = new PieceWindow();
 
   @Test
-  void farServersThatArePromptGetAllTheRequestsThatTheyKeep() {
+  void farServersThatArePromptGetThreeQuartersOfTheRequestsThatTheyKeep() {
     receive(240_000, 0);
-    assertThat(window.piecesEach()).isEqualTo(Peers.UPLOADS_PER_PEER_MAX);
+    assertThat(window.piecesEach()).isEqualTo(Peers.UPLOADS_PER_PEER_MAX * 3 / 4);
   }
 
   @Test

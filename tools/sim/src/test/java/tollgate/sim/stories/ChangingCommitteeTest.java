@@ -275,12 +275,13 @@ final class ChangingCommitteeTest {
     rig.world.runFor(rig.world.random().nextLong(SECOND / 2));
     rig.machines.subList(0, 4).forEach(Machine::losePower);
     rig.machines.subList(0, 4).forEach(Machine::start);
-    rig.await("it goes on", () -> rig.at(1).validator().isReady());
+    rig.await("it goes on", () -> rig.at(1).validator().isReady() || rig.at(1).epoch() == 1);
     if (rig.at(1).epoch() == 0) {
       rig.propose(1, change);
     }
-    rig.awaitEpoch(1);
+    rig.await("the handover", () -> rig.handovers.size() == 1);
     rig.at(4).join();
+    rig.awaitEpoch(1);
     rig.audit();
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.consensus.EpochDisk;
+import tollgate.consensus.VoteTrace;
 import tollgate.crypto.Committee;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.PublicKey;
@@ -261,6 +263,20 @@ final class EpochRig {
     return everyone.indexOf(committee.members().get(seat).identity()).orElseThrow();
   }
 
+  private static final class SharedMemory implements VoteTrace {
+    private Optional<Span> held = Optional.empty();
+
+    @Override
+    public Optional<Span> read() {
+      return held;
+    }
+
+    @Override
+    public void write(Span span) {
+      held = Optional.of(span);
+    }
+  }
+
   final class Machine {
     final int key;
 
@@ -283,6 +299,10 @@ final class EpochRig {
     /** Where a restart begins. */
     private int recordedEpoch;
 
+    /** As a node has in shared memory, from its formatting as a follower until it joins. */
+    private boolean hasLaunchToken;
+
+    private SharedMemory memory = new SharedMemory();
     private boolean isRecovering;
     private long skewMicros;
 
@@ -343,11 +363,17 @@ final class EpochRig {
     /** Formats a new key's disk in the first epoch, and starts it as a follower there. */
     void follow() {
       Validator.format(disk);
+      hasLaunchToken = true;
       start();
+    }
+
+    void forgetTrace() {
+      memory = new SharedMemory();
     }
 
     void losePower() {
       loop.kill();
+      forgetTrace();
       disk.losePower(world.random());
       epoch = recordedEpoch;
     }
@@ -413,8 +439,15 @@ final class EpochRig {
         started.succession().recover(recovery);
       }
       started.succession().whenEnded(this::moveOnIfDue);
+      traceVotes();
       started.start();
       loop.after(0, this::watch);
+    }
+
+    private void traceVotes() {
+      if (!validator().isFollower()) {
+        validator().traceVotesIn(memory);
+      }
     }
 
     /** From now on, and in every later epoch. Nothing that it does is judged. */
@@ -601,8 +634,13 @@ final class EpochRig {
       epoch = later;
       isRecovering = false;
       validator().moveOn(host(), post(), () -> recordedEpoch = later);
+      if (hasLaunchToken && sitsIn(committee())) {
+        hasLaunchToken = false;
+        validator().presumeDiskCurrent();
+      }
       liar = null;
       validator().succession().whenEnded(this::moveOnIfDue);
+      traceVotes();
       validator().start();
       List<Runnable> waiting = List.copyOf(early);
       early.clear();

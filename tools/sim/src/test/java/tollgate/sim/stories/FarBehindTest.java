@@ -133,7 +133,7 @@ class FarBehindTest {
       rig.lie(
           member,
           said ->
-              said instanceof Message.Piece it && !isServing.get()
+              said instanceof Message.Piece it && it.piece() > 0 && !isServing.get()
                   ? new Message.Piece(it.height(), it.piece(), Bytes.EMPTY)
                   : said);
     }

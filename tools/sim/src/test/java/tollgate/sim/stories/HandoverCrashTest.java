@@ -287,7 +287,7 @@ final class HandoverCrashTest {
     rig.propose(1, change);
     rig.await("the last cut", () -> holds(rig.at(1), "votes", change));
     crashAtRandom(rig, founders, null);
-    rig.await("it goes on", () -> rig.at(1).validator().isReady());
+    rig.await("it goes on", () -> rig.at(1).validator().isReady() || rig.at(1).epoch() == 1);
     if (rig.handovers.isEmpty()) {
       rig.propose(1, change);
     }

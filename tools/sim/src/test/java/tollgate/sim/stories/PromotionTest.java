@@ -33,6 +33,18 @@ class PromotionTest {
   }
 
   @Test
+  void oneGrowsToFourWithAJoinerDown() {
+    EpochRig one = new EpochRig(38, 1);
+    one.machines.subList(1, 3).forEach(Machine::follow);
+    one.world.runFor(10 * SECOND);
+    one.propose(0, one.change(List.of(0, 1, 2, 3)));
+
+    one.awaitEpoch(1);
+    assertThat(one.longestSilenceMicros).isLessThan(5 * SECOND);
+    one.audit();
+  }
+
+  @Test
   void oneThatIsDownAtTheHandoverStillCompletesTheQuorum() {
     follow(4, 5);
     rig.at(4).losePower();

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.host.fake.MemoryDisk;
 
 /** When a restarted validator votes on its disk's word, under the default settings. */
@@ -83,6 +85,86 @@ class RestoredDisksTest {
     range(0, 3).forEach(it -> epochs.at(it).loop().resume());
     epochs.awaitEpoch(1);
     epochs.audit();
+  }
+
+  @Test
+  void imagesFromJustAfterAHandoverWaitAsAnyOthers() {
+    EpochRig epochs = new EpochRig(1, 4);
+    epochs.propose(0, epochs.change(List.of(0, 1, 2, 3)));
+    assertRestoredPairWaits(epochs, 0, EpochRig.Machine::losePower);
+  }
+
+  @Test
+  void soDoBackupsOnMachinesThatStayedUp() {
+    EpochRig epochs = new EpochRig(1, 4);
+    epochs.propose(0, epochs.change(List.of(0, 1, 2, 3)));
+    assertRestoredPairWaits(epochs, 0, it -> it.loop().kill());
+  }
+
+  @Test
+  void soDoImagesWhoseOnlyWitnessHasJustJoined() {
+    EpochRig epochs = new EpochRig(1, 4);
+    epochs.at(4).follow();
+    epochs.world.runFor(10 * SECOND);
+    epochs.propose(0, epochs.change(List.of(4, 1, 2, 3)));
+    assertRestoredPairWaits(epochs, 4, EpochRig.Machine::losePower);
+  }
+
+  /** To these three, all looks as in the test above. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPowerCutJustAfterAHandoverWaitsForTheJoinerOrForOperators(boolean isResumed) {
+    EpochRig epochs = new EpochRig(1, 4);
+    List<EpochRig.Machine> staying = epochs.machines.subList(1, 4);
+    epochs.propose(0, epochs.change(List.of(4, 1, 2, 3)));
+    epochs.await("they settle", () -> staying.stream().allMatch(it -> it.recordedEpoch() == 1));
+    staying.forEach(EpochRig.Machine::losePower);
+    staying.forEach(EpochRig.Machine::start);
+    epochs.world.runFor(20 * SECOND);
+    assertThat(staying)
+        .allMatch(it -> it.validator().status().warnings().awaited().equals(List.of(0)));
+
+    if (isResumed) {
+      staying.forEach(it -> it.validator().vouchForDisk());
+    } else {
+      epochs.at(4).join();
+    }
+    epochs.audit();
+  }
+
+  @Test
+  void aRestartOfAllOnMachinesThatStayedUpNeedsNoOperator() {
+    EpochRig epochs = new EpochRig(1, 4);
+    epochs.at(3).losePower();
+    for (int restart = 0; restart < 5; restart++) {
+      epochs.world.runFor(epochs.world.random().nextLong(SECOND));
+      range(0, 3).forEach(it -> epochs.at(it).start());
+      epochs.awaitEpoch(0);
+    }
+    epochs.audit();
+  }
+
+  /** The witness has seat 0. A second start must not make the disks seem current either. */
+  private static void assertRestoredPairWaits(
+      EpochRig epochs, int witness, Consumer<EpochRig.Machine> stop) {
+    epochs.await(
+        "all have settled",
+        () -> epochs.members().stream().allMatch(it -> it.recordedEpoch() == 1));
+    epochs.cutOff.set(3);
+    List<Runnable> restores = List.of(epochs.at(1).backUp(), epochs.at(2).backUp());
+    epochs.world.runFor(3 * SECOND);
+    List.of(witness, 1, 2).forEach(it -> stop.accept(epochs.at(it)));
+    restores.forEach(Runnable::run);
+    epochs.world.runFor(SECOND);
+    range(1, 3).forEach(it -> epochs.at(it).start());
+    epochs.cutOff.clear();
+    epochs.world.runFor(20 * SECOND);
+
+    for (int restored : range(1, 3)) {
+      var status = epochs.at(restored).validator().status();
+      assertThat(status.consensus().votedView()).isZero();
+      assertThat(status.warnings().awaited()).containsExactly(0);
+    }
   }
 
   private void blackOut(int size) {

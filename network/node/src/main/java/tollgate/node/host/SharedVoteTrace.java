@@ -1,0 +1,73 @@
+package tollgate.node.host;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
+import tollgate.consensus.VoteTrace;
+import tollgate.crypto.PublicKey;
+
+/** A trace in the machine's shared memory. Without it a restart only waits for more peers. */
+public final class SharedVoteTrace implements VoteTrace {
+  private static final System.Logger LOG = System.getLogger(SharedVoteTrace.class.getName());
+  private static final int BYTES = 3 * Long.BYTES;
+
+  private final SharedName name;
+  private @Nullable Span last;
+  private boolean isOurs;
+  private boolean hasFailed;
+
+  /** {@code network} is the fingerprint of the network file. */
+  public SharedVoteTrace(Hash network, PublicKey identity) {
+    name = new SharedName("votes", network, identity);
+    isOurs = name.exists();
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(isOurs ? Files.readAllBytes(name.path()) : new byte[0]);
+      if (bytes.remaining() == BYTES) {
+        last = new Span(bytes.getLong(), bytes.getLong(), bytes.getLong());
+      }
+    } catch (IOException e) {
+      giveUp(e);
+    }
+  }
+
+  @Override
+  public Optional<Span> read() {
+    return Optional.ofNullable(last);
+  }
+
+  @Override
+  public void write(Span span) {
+    if (hasFailed) {
+      return;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(BYTES);
+    bytes.putLong(span.epoch()).putLong(span.sentPosition()).putLong(span.castPosition());
+    try {
+      Files.write(name.path(), bytes.array(), isOurs ? WRITE : CREATE_NEW, NOFOLLOW_LINKS);
+      isOurs = true;
+      last = span;
+    } catch (IOException e) {
+      giveUp(e);
+    }
+  }
+
+  /** As a reboot does. */
+  public void erase() {
+    last = null;
+    name.delete();
+  }
+
+  private void giveUp(IOException cause) {
+    LOG.log(Level.WARNING, "the next start will wait for its peers as after a reboot: " + cause);
+    hasFailed = true;
+    erase();
+  }
+}
