@@ -39,6 +39,11 @@ public interface Network {
     return false;
   }
 
+  /** Whether the operator has named this source, as archives name each other. */
+  default boolean isNamed(int peer) {
+    return false;
+  }
+
   /** Whether a linked peer has left a question unanswered for seconds, as a paused one does. */
   default boolean isSilent(int peer) {
     return false;

@@ -1,5 +1,7 @@
 package tollgate.node;
 
+import tollgate.node.config.NodeFiles;
+import tollgate.schema.Status;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
@@ -35,7 +37,7 @@ import tollgate.validator.history.Gap;
 import tollgate.validator.history.Leaver;
 
 /**
- * Reads history from the API of one that has left. Its pages go upwards, and history is filled
+ * Reads history from the API of one that has left, or of a named source. Its pages go upwards, and history is filled
  * downwards, so a batch is a window that ends at the wanted height. One is read at a time.
  */
 final class LeaverApi implements Leaver {
@@ -51,7 +53,12 @@ final class LeaverApi implements Leaver {
   private static final Duration WINDOW_TIME_MAX = Duration.ofSeconds(30);
 
   /** Where one is, and the last height that it can have. */
-  record Place(NetworkFile.Seat seat, long lastHeight, boolean isRecent) {}
+  record Place(String name, URI api, long lastHeight, boolean isRecent) {
+    static Place ofSource(URI api) {
+      String name = BaseUrl.of(api).toString().replaceAll("[^\\w.]+", "-");
+      return new Place(name, api, Long.MAX_VALUE, /* isRecent= */ true);
+    }
+  }
 
   private final Loop loop;
   private final Place place;
@@ -61,6 +68,19 @@ final class LeaverApi implements Leaver {
   LeaverApi(Loop loop, Place place) {
     this.loop = loop;
     this.place = place;
+  }
+
+  /** A follower's sources are its peers. An archive that votes asks its own here. */
+  static List<Place> placesFor(NodeFiles files, boolean isArchive) {
+    if (files.isFollower() && files.follow().onlySources()) {
+      return List.of();
+    }
+    String own = files.key().identity().toString();
+    List<URI> sources = isArchive && !files.isFollower() ? files.follow().sources() : List.of();
+    return Stream.concat(
+            placesIn(files.network(), isArchive).stream().filter(it -> !it.name().equals(own)),
+            sources.stream().map(Place::ofSource))
+        .toList();
   }
 
   /** The latest to leave come first. */
@@ -74,8 +94,9 @@ final class LeaverApi implements Leaver {
       boolean isRecent = i >= handovers.size() - RECENT_HANDOVERS;
       for (NetworkFile.Seat seat : unseenBefore(i, network, seen)) {
         if (seen.add(seat.member().identity()) && !present.contains(seat.api())) {
+          String name = seat.member().identity().toString();
           places.putIfAbsent(
-              seat.api(), new Place(seat, handovers.get(i).last().height(), isRecent));
+              seat.api(), new Place(name, seat.api(), handovers.get(i).last().height(), isRecent));
         }
       }
     }
@@ -98,7 +119,12 @@ final class LeaverApi implements Leaver {
 
   @Override
   public String name() {
-    return place.seat().member().identity().toString();
+    return place.name();
+  }
+
+  @Override
+  public boolean isNamed() {
+    return place.lastHeight() == Long.MAX_VALUE;
   }
 
   @Override
@@ -122,7 +148,7 @@ final class LeaverApi implements Leaver {
   }
 
   Optional<List<CutRecord>> attempt(Gap wanted, Duration silenceMax) {
-    URI api = place.seat().api();
+    URI api = place.api();
     // Connecting takes a round trip too.
     Duration timeMax = WINDOW_TIME_MAX.plus(silenceMax.multipliedBy(2));
     try {
@@ -144,6 +170,10 @@ final class LeaverApi implements Leaver {
   }
 
   private List<CutRecord> highestIn(ApiQuery api, Gap wanted) throws IOException {
+    // A member answers on its link. Its API would keep us waiting while it fills the same gap.
+    if (isNamed() && Status.fromJson(api.status()).validator() >= 0) {
+      return List.of();
+    }
     long top = wanted.toHeight();
     if (top == 0) {
       return genesis(api);

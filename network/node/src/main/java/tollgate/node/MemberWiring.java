@@ -131,7 +131,7 @@ final class MemberWiring implements Wiring {
     }
     detour.ifPresent(it -> it.start(validator));
     SourceLinks sources =
-        new SourceLinks(timers, SourceLinks.apisFor(files.follow(), files.network()));
+        new SourceLinks(timers, files.follow(), files.network());
     Host reaching = new Host(timers, sources, data.disk(), new SecureRandom());
     sources.start(validator.fillCutsFrom(reaching, sources.apis().size()));
     validator.start();

@@ -149,11 +149,8 @@ final class Node {
   }
 
   private void startEpoch() {
-    boolean asksLeavers = !files.isFollower() || !files.follow().onlySources();
     validator.inheritFrom(
-        LeaverApi.placesIn(files.network(), settings.retention().isArchive()).stream()
-            .filter(
-                it -> asksLeavers && !it.seat().member().identity().equals(files.key().identity()))
+        LeaverApi.placesFor(files, settings.retention().isArchive()).stream()
             .<Leaver>map(it -> new LeaverApi(loop, it))
             .toList());
     var epochWatch = new EpochWatch(timers, validator, files, wiring.sources(), this::moveOn);

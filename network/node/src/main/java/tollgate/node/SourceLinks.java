@@ -57,10 +57,21 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
 
   private final Loop loop;
   private final List<Source> sources;
+  private final int namedCount;
   private Receiver receiver = (_, _) -> {};
 
-  SourceLinks(Loop loop, List<URI> apis) {
+  /** Reaches those that are named, and no others. */
+  SourceLinks(Loop loop, List<URI> named) {
+    this(loop, named, named.size());
+  }
+
+  SourceLinks(Loop loop, NodeConfig.Follow follow, NetworkFile network) {
+    this(loop, apisFor(follow, network), follow.sources().size());
+  }
+
+  private SourceLinks(Loop loop, List<URI> apis, int namedCount) {
     this.loop = loop;
+    this.namedCount = namedCount;
     this.sources = apis.stream().map(Source::new).toList();
   }
 
@@ -102,6 +113,11 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   @Override
   public boolean isLinked(int peer) {
     return loop.nowMicros() >= sources.get(peer).downUntilMicros;
+  }
+
+  @Override
+  public boolean isNamed(int peer) {
+    return peer < namedCount;
   }
 
   @Override

@@ -58,7 +58,7 @@ class MovedValidatorsTest {
     NetworkFile later = write(after(left, successor, "fourth").toText());
 
     assertThat(LeaverApi.placesIn(later, /* isArchive= */ false))
-        .extracting(it -> it.seat().api())
+        .extracting(LeaverApi.Place::api)
         .contains(MOVED);
     assertThat(files().seat().api()).isEqualTo(MOVED);
   }
@@ -92,8 +92,8 @@ class MovedValidatorsTest {
     }
 
     assertThat(LeaverApi.placesIn(network, /* isArchive= */ true))
-        .extracting(it -> it.seat().member())
-        .containsExactly(own);
+        .extracting(LeaverApi.Place::name)
+        .containsExactly(own.identity().toString());
     assertThat(LeaverApi.placesIn(network, /* isArchive= */ false)).isEmpty();
   }
 

@@ -231,9 +231,9 @@ final class Epoch implements Feeder.Origin {
 
   void tick() {
     settleIfSaved();
-    long aged = lasting.cutAge().agedHeight(lasting.executor().executedHeight());
+    long aged = lasting.cutAge().agedHeight(lasting.executor().executedHeight(), lasting.executor().executedTimeMs());
     long spareHeight = lasting.keeper().history.ration().isShort() ? Long.MAX_VALUE : aged;
-    prunePastCuts();
+    prunePastCuts(spareHeight);
     lasting.cuts().tick();
     long prunable = Math.min(spareHeight, lasting.keeper().snapshots.prunableHeight());
     if (ordering().isStarted() && prunable > prunedHeight) {
@@ -243,11 +243,11 @@ final class Epoch implements Feeder.Origin {
   }
 
   /** They stay as long as any cuts do, since an archive that was away can get them nowhere else. */
-  private void prunePastCuts() {
+  private void prunePastCuts(long spareHeight) {
     long keptFromMs =
         lasting.executor().executedTimeMs() - 2 * lasting.settings().snapshotIntervalMs();
     Committee first = committee;
-    while (!first.isFounding() && first.start().timeMs() > keptFromMs) {
+    while (!first.isFounding() && (first.start().timeMs() > keptFromMs || first.start().height() > spareHeight)) {
       first = first.at(first.start().height());
     }
     if (hasClearedEarlier && first.start().height() > firstKeptHeight) {

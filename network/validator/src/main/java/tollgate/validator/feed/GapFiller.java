@@ -121,7 +121,7 @@ final class GapFiller {
     if (!kept.gaps().isEmpty()) {
       nextSource().ifPresent(this::ask);
     }
-    kept.setGivenUp(!holders.isAnyAwaited());
+    kept.setGivenUp(!holders.isAnyAwaited(it -> host.network().isNamed(it) && kept.hasNewGap()));
   }
 
   private Optional<Integer> nextSource() {

@@ -1,5 +1,6 @@
 package tollgate.validator.feed;
 
+import java.util.function.IntPredicate;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -16,6 +17,7 @@ final class Holders {
   private final Loop loop;
   private final long[] untilMicros;
   private final BitSet heard = new BitSet();
+  private final BitSet emptyHanded = new BitSet();
   private final BitSet denied = new BitSet();
 
   Holders(Loop loop, int count) {
@@ -30,6 +32,7 @@ final class Holders {
       denied.clear(source);
     }
     heard.set(source);
+    emptyHanded.set(source, !hasCuts);
   }
 
   /** It has been asked for every gap, or has lied. */
@@ -37,8 +40,10 @@ final class Holders {
     denied.set(source);
   }
 
-  boolean isAnyAwaited() {
+  /** No silence ends the wait for a {@code likely} one, unless its last answer had no cuts. */
+  boolean isAnyAwaited(IntPredicate likely) {
     return IntStream.range(0, untilMicros.length)
-        .anyMatch(it -> !denied.get(it) && loop.nowMicros() < untilMicros[it]);
+        .filter(it -> !denied.get(it))
+.anyMatch(it -> loop.nowMicros() < untilMicros[it] || (likely.test(it) && !emptyHanded.get(it)));
   }
 }

@@ -1,5 +1,6 @@
 package tollgate.validator.feed;
 
+import tollgate.validator.history.Notes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,9 @@ public final class KeptCuts {
   private final CutLog log;
   private final CutScrub scrub;
 
+  /** The gaps that were given up, so that a restart need not hear every source again. */
+  private final Notes unfilled;
+
   /** A voter's final cuts wait until they have run, since those past an epoch's last never do. */
   private final Queue<FinalCut> unrun = new ArrayDeque<>();
 
@@ -49,6 +53,7 @@ public final class KeptCuts {
     this.history = history;
     this.executedHeight = executedHeight;
     this.log = new CutLog(host.disk(), isArchive, cut -> isCertified(cut, history));
+    this.unfilled = new Notes(host, "unfilled-");
     this.scrub = new CutScrub(log);
     this.keepsAll = isArchive && CutLog.isOn(host.disk());
   }
@@ -134,6 +139,20 @@ public final class KeptCuts {
   /** Says whether no source is likely to fill the gaps that are known now. */
   void setGivenUp(boolean isGivenUp) {
     findsGivenUp = isGivenUp ? finds() : 0;
+    if (isGivenUp && lacks.isSurveyed()) {
+      List<String> names = gaps().stream().map(KeptCuts::nameOf).toList();
+      names.forEach(unfilled::add);
+      unfilled.removeIf(it -> !names.contains(it));
+    }
+  }
+
+  /** Whether a gap has never been given up. */
+  boolean hasNewGap() {
+    return gaps().stream().anyMatch(gap -> !unfilled.anyMatch(nameOf(gap)::equals));
+  }
+
+  private static String nameOf(Gap gap) {
+    return gap.fromHeight() + "-" + gap.toHeight();
   }
 
   /** As {@link tollgate.consensus.Ordering#readCuts}. */

@@ -5,13 +5,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** A validator that has left the committee. No link reaches it, but it may hold history. */
+/** One whom no link reaches, but who may hold history: a former member, or a named source. */
 public interface Leaver {
   /** Fit for a file's name, and the same in every epoch. */
   String name();
 
   /** One that left many handovers ago is most likely gone. */
   boolean isRecent();
+
+  /** Whether the config names it as a source, which says that it is not gone. */
+  boolean isNamed();
 
   /** Whether something runs at its address, but the last try could not make a secure connection. */
   boolean failsHandshake();

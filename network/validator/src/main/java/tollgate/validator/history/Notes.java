@@ -10,23 +10,23 @@ import tollgate.host.Host;
 import tollgate.host.Loop;
 
 /** A few words that outlast a restart, as the names of empty files. Only the loop may use it. */
-final class Notes {
+public final class Notes {
   private final Loop loop;
   private final Disk disk;
   private final String prefix;
   private @Nullable Set<String> words;
 
-  Notes(Host host, String prefix) {
+  public Notes(Host host, String prefix) {
     this.loop = host.loop();
     this.disk = host.disk();
     this.prefix = prefix;
   }
 
-  boolean anyMatch(Predicate<String> test) {
+  public boolean anyMatch(Predicate<String> test) {
     return words().stream().anyMatch(test);
   }
 
-  void add(String word) {
+  public void add(String word) {
     if (words().add(word)) {
       onBulk(
           () -> {
@@ -36,7 +36,7 @@ final class Notes {
     }
   }
 
-  void removeIf(Predicate<String> test) {
+  public void removeIf(Predicate<String> test) {
     for (String word : List.copyOf(words())) {
       if (test.test(word) && words().remove(word)) {
         onBulk(

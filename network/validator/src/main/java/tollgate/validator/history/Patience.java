@@ -59,8 +59,14 @@ final class Patience {
 
   /** For a leaver that has not denied a height which no member has. */
   boolean awaits(Leaver leaver, long height) {
+    if (leaver.isNamed()) {
+      if (needsAll(height)) {
+        warn(leaver, "If it is gone for good, take it out of the config's sources");
+      }
+      return needsAll(height);
+    }
     if (hasBeenServedBy(leaver.name())) {
-      warn(leaver, "If it is gone for good, delete any " + AWAITS + leaver.name());
+      warn(leaver, "If it is gone for good, delete any " + AWAITS + leaver.name() + " in the store");
       return true;
     }
     if (needsAll(height) && leaver.failsHandshake()) {
@@ -68,7 +74,7 @@ final class Patience {
       waitEndMicros = loop.nowMicros() + LEAVER_WAIT_MICROS;
       warn(
           leaver,
-          "No TLS handshake with it succeeds. Mend that, or if it is gone for good, make an empty file %s0-%d"
+          "No TLS handshake with it succeeds. Mend that, or if it is gone for good, make an empty file %s0-%d in the store"
               .formatted(FORGONE, height));
       return true;
     }
@@ -80,8 +86,8 @@ final class Patience {
       nextWarningMicros = loop.nowMicros() + WARNING_GAP_MICROS;
       LOG.log(
           WARNING,
-          "old receipts are awaited from the former validator %s. %s in the store, and restart"
-              .formatted(leaver.name(), advice));
+          "old receipts are awaited from the %s %s. %s, and restart"
+              .formatted(leaver.isNamed() ? "source" : "former validator", leaver.name(), advice));
     }
   }
 

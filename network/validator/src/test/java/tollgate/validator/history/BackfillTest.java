@@ -44,6 +44,7 @@ class BackfillTest {
   private Retention retention = Retention.ARCHIVE;
   private Lack lack = Lack.SETTLED;
   private boolean isLeaverRecent = true;
+  private boolean isLeaverNamed;
   private boolean leaverFailsHandshake;
 
   @Test
@@ -296,6 +297,18 @@ class BackfillTest {
           assertThat(backfills.getFirst().isDone()).isTrue();
           return Optional.empty();
         });
+    runUntilDone(3);
+  }
+
+  @Test
+  void aNamedSourceIsWaitedForUntilItAnswers() {
+    isLeaverNamed = true;
+    joinAll(records, 90, 90);
+    inherit((_, _) -> Optional.empty());
+    runSeconds(700);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+
+    inherit((_, _) -> Optional.of(List.of()));
     runUntilDone(3);
   }
 
@@ -573,6 +586,11 @@ class BackfillTest {
           @Override
           public boolean isRecent() {
             return isLeaverRecent;
+          }
+
+          @Override
+          public boolean isNamed() {
+            return isLeaverNamed;
           }
 
           @Override

@@ -223,23 +223,26 @@ class FollowCommandTest {
     return call.json().get("height").nat();
   }
 
-  /** In a process of its own, since it runs a node. */
   private JsonValue replay(Object... words) throws IOException {
+    return JsonValue.parse(spawn(dir, "replay", words).getInputStream().readAllBytes());
+  }
+
+  /** A command that runs a node needs a process of its own. */
+  static Process spawn(Path dir, String verb, Object... words) throws IOException {
     Stream<Object> command =
         Stream.of(
             Path.of(System.getProperty("java.home"), "bin", "java"),
             "-cp",
             System.getProperty("java.class.path"),
             Main.class.getName(),
-            "replay",
+            verb,
             "--json",
             "--network",
             dir);
-    Process process =
+    return
         new ProcessBuilder(Stream.concat(command, Stream.of(words)).map(Object::toString).toList())
-            .redirectError(dir.resolve("replay.log").toFile())
+            .redirectError(dir.resolve(verb + ".log").toFile())
             .start();
-    return JsonValue.parse(process.getInputStream().readAllBytes());
   }
 
   static Path newHost(Path dir) throws IOException {

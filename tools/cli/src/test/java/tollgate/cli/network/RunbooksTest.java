@@ -239,6 +239,25 @@ class RunbooksTest {
     assertThat(System.nanoTime() - startNanos).isGreaterThan(12_000_000_000L);
   }
 
+  @Test
+  void aJoinerThatFirstFollowsAfterItsHandoverVotes() throws Exception {
+    Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false)).up(_ -> {});
+    Path joiner = newJoiner();
+    ok("committee", "submit", approved(1, "--add", joiner.resolve("card.json")), "--network", dir);
+    String api = NetworkFile.read(dir).validators().getLast().api().getAuthority();
+
+    Process follow =
+        FollowCommandTest.spawn(dir, "follow", "--dir", joiner, "--listen", api);
+    try {
+      while (!Call.of("status", "--dir", dir).out().startsWith("2 of 2")) {
+        assertThat(follow.isAlive()).isTrue();
+        Thread.sleep(200);
+      }
+    } finally {
+      follow.destroyForcibly().waitFor();
+    }
+  }
+
   private Path newJoiner() throws IOException {
     int port = FoundingCommandsTest.freePortPair();
     Path joiner = dir.resolve("joiner");

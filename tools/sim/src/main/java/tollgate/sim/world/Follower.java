@@ -1,5 +1,6 @@
 package tollgate.sim.world;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -51,6 +52,7 @@ public final class Follower implements Machine {
   private final boolean isAuditor;
   private final Conduct[] conducts;
   private final Map<Count, Long> earlierCounts = new EnumMap<>(Count.class);
+  private final BitSet named = new BitSet();
   private MemoryDisk disk = new MemoryDisk();
   private Life life;
   private Guest guest = Guest.STRANGER;
@@ -122,6 +124,11 @@ public final class Follower implements Machine {
     conducts[source] = conduct;
   }
 
+  /** From now on its config names this source. */
+  public void name(int source) {
+    named.set(source);
+  }
+
   /** From now on every source lists it. */
   public void beListed() {
     guest = Guest.LISTED;
@@ -188,6 +195,11 @@ public final class Follower implements Machine {
     @Override
     public boolean isLinked(int source) {
       return sources.get(source).isUp();
+    }
+
+    @Override
+    public boolean isNamed(int source) {
+      return named.get(source);
     }
 
     @Override

@@ -101,7 +101,6 @@ class LastCopyTest {
     rig.payFor(3);
     stop(archive);
     Follower heir = lateHeir();
-    rig.world.runFor(25 * SECOND);
     rig.members().forEach(it -> archive.setConduct(it, _ -> Optional.empty()));
     archive.restart();
     rig.world.runFor(15 * SECOND);
@@ -129,6 +128,25 @@ class LastCopyTest {
     rig.await("it is called ready", () -> shownPhase(heir) == Phase.READY);
 
     assertThat(status(heir).cutGaps().getFirst().fromHeight() > 1).isEqualTo(returns);
+  }
+
+  @Test
+  void aNamedSourceIsAwaitedUntilItHasAnsweredOnceForEachGap() {
+    rig.payFor(3);
+    stop(archive);
+    Follower heir = lateHeir();
+    heir.name(1);
+    rig.world.runFor(60 * SECOND);
+    assertThat(shownPhase(heir)).isEqualTo(Phase.FILLING);
+
+    archive.restart();
+    rig.await("it is called ready", () -> shownPhase(heir) == Phase.READY);
+    rig.world.runFor(SECOND);
+    assertThat(status(heir).cutGaps()).isNotEmpty();
+    stop(archive);
+    restart(heir);
+
+    rig.await("it is called ready again", () -> shownPhase(heir) == Phase.READY);
   }
 
   @Test

@@ -72,6 +72,19 @@ class VotingArchiveTest {
     assertThat(gapsLongAfterDamage()).isEmpty();
   }
 
+  @Test
+  void aStopOfAllJustAfterAHandoverDoesNotAgeTheEndedEpochsCuts() {
+    rig.propose(0, rig.change(List.of(0, 1, 3, 2)));
+    rig.awaitEpoch(1);
+    rig.members().forEach(Machine::losePower);
+    rig.world.runFor(20 * SECOND);
+    rig.members().forEach(Machine::start);
+    rig.awaitEpoch(1);
+    rig.world.runFor(SECOND);
+
+    assertThat(rig.at(0).disk().names()).anyMatch(name -> name.startsWith("cuts"));
+  }
+
   private List<Gap> gapsLongAfterDamage() {
     rig.world.runFor(SECOND);
     archive.losePower();
