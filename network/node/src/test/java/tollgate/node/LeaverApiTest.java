@@ -84,9 +84,8 @@ class LeaverApiTest {
   }
 
   private static LeaverApi leaverAt(URI api) {
-    var member = new ValidatorKey(new SigningKey(new byte[32])).toMember("here");
     return new LeaverApi(
-        null, new LeaverApi.Place(new NetworkFile.Seat(member, "a:1", api), 5_000, true));
+        null, new LeaverApi.Place("old", api, 5_000, true));
   }
 
   private static void serveCuts(HttpExchange exchange) throws IOException {

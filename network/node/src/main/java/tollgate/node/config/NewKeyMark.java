@@ -20,6 +20,11 @@ public final class NewKeyMark {
     TextFile.replace(beside(key), stampOf(key));
   }
 
+  /** Whether no node has started with the key here. It may still be a copy. */
+  public static boolean isUnspent(Path key) {
+    return Files.exists(beside(key));
+  }
+
   /** Whether the key was new. A mark counts only once it is durably gone, so at most once. */
   static boolean spend(Path key) {
     Path mark = beside(key);

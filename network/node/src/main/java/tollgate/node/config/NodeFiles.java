@@ -164,10 +164,10 @@ public record NodeFiles(
 
   /**
    * Comes before every start, and so before any vote. A follower whose key has never run is
-   * formatted, so that it can join the committee as a whole disk.
+   * formatted, so that it can join the committee as a whole disk, even if its handover has come.
    */
   public void formatIfNewFollower() throws IOException {
-    if (NewKeyMark.spend(config.key()) && isFollower() && seemsNew()) {
+    if (NewKeyMark.spend(config.key()) && config.follow().isPresent() && seemsNew()) {
       format();
     }
   }

@@ -1,5 +1,6 @@
 package tollgate.cli.network;
 
+import tollgate.node.config.NewKeyMark;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -80,6 +81,7 @@ final class FollowCommand implements Action {
     Path key = dir.resolve(kept.key());
     if (kept.follow().isEmpty()
         && Files.exists(key)
+        && !isJoining(key, dir.resolve(kept.data()))
         && known.indexOf(ValidatorKeyFile.read(key).identity()).isPresent()) {
       throw Failure.of(
           "is-validator", dir + " is a validator's folder. Run it with: node --config");
@@ -98,6 +100,11 @@ final class FollowCommand implements Action {
     }
     NodeMain.serve(file, Interposer.NONE);
     return OK;
+  }
+
+  /** Its handover may have come before its first start. */
+  private boolean isJoining(Path key, Path data) {
+    return (format || NewKeyMark.isUnspent(key)) && DataFolder.isUnused(data);
   }
 
   NodeConfig updated(NodeConfig kept) {

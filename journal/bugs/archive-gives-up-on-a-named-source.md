@@ -1,0 +1,12 @@
+# A rebuilt archive says ready without its cuts once the other has been silent for 30 s
+
+- Ids: none
+- Status: fixed
+- Found by: a model, by reading
+- Test: [`LastCopyTest.aNamedSourceIsAwaitedUntilItHasAnsweredOnceForEachGap`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java)
+
+**Cause.** `Holders` waited 30 s for any silent source. An operator who trusted `ready` could then replace the only copy.
+
+**Fix.** A source that the config names is awaited until it answers. Gaps that were given up are noted on the disk, so that a later restart does not wait for them again.
+
+**Cost.** While a named source is down, an archive with a new gap is not ready.
