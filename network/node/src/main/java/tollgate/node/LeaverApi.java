@@ -1,7 +1,5 @@
 package tollgate.node;
 
-import tollgate.node.config.NodeFiles;
-import tollgate.schema.Status;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
@@ -24,6 +22,7 @@ import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.Votes;
 import tollgate.host.Loop;
+import tollgate.node.config.NodeFiles;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.protocol.Lineup;
@@ -31,14 +30,16 @@ import tollgate.schema.BaseUrl;
 import tollgate.schema.Cuts;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
+import tollgate.schema.Status;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.CutRecord;
 import tollgate.validator.history.Gap;
 import tollgate.validator.history.Leaver;
 
 /**
- * Reads history from the API of one that has left, or of a named source. Its pages go upwards, and history is filled
- * downwards, so a batch is a window that ends at the wanted height. One is read at a time.
+ * Reads history from the API of one that has left, or of a named source. Its pages go upwards, and
+ * history is filled downwards, so a batch is a window that ends at the wanted height. One is read
+ * at a time.
  */
 final class LeaverApi implements Leaver {
   private static final System.Logger LOG = System.getLogger(LeaverApi.class.getName());

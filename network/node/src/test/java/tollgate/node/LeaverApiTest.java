@@ -22,14 +22,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
-import tollgate.crypto.SigningKey;
-import tollgate.crypto.ValidatorKey;
 import tollgate.crypto.Votes;
 import tollgate.protocol.CertifiedCheckpoint;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Supply;
 import tollgate.schema.Cuts;
-import tollgate.schema.NetworkFile;
 import tollgate.validator.history.Gap;
 
 /** The leaver keeps heights 10 to 300, less 200 to 209, and cannot prove those from 151 to 199. */
@@ -84,8 +81,7 @@ class LeaverApiTest {
   }
 
   private static LeaverApi leaverAt(URI api) {
-    return new LeaverApi(
-        null, new LeaverApi.Place("old", api, 5_000, true));
+    return new LeaverApi(null, new LeaverApi.Place("old", api, 5_000, true));
   }
 
   private static void serveCuts(HttpExchange exchange) throws IOException {

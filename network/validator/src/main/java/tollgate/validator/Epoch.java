@@ -231,7 +231,10 @@ final class Epoch implements Feeder.Origin {
 
   void tick() {
     settleIfSaved();
-    long aged = lasting.cutAge().agedHeight(lasting.executor().executedHeight(), lasting.executor().executedTimeMs());
+    long aged =
+        lasting
+            .cutAge()
+            .agedHeight(lasting.executor().executedHeight(), lasting.executor().executedTimeMs());
     long spareHeight = lasting.keeper().history.ration().isShort() ? Long.MAX_VALUE : aged;
     prunePastCuts(spareHeight);
     lasting.cuts().tick();
@@ -247,7 +250,8 @@ final class Epoch implements Feeder.Origin {
     long keptFromMs =
         lasting.executor().executedTimeMs() - 2 * lasting.settings().snapshotIntervalMs();
     Committee first = committee;
-    while (!first.isFounding() && (first.start().timeMs() > keptFromMs || first.start().height() > spareHeight)) {
+    while (!first.isFounding()
+        && (first.start().timeMs() > keptFromMs || first.start().height() > spareHeight)) {
       first = first.at(first.start().height());
     }
     if (hasClearedEarlier && first.start().height() > firstKeptHeight) {

@@ -1,8 +1,8 @@
 package tollgate.validator.feed;
 
-import java.util.function.IntPredicate;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tollgate.host.Loop;
 
@@ -44,6 +44,7 @@ final class Holders {
   boolean isAnyAwaited(IntPredicate likely) {
     return IntStream.range(0, untilMicros.length)
         .filter(it -> !denied.get(it))
-.anyMatch(it -> loop.nowMicros() < untilMicros[it] || (likely.test(it) && !emptyHanded.get(it)));
+        .anyMatch(
+            it -> loop.nowMicros() < untilMicros[it] || (likely.test(it) && !emptyHanded.get(it)));
   }
 }

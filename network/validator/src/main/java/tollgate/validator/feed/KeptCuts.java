@@ -1,6 +1,5 @@
 package tollgate.validator.feed;
 
-import tollgate.validator.history.Notes;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import tollgate.host.Network;
 import tollgate.protocol.Handover;
 import tollgate.validator.history.Gap;
 import tollgate.validator.history.History;
+import tollgate.validator.history.Notes;
 
 /**
  * The loop's way to the log of cuts, through all epochs. A follower's feed fills it. An archive

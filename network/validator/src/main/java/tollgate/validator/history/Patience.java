@@ -66,7 +66,8 @@ final class Patience {
       return needsAll(height);
     }
     if (hasBeenServedBy(leaver.name())) {
-      warn(leaver, "If it is gone for good, delete any " + AWAITS + leaver.name() + " in the store");
+      warn(
+          leaver, "If it is gone for good, delete any " + AWAITS + leaver.name() + " in the store");
       return true;
     }
     if (needsAll(height) && leaver.failsHandshake()) {

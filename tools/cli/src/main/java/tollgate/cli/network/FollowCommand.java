@@ -1,6 +1,5 @@
 package tollgate.cli.network;
 
-import tollgate.node.config.NewKeyMark;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import tollgate.launch.Followers;
 import tollgate.node.Interposer;
 import tollgate.node.NodeMain;
 import tollgate.node.config.Addresses;
+import tollgate.node.config.NewKeyMark;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.config.ValidatorKeyFile;

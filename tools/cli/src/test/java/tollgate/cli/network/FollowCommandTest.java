@@ -239,10 +239,10 @@ class FollowCommandTest {
             "--json",
             "--network",
             dir);
-    return
-        new ProcessBuilder(Stream.concat(command, Stream.of(words)).map(Object::toString).toList())
-            .redirectError(dir.resolve(verb + ".log").toFile())
-            .start();
+    return new ProcessBuilder(
+            Stream.concat(command, Stream.of(words)).map(Object::toString).toList())
+        .redirectError(dir.resolve(verb + ".log").toFile())
+        .start();
   }
 
   static Path newHost(Path dir) throws IOException {

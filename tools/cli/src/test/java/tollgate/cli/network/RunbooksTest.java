@@ -246,8 +246,7 @@ class RunbooksTest {
     ok("committee", "submit", approved(1, "--add", joiner.resolve("card.json")), "--network", dir);
     String api = NetworkFile.read(dir).validators().getLast().api().getAuthority();
 
-    Process follow =
-        FollowCommandTest.spawn(dir, "follow", "--dir", joiner, "--listen", api);
+    Process follow = FollowCommandTest.spawn(dir, "follow", "--dir", joiner, "--listen", api);
     try {
       while (!Call.of("status", "--dir", dir).out().startsWith("2 of 2")) {
         assertThat(follow.isAlive()).isTrue();
