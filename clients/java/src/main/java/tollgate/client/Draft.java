@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import tollgate.schema.WholeText;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import tollgate.schema.WholeText;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import tollgate.codec.Hash;

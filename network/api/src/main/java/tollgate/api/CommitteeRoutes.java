@@ -59,13 +59,18 @@ final class CommitteeRoutes {
   }
 
   private void propose(Request request, Exchange exchange) {
+    // Junk is refused here. The rest waits as bytes, which are counted.
+    changeIn(request, exchange);
     long micros = exchange.body().length * CHECK_MICROS_PER_BYTE;
-    exchange.afterPaying(micros, () -> checkAndOffer(request, exchange));
+    exchange.afterPayingForChecks(micros, () -> checkAndOffer(request, exchange));
+  }
+
+  private static ApprovedChange changeIn(Request request, Exchange exchange) {
+    return ApprovedChange.fromPayload(Replies.bytesIn(request, exchange, "change"));
   }
 
   private void checkAndOffer(Request request, Exchange exchange) {
-    ApprovedChange change =
-        ApprovedChange.fromPayload(Replies.bytesIn(request, exchange, "change"));
+    ApprovedChange change = changeIn(request, exchange);
     Post post = validator.post();
     Lineup next = change.verified(post.committee(), post.handovers());
     NetworkFile.seatsOf(next);

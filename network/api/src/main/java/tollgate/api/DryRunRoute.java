@@ -1,5 +1,6 @@
 package tollgate.api;
 
+import tollgate.validator.CodeQuery;
 import java.util.Optional;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
@@ -50,7 +51,7 @@ final class DryRunRoute {
           Verdict<Deployment> read =
               Deployment.read(Replies.bytesIn(request, exchange, "deployment"))
                   .then(deployment -> Authorized.checkUnsigned(deployment, network));
-          return ledger ->
+          return (CodeQuery<Outcome>) ledger ->
               switch (read) {
                 case Verdict.Rejected<Deployment>(Invalid why) -> new Refused(Problem.of(why));
                 case Verdict.Valid<Deployment>(Deployment valid) -> tryOut(valid, ledger);

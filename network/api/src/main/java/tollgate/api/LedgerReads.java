@@ -1,5 +1,6 @@
 package tollgate.api;
 
+import tollgate.validator.CodeQuery;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -97,8 +98,9 @@ final class LedgerReads {
     void start(long minHeight) {
       release = exchange.hold(Weight.of(cost.bytes(), 0));
       exchange.onFinish(this::forget);
+      Function<Ledger, Long> timed = query instanceof CodeQuery<T> ? (CodeQuery<Long>) this::run : this::run;
       validator.<Answer<Reading<Long>>>ask(
-          exchange, (it, reply) -> it.read(minHeight, this::run, reply), this::onAnswer);
+          exchange, (it, reply) -> it.read(minHeight, timed, reply), this::onAnswer);
     }
 
     /** On the ledger's worker. Returns the time that it took. */
@@ -116,7 +118,7 @@ final class LedgerReads {
 
     private void onAnswer(Answer<Reading<Long>> answer) {
       if (answer instanceof Answer.Given<Reading<Long>>(var reading)) {
-        exchange.charge(Math.max(0, reading.value() - cost.micros()));
+        exchange.owe(reading.value() - cost.micros());
       }
       T value = result;
       release.run();

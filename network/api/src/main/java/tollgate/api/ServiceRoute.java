@@ -1,5 +1,6 @@
 package tollgate.api;
 
+import tollgate.validator.CodeQuery;
 import java.util.ArrayList;
 import java.util.List;
 import tollgate.api.http.Exchange;
@@ -48,7 +49,7 @@ final class ServiceRoute {
         new LedgerReads.Cost(QUERY_MICROS, ANSWER_BYTES + queryBytes),
         () -> {
           ServiceQuery query = ServiceQuery.fromJson(JsonValue.parse(exchange.body()));
-          return ledger -> ask(ledger, name, query);
+          return query instanceof ServiceQuery.View ? (CodeQuery<Reply>) ledger -> ask(ledger, name, query) : ledger -> ask(ledger, name, query);
         },
         reading -> reply(reading, exchange));
   }

@@ -117,6 +117,23 @@ class ApiTest {
   }
 
   @Test
+  void aShortReceiptIsDescribed() throws Exception {
+    assertThat(api.post(SUBMIT + "&form=short", body(call(47, PRINT, "short"))).status()).isEqualTo(200);
+    JsonValue schemas = api.get("/v1/openapi.json").json().get("components").get("schemas");
+    JsonValue form = schemas.get("Receipt").get("properties").get("form");
+    assertThat(form.get("enum").list(JsonValue::text)).containsExactly("short");
+  }
+
+  /** Charged as signatures, these would take seven minutes. */
+  @Test
+  void junkIsNotChargedAsAChangeOfCommittee() throws Exception {
+    for (int i = 0; i < 200; i++) {
+      assertThat(api.postBinary("/v1/committee-changes", new byte[512 << 10]).error())
+          .isEqualTo("400 bad-request");
+    }
+  }
+
+  @Test
   void termsHashToTheirIdByNameAndById() throws Exception {
     Deployment deployment = call(31, PUBLISH, "terms");
     Deployment brief = call(31, PRINT, "brief");

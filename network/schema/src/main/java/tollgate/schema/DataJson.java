@@ -37,7 +37,7 @@ public final class DataJson {
     return switch (json.plain()) {
       case null -> Data.NIL;
       case Boolean flag -> new Data.Bool(flag);
-      case String text -> new Data.Text(text);
+      case String _ -> new Data.Text(json.text());
       case List<?> _ -> new Data.ListOf(json.list(DataJson::parse));
       case Map<?, ?> map when map.size() == 1 -> parse(json.fields().entrySet().iterator().next());
       default -> throw json.complaint("is not data. An Int is written {\"int\": \"5\"}");

@@ -1,5 +1,7 @@
 package tollgate.schema;
 
+import java.nio.charset.CharacterCodingException;
+import java.nio.ByteBuffer;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -36,7 +38,11 @@ public final class JsonValue {
   }
 
   public static JsonValue parse(byte[] utf8) {
-    return parse(new String(utf8, StandardCharsets.UTF_8));
+    try {
+      return parse(StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8)).toString());
+    } catch (CharacterCodingException e) {
+      throw new MalformedException("the JSON is not UTF-8");
+    }
   }
 
   public static JsonValue parse(String text) {
@@ -117,7 +123,7 @@ public final class JsonValue {
   }
 
   public String text() {
-    return as(String.class, "a string");
+    return WholeText.checked(as(String.class, "a string"));
   }
 
   public long integer() {

@@ -16,6 +16,16 @@ class JsonTest {
   private record Sample(ErrorCode code, Bytes bytes, Optional<String> absent, List<?> numbers) {}
 
   @Test
+  void halfACharacterIsNotTakenForAnother() {
+    for (String half : List.of("\"ann\\ud83d\"", "[{\"uri\": \"\\ude00a\"}]")) {
+      assertThatThrownBy(() -> DataJson.parse(JsonValue.parse(half))).hasMessageContaining("half");
+    }
+    assertThatThrownBy(() -> JsonValue.parse(new byte[] {'"', 'a', (byte) 0xf0, (byte) 0x9f, '"'}))
+        .hasMessageContaining("UTF-8");
+    assertThat(JsonValue.parse("\"\\ud83d\\ude00\"").text()).isEqualTo("😀");
+  }
+
+  @Test
   void writesRecordsByTheirComponents() {
     Sample sample =
         new Sample(

@@ -110,7 +110,11 @@ final class StateReads {
         return;
       }
       isBegun = true;
-      if (!errands.add(executor.question(this::take), this::onTaken)) {
+      boolean isQueued =
+          query instanceof CodeQuery<T>
+              ? errands.addDear(executor.question(this::take), this::onTaken)
+              : errands.add(executor.question(this::take), this::onTaken);
+      if (!isQueued) {
         withhold(Unavailable.BUSY);
       }
     }

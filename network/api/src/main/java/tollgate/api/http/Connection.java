@@ -55,6 +55,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long tlsBytes;
   private Budget reads;
   private long refusedMicros;
+  private long owedMicros;
+  private int openStreams;
   private boolean isSkippingBody;
   private boolean isMultiplexed;
   private boolean reading;
@@ -162,7 +164,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void payForRead(long costMicros, Runnable proceed) {
     long handicapMicros = refusedMicros;
     refusedMicros = 0;
-    pay(reads, costMicros, handicapMicros, proceed);
+    long dueMicros = costMicros + owedMicros;
+    owedMicros = 0;
+    pay(reads, dueMicros, handicapMicros, proceed);
+  }
+
+  void owe(long micros) {
+    owedMicros += micros;
   }
 
   /** Its next read is likely to be as dear, and must not stand in line as a cheap one. */
@@ -238,6 +246,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     crowd.leave(this, phase);
     if (isMultiplexed) {
       crowd.removeStream(false);
+      crowd.setStreamless(this, false);
     }
     requests.clear();
     renewReader();
@@ -360,12 +369,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     isMultiplexed = true;
     enter(Phase.FOLLOWING);
+    countStreams(0);
     Multiplexer.takeOver(
         channel.pipeline().context(ResponseEncoder.class),
         requests.surrender(),
         crowd.arrivals(),
-        stream -> new Connection(stream, crowd, router, false).start());
+        this::acceptStream);
     buffer(Multiplexer.HELD_BYTES);
+  }
+
+  private void acceptStream(Channel stream) {
+    countStreams(1);
+    stream.closeFuture().addListener(_ -> countStreams(-1));
+    new Connection(stream, crowd, router, false).start();
+  }
+
+  private void countStreams(int change) {
+    openStreams += change;
+    crowd.setStreamless(this, openStreams == 0 && !closed);
   }
 
   /** A body that waited for its turn would use up the window that all the streams share. */

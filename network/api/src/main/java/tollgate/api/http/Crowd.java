@@ -51,11 +51,15 @@ public final class Crowd {
   private final Budget gifts;
   private final Budget arrivals;
   private final Budget screening;
+  private final Budget checks;
   private final Holdings holdings = new Holdings(HELD_BYTES_MAX);
   private final Workshop workshop = new Workshop(WORKSHOP_BYTES_MAX);
 
   /** For each phase, its connections and when they entered it, oldest first. */
   private final Map<Phase, SequencedMap<Connection, Long>> phases = new EnumMap<>(Phase.class);
+
+  /** The HTTP/2 sockets that have no whole request, and since when. */
+  private final SequencedMap<Connection, Long> streamless = new LinkedHashMap<>();
 
   private int count;
   private int streams;
@@ -79,6 +83,7 @@ public final class Crowd {
     this.gifts = new Budget(limits.wastePercent(), loop, this::nowMicros);
     this.arrivals = new Budget(limits.arrivalPercent(), loop, this::nowMicros);
     this.screening = new Budget(SCREENING_PERCENT, loop, this::nowMicros);
+    this.checks = new Budget(SCREENING_PERCENT, loop, this::nowMicros);
     for (Phase phase : Phase.values()) {
       phases.put(phase, new LinkedHashMap<>());
     }
@@ -112,6 +117,10 @@ public final class Crowd {
 
   Budget screening() {
     return screening;
+  }
+
+  Budget checks() {
+    return checks;
   }
 
   Limits limits() {
@@ -185,6 +194,14 @@ public final class Crowd {
     sharedStreams -= isShared ? 1 : 0;
   }
 
+  void setStreamless(Connection socket, boolean isStreamless) {
+    if (isStreamless) {
+      streamless.putLast(socket, nowMicros());
+    } else {
+      streamless.remove(socket);
+    }
+  }
+
   void move(Connection connection, Phase from, Phase to) {
     in(from).remove(connection);
     in(to).put(connection, nowMicros());
@@ -209,9 +226,10 @@ public final class Crowd {
   }
 
   void dropTheSlow() {
-    dropOlderThan(Phase.RECEIVING, limits.transferMsMax());
-    dropOlderThan(Phase.SENDING, limits.transferMsMax());
-    dropOlderThan(Phase.IDLE, limits.idleMsMax());
+    dropOlderThan(streamless, limits.transferMsMax());
+    dropOlderThan(in(Phase.RECEIVING), limits.transferMsMax());
+    dropOlderThan(in(Phase.SENDING), limits.transferMsMax());
+    dropOlderThan(in(Phase.IDLE), limits.idleMsMax());
     workshop.dropTheSlow();
   }
 
@@ -250,8 +268,7 @@ public final class Crowd {
     }
   }
 
-  private void dropOlderThan(Phase phase, long ageMs) {
-    SequencedMap<Connection, Long> connections = in(phase);
+  private void dropOlderThan(SequencedMap<Connection, Long> connections, long ageMs) {
     long oldest = nowMicros() - TimeUnit.MILLISECONDS.toMicros(ageMs);
     while (!connections.isEmpty() && connections.firstEntry().getValue() <= oldest) {
       dropped++;

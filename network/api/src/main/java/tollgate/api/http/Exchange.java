@@ -1,5 +1,6 @@
 package tollgate.api.http;
 
+import tollgate.validator.pace.TokenBucket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -143,7 +144,20 @@ public final class Exchange {
     }
   }
 
-  /** Charges for work that took longer than its estimate, even if the client has left. */
+  /**
+   * Books the time by which a read overran its estimate. The connection waits in line with that
+   * before its next request, so cheap reads pass it.
+   */
+  public void owe(long elapsedMicros) {
+    connection.owe(TokenBucket.workIn(elapsedMicros));
+  }
+
+  /** Starts checking a stranger's signatures, from a budget that no read shares. */
+  public void afterPayingForChecks(long costMicros, Runnable check) {
+    connection.pay(connection.crowd().checks(), costMicros, () -> run(check));
+  }
+
+  /** Charges for work that had no turn, even if the client has left. */
   public void charge(long costMicros) {
     connection.chargeForRead(costMicros);
   }

@@ -1,5 +1,6 @@
 package tollgate.api.http;
 
+import tollgate.validator.pace.TokenBucket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -129,7 +130,7 @@ final class Rendering implements Workshop.Job {
   }
 
   private void onPiece(Spool.Piece piece) {
-    budget.takeOverrun(Math.max(0, piece.micros() - PIECE_MICROS));
+    budget.takeOverrun(TokenBucket.workIn(piece.micros() - PIECE_MICROS));
     exchange.run(
         () -> {
           if (piece.isLast()) {

@@ -30,6 +30,7 @@ final class Bench {
   final List<Request> keptRequests = new ArrayList<>();
   final HttpServer server;
   int submissionsRead;
+  int viewsRun;
 
   private final MockTicker clock = Ticker.newMockTicker();
   private final EmbeddedChannel loop = EmbeddedChannel.builder().ticker(clock).build();
@@ -55,6 +56,7 @@ final class Bench {
                         () -> {});
                   }
                 })
+            .get("/view", (_, exchange) -> exchange.afterPaying(200, () -> overrun(exchange)))
             .get("/kept", (request, _) -> keptRequests.add(request))
             .get(
                 "/refused-stream",
@@ -94,6 +96,12 @@ final class Bench {
     int bytes = exchange.body().length;
     book.accept(bytes);
     exchange.replyJson(Json.object("bytes", bytes));
+  }
+
+  private void overrun(Exchange exchange) {
+    viewsRun++;
+    exchange.owe(30_000);
+    exchange.replyJson("dear");
   }
 
   /** Books a body as a batch. */

@@ -32,6 +32,23 @@ class FloodTest {
   }
 
   @Test
+  void readsThatOverrunArePaidForByTheirOwnConnections() {
+    List<Socket> readers = Stream.generate(bench::connect).limit(64).toList();
+    readers.forEach(each -> each.get("/wait"));
+    for (Exchange each : bench.waiting) {
+      each.owe(30_000);
+      each.replyJson("dear");
+    }
+    readers.forEach(each -> each.get("/view").get("/view"));
+    Socket cheap = bench.connect().get("/echo/a");
+    for (int ms = 0; ms < 300; ms++) {
+      bench.advanceMs(1);
+    }
+    assertThat(cheap.received()).contains("200 OK");
+    assertThat(bench.viewsRun).isLessThan(6);
+  }
+
+  @Test
   void reconnectingBuysNoMoreWaste() {
     for (int ms = 0; ms < 2_000; ms++) {
       bench.connect().post("/junk", LARGE).channel.finishAndReleaseAll();

@@ -28,6 +28,24 @@ class MultiplexerTest {
   private final Proxy proxy = new Proxy(bench.connect(true));
 
   @Test
+  void aSocketWithNoStreamIsDropped() {
+    var silent = bench.connect(true).send(PREFACE.substring(0, 18));
+    int stream = proxy.ask("GET", "/stream");
+    bench.advanceMs(9_000);
+    assertThat(silent.channel.isOpen()).isTrue();
+    bench.advanceMs(3_000);
+    assertThat(silent.channel.isOpen()).isFalse();
+
+    bench.advanceMs(100_000);
+    proxy.cancel(stream);
+    bench.advanceMs(9_000);
+    assertThat(proxy.socket.channel.isOpen()).isTrue();
+    bench.advanceMs(3_000);
+    assertThat(proxy.socket.channel.isOpen()).isFalse();
+    assertThat(crowd.bufferedBytes()).isZero();
+  }
+
+  @Test
   void onlyAFollowersProxyIsSpokenTo() {
     assertThat(bench.connect().send(PREFACE).received()).contains("400", "apiProxies");
     assertThat(new Bench(Limits.DEFAULT).connect(true).send(PREFACE).received()).contains("400");

@@ -133,14 +133,31 @@ public final class Lookups {
             newestFirst.add(found);
             return newestFirst.reversed();
           }
-          if (newestFirst.size() < FOLLOW_UPS_MAX && weight < RECEIPTS_READ_MAX) {
-            newestFirst.add(found);
-            weight += weightOf(List.of(found.receipt()));
+          newestFirst.add(found);
+          weight += weightOf(List.of(found.receipt()));
+          if (newestFirst.size() == FOLLOW_UPS_MAX || weight >= RECEIPTS_READ_MAX) {
+            finalReceiptOf(id).ifPresent(newestFirst::add);
+            return newestFirst.reversed();
           }
         }
       }
     }
     return newestFirst.reversed();
+  }
+
+  /** Searches from the oldest, since follow-ups have no end. */
+  private Optional<CertifiedReceipt> finalReceiptOf(Hash id) {
+    for (Volume volume : shelf.volumesWith(id)) {
+      for (long height : shelf.read(volume, each -> each.heightsOf(id))) {
+        for (CertifiedReceipt found : receiptsAt(height, id)) {
+          Receipt.Status status = found.receipt().status();
+          if (status != Receipt.Status.RUNNING) {
+            return Optional.of(found).filter(_ -> status != Receipt.Status.FOLLOW_UP);
+          }
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Whether {@link #receiptsOf} may have left older follow-ups out of these. */

@@ -81,7 +81,7 @@ public final class Errands {
     do {
       answers.add(jobs.get(answers.size()).get());
     } while (answers.size() < jobs.size() && loop.nowMicros() - start < TRIP_MICROS);
-    return new Trip(answers, loop.nowMicros() - start);
+    return new Trip(answers, TokenBucket.workIn(loop.nowMicros() - start));
   }
 
   private void finish(Line line, Trip trip) {

@@ -2,6 +2,9 @@ package tollgate.validator.pace;
 
 /** A token bucket that may be overdrawn, because many costs are known only afterwards. */
 public final class TokenBucket {
+  /** No client's job is this long, so any more was a pause of the process or of its disk. */
+  private static final long JOB_MICROS_MAX = 500_000;
+
   private final double perMicro;
   private final double burst;
   private double left;
@@ -12,6 +15,11 @@ public final class TokenBucket {
     this.burst = burst;
     this.left = burst;
     this.refilledMicros = nowMicros;
+  }
+
+  /** What to charge for a job that was timed by the clock. */
+  public static long workIn(long elapsedMicros) {
+    return Math.clamp(elapsedMicros, 0, JOB_MICROS_MAX);
   }
 
   /** What is left, which is negative while overdrawn. */

@@ -160,6 +160,22 @@ class ShelfTest {
   }
 
   @Test
+  void aLookUpReadsNoFollowUpsThatItDoesNotShow() {
+    Records records = new Records();
+    Hash id = Hash.ofText("a timer that sets itself");
+    for (int height = 1; height <= 999; height++) {
+      var status = height == 1 ? Receipt.Status.EXECUTED : Receipt.Status.FOLLOW_UP;
+      records.add(List.of(Records.receipt(id, status, height, Effects.NONE)));
+    }
+    Shelf shelf = open(disk, new Retention(3_600_000, 400_000));
+    records.all.forEach(shelf::add);
+
+    var found = new Lookups(shelf).within(100L * shelf.sizeOf(999), it -> it.receiptsOf(id));
+    assertThat(found).isPresent();
+    assertThat(heights(found.get())).hasSize(65).startsWith(1L, 936L).endsWith(999L);
+  }
+
+  @Test
   void pruningKeepsWhatFitsTheBudgetAndNeverLessThanTheTime() {
     Span byTime = filled(disk, new Retention(80_000, 40_000)).coverage().newest();
     assertThat(byTime.lengthMs()).isBetween(80_000L, 95_000L);

@@ -14,6 +14,23 @@ import tollgate.host.fake.World;
 
 class PaceTest {
   @Test
+  void aPauseInsideAnErrandIsNotChargedAsWork() {
+    World world = new World(1);
+    Errands errands = new Errands(new FakeLoop(world), Loop.Worker.BULK, 300_000);
+    List<String> done = new ArrayList<>();
+    Supplier<String> paused =
+        () -> {
+          world.runFor(60_000_000);
+          return "paused";
+        };
+    errands.add(paused, done::add);
+    errands.add(() -> "next", done::add);
+    world.runFor(62_000_000);
+
+    assertThat(done).containsExactly("paused", "next");
+  }
+
+  @Test
   void aTokenBucketRefillsUpToItsBurstAndMayBeOverdrawn() {
     TokenBucket allowance = new TokenBucket(1_000_000, 50, 0);
     assertThat(allowance.trySpend(51, 0)).isFalse();
