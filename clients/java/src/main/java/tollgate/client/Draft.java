@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import tollgate.schema.WholeText;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
 import tollgate.protocol.Purse;
 import tollgate.protocol.Window;
+import tollgate.schema.WholeText;
 
 /**
  * One call of a proved program, filled in by the names that its source declares. Whatever does not

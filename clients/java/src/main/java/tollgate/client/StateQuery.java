@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import tollgate.schema.WholeText;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import tollgate.protocol.Name;
 import tollgate.schema.ContractState;
 import tollgate.schema.DataJson;
 import tollgate.schema.Json;
+import tollgate.schema.WholeText;
 
 /**
  * Which of a contract's waiting messages to read.

@@ -1,12 +1,12 @@
 package tollgate.client;
 
-import tollgate.schema.WholeText;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import tollgate.codec.Hash;
 import tollgate.protocol.Name;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
+import tollgate.schema.WholeText;
 
 /**
  * A purse, an asset, a published name or a deployment: something that has a history.

@@ -1,6 +1,5 @@
 package tollgate.api;
 
-import tollgate.validator.CodeQuery;
 import java.util.Optional;
 import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
@@ -18,6 +17,7 @@ import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 import tollgate.schema.Shapes;
 import tollgate.state.Ledger;
+import tollgate.validator.CodeQuery;
 import tollgate.validator.door.LaterRules;
 
 /** Foresees a new deployment's receipt. It is excused only from its signatures. */
@@ -51,11 +51,12 @@ final class DryRunRoute {
           Verdict<Deployment> read =
               Deployment.read(Replies.bytesIn(request, exchange, "deployment"))
                   .then(deployment -> Authorized.checkUnsigned(deployment, network));
-          return (CodeQuery<Outcome>) ledger ->
-              switch (read) {
-                case Verdict.Rejected<Deployment>(Invalid why) -> new Refused(Problem.of(why));
-                case Verdict.Valid<Deployment>(Deployment valid) -> tryOut(valid, ledger);
-              };
+          return (CodeQuery<Outcome>)
+              ledger ->
+                  switch (read) {
+                    case Verdict.Rejected<Deployment>(Invalid why) -> new Refused(Problem.of(why));
+                    case Verdict.Valid<Deployment>(Deployment valid) -> tryOut(valid, ledger);
+                  };
         },
         reading -> replyWith(reading.value(), request, exchange));
   }

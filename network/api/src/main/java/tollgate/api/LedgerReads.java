@@ -1,6 +1,5 @@
 package tollgate.api;
 
-import tollgate.validator.CodeQuery;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -10,6 +9,7 @@ import tollgate.api.http.Exchange;
 import tollgate.api.http.Request;
 import tollgate.api.http.Weight;
 import tollgate.state.Ledger;
+import tollgate.validator.CodeQuery;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.answer.Reading;
 import tollgate.validator.answer.Unavailable;
@@ -98,7 +98,8 @@ final class LedgerReads {
     void start(long minHeight) {
       release = exchange.hold(Weight.of(cost.bytes(), 0));
       exchange.onFinish(this::forget);
-      Function<Ledger, Long> timed = query instanceof CodeQuery<T> ? (CodeQuery<Long>) this::run : this::run;
+      Function<Ledger, Long> timed =
+          query instanceof CodeQuery<T> ? (CodeQuery<Long>) this::run : this::run;
       validator.<Answer<Reading<Long>>>ask(
           exchange, (it, reply) -> it.read(minHeight, timed, reply), this::onAnswer);
     }

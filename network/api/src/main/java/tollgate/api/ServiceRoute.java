@@ -1,6 +1,5 @@
 package tollgate.api;
 
-import tollgate.validator.CodeQuery;
 import java.util.ArrayList;
 import java.util.List;
 import tollgate.api.http.Exchange;
@@ -20,6 +19,7 @@ import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 import tollgate.state.Ledger;
 import tollgate.state.PublishedName;
+import tollgate.validator.CodeQuery;
 import tollgate.validator.answer.Reading;
 
 /** Runs a service's views, and reads its cells and rows. */
@@ -49,7 +49,9 @@ final class ServiceRoute {
         new LedgerReads.Cost(QUERY_MICROS, ANSWER_BYTES + queryBytes),
         () -> {
           ServiceQuery query = ServiceQuery.fromJson(JsonValue.parse(exchange.body()));
-          return query instanceof ServiceQuery.View ? (CodeQuery<Reply>) ledger -> ask(ledger, name, query) : ledger -> ask(ledger, name, query);
+          return query instanceof ServiceQuery.View
+              ? (CodeQuery<Reply>) ledger -> ask(ledger, name, query)
+              : ledger -> ask(ledger, name, query);
         },
         reading -> reply(reading, exchange));
   }

@@ -118,7 +118,8 @@ class ApiTest {
 
   @Test
   void aShortReceiptIsDescribed() throws Exception {
-    assertThat(api.post(SUBMIT + "&form=short", body(call(47, PRINT, "short"))).status()).isEqualTo(200);
+    assertThat(api.post(SUBMIT + "&form=short", body(call(47, PRINT, "short"))).status())
+        .isEqualTo(200);
     JsonValue schemas = api.get("/v1/openapi.json").json().get("components").get("schemas");
     JsonValue form = schemas.get("Receipt").get("properties").get("form");
     assertThat(form.get("enum").list(JsonValue::text)).containsExactly("short");

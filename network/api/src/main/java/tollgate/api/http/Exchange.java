@@ -1,6 +1,5 @@
 package tollgate.api.http;
 
-import tollgate.validator.pace.TokenBucket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -34,6 +33,7 @@ import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.MediaType;
 import tollgate.schema.Problem;
+import tollgate.validator.pace.TokenBucket;
 
 /**
  * One request and its response, which is sent whole or in pieces. Once the response has ended or

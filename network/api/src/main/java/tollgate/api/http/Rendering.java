@@ -1,6 +1,5 @@
 package tollgate.api.http;
 
-import tollgate.validator.pace.TokenBucket;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
+import tollgate.validator.pace.TokenBucket;
 
 /** Makes one {@link Draft} into bytes. Its memory and each step's time are reserved first. */
 final class Rendering implements Workshop.Job {
