@@ -1,9 +1,9 @@
 # With `--purse` forgotten, the first signer puts up the co-signer's bond
 
 - Ids: `contracts/K8-forgotten-purse-draws-on-the-caller`, K8
-- Status: open
+- Status: fixed
 - Found by: a model tester, on 0.6.0
-- Test: none yet
+- Test: [`SponsoringTest.aPurseThatMayHaveBeenForgottenIsNotTheCallers`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts)
 
 **Steps.** A bond has one `purse carrier`, and draws 5,000 from it. A broker deploys it with `--key broker --key carrier`, and no `--purse`. The bond is forfeited.
 
@@ -12,3 +12,7 @@
 **Seen.** It runs. The broker loses the 5,000, and the carrier nothing.
 
 **Cause** in 0.6.0 (read). clients/java/src/main/java/tollgate/client/PurseNames.java:51 objects only when two declared purses would be one, and never for a plain program.
+
+**Fix.** The command and both libraries refuse a declared purse that is left out while another signer owns none. The rule that two parties are one purse only if both are given now holds for plain programs too.
+
+**Cost.** Such a call must name the purse, even if it is the caller's. With one signer and one purse there is no sign of a slip, and the default stands.

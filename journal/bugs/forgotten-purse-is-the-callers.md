@@ -10,6 +10,4 @@
 **Cause.** Every purse that is left out is the caller's, however many there are.
 
 **Fix.** In a service or a block, two declared purses may be one only if both are given. The payer does not count. The command, both clients and scenarios refuse anything else before signing.
-Plain programs keep the old default, which 0.5.0's manual promises.
-
-**Limit.** A program with one purse that was meant for a co-signer still gets the caller's.
+Plain programs, and one purse that was meant for a co-signer, [came later](forgotten-purse-draws-on-the-caller.md).

@@ -6,7 +6,7 @@ import { Json } from "./json.js";
 import { type PublicKey, SIGNATURE_BYTES, type Signer, type SigningKey, verifies } from "./key.js";
 import { type Domain, statement } from "./network.js";
 import { Purse } from "./purse.js";
-import { excess, isSponsor } from "./sponsorship.js";
+import { excess, excessInAnyRole, isSponsor } from "./sponsorship.js";
 import { toPublicKey } from "./text.js";
 
 const VERSION = 1;
@@ -66,6 +66,8 @@ export class Deployment {
     private readonly program: Uint8Array,
     /** Of the same intent and program, if they have been checked. */
     id?: Hash,
+    /** Whether it was read from bytes, which anyone may have written. */
+    private readonly isReceived = false,
   ) {
     this.id = id ?? Deployment.#checkedId(intent, program);
   }
@@ -97,7 +99,7 @@ export class Deployment {
       const signatures = intent.signers.map(() =>
         from.bool() ? from.raw(SIGNATURE_BYTES) : undefined,
       );
-      return new Deployment(intent, signatures, from.bytes());
+      return new Deployment(intent, signatures, from.bytes(), undefined, true);
     });
     demand(equalBytes(deployment.toBytes(), bytes), "the deployment is not in its one encoding");
     return deployment;
@@ -146,21 +148,25 @@ export class Deployment {
     return Deployment.unsigned(this.intent, this.program);
   }
 
-  /** A key that pays for another's call signs only as {@link sponsoredBy} does. */
+  /**
+   * A key that pays for another's call signs only as {@link sponsoredBy} does. To a deployment that
+   * was read from bytes or text, any key gives only that, or its share in a joint purse.
+   */
   signedBy(key: SigningKey): Deployment {
-    return isSponsor(this.intent, key.publicKey) ? this.sponsoredBy(key) : this.fundedBy(key);
+    demandOnlyFuel(this.#unmeant(key.publicKey));
+    return this.fundedBy(key);
   }
 
   /** As {@link signedBy}, for a key that is kept elsewhere, such as a `WebKey`. */
   async signedWith(signer: Signer): Promise<Deployment> {
     const key = this.intent.signers[this.#placeOf(signer.publicKey)] ?? "";
-    if (isSponsor(this.intent, key)) this.#demandOnlyFuel(key);
+    demandOnlyFuel(this.#unmeant(key));
     return this.withSignature(key, await signer.sign(this.statement));
   }
 
   /** Signs for the fuel and the deposit alone. It throws if {@link sponsorsExcess} finds more. */
   sponsoredBy(key: SigningKey): Deployment {
-    this.#demandOnlyFuel(key.publicKey);
+    demandOnlyFuel(this.sponsorsExcess(key.publicKey));
     return this.fundedBy(key);
   }
 
@@ -172,6 +178,12 @@ export class Deployment {
   /** Signs for all that the program draws, even as a sponsor. */
   fundedBy(key: SigningKey): Deployment {
     return this.#with(this.#placeOf(key.publicKey), key.sign(this.statement));
+  }
+
+  /** Adds the signatures that a copy of it has gathered. */
+  withSignaturesOf(copy: Deployment): Deployment {
+    demand(copy.id === this.id, "that is another deployment");
+    return copy.signatures.reduce<Deployment>((all, it, i) => (it ? all.#with(i, it) : all), this);
   }
 
   /** Adds a signature that was made elsewhere, such as in a hardware key. */
@@ -194,12 +206,10 @@ export class Deployment {
     );
   }
 
-  #demandOnlyFuel(key: PublicKey): void {
-    const more = this.sponsorsExcess(key);
-    demand(
-      more === undefined,
-      `a sponsor gives only fuel and deposit, but ${more ?? ""}. To agree to that, sign with fundedBy`,
-    );
+  #unmeant(key: PublicKey): string | undefined {
+    return this.isReceived || isSponsor(this.intent, key)
+      ? excessInAnyRole(this.intent, this.program, key)
+      : undefined;
   }
 
   #demandSignature(key: PublicKey, signature: Uint8Array): void {
@@ -218,8 +228,16 @@ export class Deployment {
       this.signatures.with(index, signature),
       this.program,
       this.id,
+      this.isReceived,
     );
   }
+}
+
+function demandOnlyFuel(more: string | undefined): void {
+  demand(
+    more === undefined,
+    `a sponsor gives only fuel and deposit, but ${more ?? ""}. To agree to that, sign with fundedBy`,
+  );
 }
 
 export function decodeName(from: Decoder): Name {

@@ -105,7 +105,7 @@ export class Program {
     const caller = publicKeyOf(call.signers[0]);
     const given = declared("purse", this.purses, call.purses);
     const purses = this.purses.map((name) => this.#purse(name, given, caller));
-    if (this.bytes[0] === SERVICE_VERSION) requireMeant(this.purses, purses, given);
+    requireMeant(this.purses, purses, given, call.signers.slice(1).map(publicKeyOf));
     const owners = purses.flatMap(({ keys, threshold }) => (threshold === keys.length ? keys : []));
     const imports = declared("import", this.imports, call.imports);
     const values = this.#arguments(call);
@@ -163,10 +163,16 @@ export class Program {
 }
 
 /** A party that was forgotten would make the caller pay, or be paid, in its place. */
-function requireMeant(names: readonly string[], purses: Purse[], given: Map<string, Purse>): void {
+function requireMeant(
+  names: readonly string[],
+  purses: Purse[],
+  given: Map<string, Purse>,
+  coSigners: PublicKey[],
+): void {
+  const hasIdleSigner = coSigners.some((key) => !purses.some(({ keys }) => keys.includes(key)));
   const parties = new Map<Hash | undefined, string>();
   for (const [i, name] of names.entries()) {
-    if (name === PAYER) continue;
+    if (name === PAYER || name.startsWith("#") || name.includes(JOINT)) continue;
     const other = parties.get(purses[i]?.address);
     if (other !== undefined) {
       demand(
@@ -174,6 +180,10 @@ function requireMeant(names: readonly string[], purses: Purse[], given: Map<stri
         `${other} and ${name} would be one purse, since one that is left out is the caller's. Say whose each is`,
       );
     }
+    demand(
+      !hasIdleSigner || given.has(name),
+      `${name} is left out, and so is the caller's, while another signer has no purse. Say whose it is, in purses`,
+    );
     parties.set(purses[i]?.address, name);
   }
 }

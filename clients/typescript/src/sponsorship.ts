@@ -16,15 +16,40 @@ export function excess(intent: Intent, program: Uint8Array, key: PublicKey): str
   if (!owns(intent, 0, key)) return "this key does not own the purse that pays the fuel";
   if (!isSponsor(intent, key))
     return "the caller owns the paying purse, so it can speak for the sponsor";
+  return useOf(intent, program, (purse) => owns(intent, purse, key));
+}
+
+/**
+ * The same for a key in any role. Its owner is taken to mean a joint purse that it shares with the
+ * first signer, and nothing else, since whoever wrote the deployment chose the roles.
+ */
+export function excessInAnyRole(
+  intent: Intent,
+  program: Uint8Array,
+  key: PublicKey,
+): string | undefined {
+  if (isSponsor(intent, key)) return excess(intent, program, key);
+  const [first] = intent.signers;
+  const isJoint = (purse: number) =>
+    (intent.purses[purse]?.threshold ?? 0) > 1 && owns(intent, purse, first);
+  if (first === key) return "this key is the caller, so the program speaks for it";
+  const isOwn = (purse: number) => owns(intent, purse, key) && !isJoint(purse);
+  return intent.purses.some((_, purse) => isOwn(purse)) ? useOf(intent, program, isOwn) : undefined;
+}
+
+function useOf(
+  intent: Intent,
+  program: Uint8Array,
+  isOwn: (purse: number) => boolean,
+): string | undefined {
   if (hashOf(program) !== intent.program)
     return "its program is not attached, so what it draws is unknown";
   // A draw that calls itself fuel counts too: the checker lets it be paid out like any stack.
-  const drawn = readHeader(program).draws.find((purse) => owns(intent, purse, key));
+  const drawn = readHeader(program).draws.find(isOwn);
   if (drawn === undefined) {
     // A service or an atomic block may speak for any purse but the payer, with no draw.
     const canSpeak =
-      program[0] === SERVICE_VERSION &&
-      intent.purses.slice(1).some(({ keys }) => keys.includes(key));
+      program[0] === SERVICE_VERSION && intent.purses.some((_, purse) => purse > 0 && isOwn(purse));
     return canSpeak ? "the program can speak for a purse of the sponsor's" : undefined;
   }
   return drawn === 0

@@ -34,7 +34,7 @@ export class TypedCall<T> {
    */
   async signed(deployment = this.deployment): Promise<Deployment> {
     demand(deployment.id === this.deployment.id, "that deployment is another call");
-    let signed = deployment;
+    let signed = this.deployment.withSignaturesOf(deployment);
     for (const signer of this.signers) {
       if (signed.awaitedSigners.includes(signer.publicKey))
         signed = await signed.signedWith(signer);

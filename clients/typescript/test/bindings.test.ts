@@ -7,8 +7,7 @@ import { after, test } from "node:test";
 import {
   type Address,
   type Bindings,
-  checkAddress,
-  formatAddress,
+  checkAddress, Deployment, formatAddress,
   Purse,
   SigningKey,
   type TypedCall,
@@ -251,4 +250,20 @@ test("terms by id tell of an upgradable service's admin, and of what is posted",
   await net.run("upgrade", "dev:0", "meter", resolve("examples/services/meter-2.rho"));
   await until("it is posted", async () => (await net.client.terms(id)).posted !== undefined);
   assert.equal((await net.client.terms(id)).admin, name.publisher);
+});
+
+test("a purse is not left out beside a signer who has none", () => {
+  const signers = [owner, bob] as const;
+  assert.throws(() => methods.change({ pay: 5n }, { signers }), /wallet is left out/);
+  methods.change({ pay: 5n }, { signers, purses: { wallet: Purse.of(bob) } });
+});
+
+test("a deployment that was received draws on a key only if that is agreed", async () => {
+  for (const signers of [[owner, bob.publicKey], [bob.publicKey]] as const) {
+    const call = methods.change({ pay: 5n }, { signers, purses: { wallet: Purse.of(bob) } });
+    const received = Deployment.parse(call.deployment.toText());
+    assert.throws(() => received.signedBy(bob), /fundedBy/);
+    await assert.rejects(received.signedWith(bob), /fundedBy/);
+    assert.deepEqual(received.fundedBy(bob).toBytes(), call.deployment.signedBy(bob).toBytes());
+  }
 });

@@ -195,7 +195,7 @@ public final class Draft {
     }
     given("import", importNames(), imports).forEach(builder::importing);
     Intent intent = builder.arguments(given("parameter", parameterNames(), arguments)).build();
-    PurseNames.requireMeant(program.program(), intent.purses(), purses.keySet());
+    PurseNames.requireMeant(program.program(), intent, purses.keySet());
     Call call = Call.of(intent, program).orThrow();
     if (!allowsFaults) {
       CallChecks.require(call, supply);
@@ -207,7 +207,8 @@ public final class Draft {
     for (SigningKey key : funders) {
       deployment = deployment.fundedBy(key);
     }
-    return Deployment.read(deployment.toBytes()).orThrow();
+    var _ = Deployment.read(deployment.toBytes()).orThrow();
+ return deployment;
   }
 
   private static Data valueOf(Hash address) {

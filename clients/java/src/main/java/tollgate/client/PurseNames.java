@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import tollgate.protocol.Intent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,23 +44,29 @@ public final class PurseNames {
   }
 
   /**
-   * A service's or a block's purses are its parties, and one that is left out is the caller's. So a
+   * A program's purses are its parties, and one that is left out is the caller's. So a
    * party that was forgotten would make the caller pay, or be paid, in its place.
-   *
-   * @param purses in the order of the program's header
+   
    */
-  public static void requireMeant(Program program, List<Purse> purses, Set<String> given) {
-    if (program.direct() == null) {
-      return;
-    }
+  public static void requireMeant(Program program, Intent intent, Set<String> given) {
+    List<Purse> purses = intent.purses();
+    boolean hasIdleSigner =
+        intent.signers().stream().skip(1).anyMatch(key -> purses.stream().noneMatch(it -> it.policy().keys().contains(key)));
     Map<Purse, String> parties = new HashMap<>();
     for (int i = 0; i < purses.size(); i++) {
       String name = program.header().purses().get(i);
-      String other = name.equals(Draft.PAYER) ? null : parties.put(purses.get(i), name);
+      if (name.equals(Draft.PAYER) || name.startsWith(THIS_PROGRAM) || JOINT.matcher(name).find()) {
+        continue;
+      }
+      String other = parties.put(purses.get(i), name);
       if (other != null && !given.containsAll(List.of(other, name))) {
         throw new MalformedException(
-            "%s and %s would be one purse, since one that is left out is the caller's. Say whose each is"
+            "%s and %s would be one purse, since one that is left out is the caller's. Say whose each is, as with --purse NAME=PURSE"
                 .formatted(other, name));
+      }
+      if (hasIdleSigner && !given.contains(name)) {
+        throw new MalformedException(
+            "%s is left out, and so is the caller's, while another signer has no purse. Say whose it is, as with --purse %s=PURSE".formatted(name, name));
       }
     }
   }

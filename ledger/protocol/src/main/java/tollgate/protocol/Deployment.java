@@ -27,10 +27,14 @@ public final class Deployment {
   private final List<Bytes> signatures;
   // Empty when the program goes by its hash alone.
   private final Bytes programBytes;
-  // Known if it was decoded, and otherwise computed on demand. A race only repeats work.
+  // Whether it was read from bytes, which anyone may have written.
+ private final boolean isReceived;
+
+// Known if it was decoded, and otherwise computed on demand. A race only repeats work.
   private @Nullable Hash id;
 
-  private Deployment(Intent intent, List<Bytes> signatures, Bytes programBytes, @Nullable Hash id) {
+  private Deployment(Intent intent, List<Bytes> signatures, Bytes programBytes, @Nullable Hash id, boolean isReceived) {
+ this.isReceived = isReceived;
     this.intent = intent;
     this.signatures = signatures;
     this.programBytes = programBytes;
@@ -39,7 +43,7 @@ public final class Deployment {
 
   public static Deployment unsigned(Intent intent) {
     return new Deployment(
-        intent, Collections.nCopies(intent.signers().size(), Bytes.EMPTY), Bytes.EMPTY, null);
+        intent, Collections.nCopies(intent.signers().size(), Bytes.EMPTY), Bytes.EMPTY, null, /* isReceived= */ false);
   }
 
   /**
@@ -68,7 +72,7 @@ public final class Deployment {
     byte[] program = in.bytes(BYTES_MAX);
     Require.that(in.position() - start <= BYTES_MAX, "a deployment has at most 65,536 bytes");
     return new Deployment(
-        intent, List.of(signatures), program.length == 0 ? Bytes.EMPTY : Bytes.wrap(program), id);
+        intent, List.of(signatures), program.length == 0 ? Bytes.EMPTY : Bytes.wrap(program), id, /* isReceived= */ true);
   }
 
   public Encoder encode(Encoder out) {
@@ -114,7 +118,7 @@ public final class Deployment {
   }
 
   public Deployment withProgram(Bytes bytes) {
-    return new Deployment(intent, signatures, bytes, id);
+    return new Deployment(intent, signatures, bytes, id, isReceived);
   }
 
   public Deployment withoutProgram() {
@@ -126,8 +130,9 @@ public final class Deployment {
     return intent.domain().statement("deployment", id());
   }
 
-  /** A key that pays for another's call signs only as {@link #sponsoredBy} does. */
-  public Deployment signedBy(SigningKey key) {
+  /** A key that pays for another's call signs only as {@link #sponsoredBy} does. To a deployment that was read from bytes, any key gives only that, or its share in a joint purse. */
+public Deployment signedBy(SigningKey key) {
+if (isReceived) { return signedUnless(Sponsorship.excessInAnyRole(this, key.publicKey()), key); }
     return Sponsorship.isSponsor(intent, key.publicKey()) ? sponsoredBy(key) : fundedBy(key);
   }
 
@@ -137,7 +142,10 @@ public final class Deployment {
    * @throws MalformedException if it would draw on a purse of that key's, or speak for it
    */
   public Deployment sponsoredBy(SigningKey key) {
-    Optional<String> excess = Sponsorship.excess(this, key.publicKey());
+    return signedUnless(Sponsorship.excess(this, key.publicKey()), key);
+}
+
+private Deployment signedUnless(Optional<String> excess, SigningKey key) {
     if (excess.isPresent()) {
       throw new MalformedException(
           "a sponsor gives only fuel and deposit, but %s. To agree to that, sign with fundedBy"
@@ -160,7 +168,7 @@ public final class Deployment {
     Require.that(signature.length() == PublicKey.SIGNATURE_BYTES, "a signature has 64 bytes");
     List<Bytes> gathered = new ArrayList<>(signatures);
     gathered.set(index, signature);
-    return new Deployment(intent, gathered, programBytes, id);
+    return new Deployment(intent, gathered, programBytes, id, isReceived);
   }
 
   /** The signers who have yet to sign. */

@@ -33,16 +33,39 @@ public final class Sponsorship {
     if (owners.contains(intent.signers().getFirst())) {
       return Optional.of("the caller owns the paying purse, so it can speak for the sponsor");
     }
-    Program program =
-        deployment
-            .programBytes()
+    return useOf(deployment, purse -> intent.purses().get(purse).policy().keys().contains(key));
+  }
+
+  /**
+   * The same for a key in any role. Its owner is taken to mean a joint purse that it shares with the
+   * first signer, and nothing else, since whoever wrote the deployment chose the roles.
+   */
+  public static Optional<String> excessInAnyRole(Deployment deployment, PublicKey key) {
+    Intent intent = deployment.intent();
+    if (isSponsor(intent, key)) {
+      return excess(deployment, key);
+    }
+    PublicKey first = intent.signers().getFirst();
+    IntPredicate isJoint = purse -> {
+      Policy policy = intent.purses().get(purse).policy();
+      return policy.threshold() > 1 && policy.keys().contains(first);
+    };
+    if (first.equals(key)) {
+      return Optional.of("this key is the caller, so the program speaks for it");
+    }
+    IntPredicate isOwn = purse -> intent.purses().get(purse).policy().keys().contains(key) && !isJoint.test(purse);
+    return IntStream.range(0, intent.purses().size()).anyMatch(isOwn) ? useOf(deployment, isOwn) : Optional.empty();
+  }
+
+  private static Optional<String> useOf(Deployment deployment, IntPredicate isOwn) {
+    Intent intent = deployment.intent();
+    Program program = deployment.programBytes()
             .filter(bytes -> Hash.of(bytes.array()).equals(intent.program()))
             .map(bytes -> ProgramCodec.decode(bytes.array()))
             .orElse(null);
     if (program == null || program.header().purses().size() != intent.purses().size()) {
       return Optional.of("its program is not attached, so what it draws is unknown");
     }
-    IntPredicate isOwn = purse -> intent.purses().get(purse).policy().keys().contains(key);
     // A draw that calls itself fuel counts too: the checker lets it be paid out like any stack.
     for (Header.Draw draw : program.header().draws()) {
       if (isOwn.test(draw.purse())) {

@@ -92,7 +92,7 @@ class DeploymentTest {
     assertThat(authorize(received)).isEqualTo("missing-signature");
 
     Deployment whole =
-        Deployment.read(received.signedBy(key(2)).withProgram(PROGRAM).toBytes()).orThrow();
+        Deployment.read(received.fundedBy(key(2)).withProgram(PROGRAM).toBytes()).orThrow();
     assertThat(authorize(whole)).isEqualTo("valid");
     assertThat(whole.id()).isEqualTo(intent.id());
     assertThatThrownBy(() -> whole.signedBy(key(1))).hasMessageContaining("not a signer");

@@ -256,7 +256,7 @@ final class Actor {
     }
     signers.forEach(key -> intent.signer(key.publicKey()));
     Intent built = intent.build();
-    PurseNames.requireMeant(program.program(), built.purses(), owners.keySet());
+    PurseNames.requireMeant(program.program(), built, owners.keySet());
     receipts.addAll(sandbox.deploy(built, List.copyOf(signers), program).parts());
   }
 }

@@ -66,7 +66,7 @@ final class SignCommand implements Action {
         throw Failure.of("altered", file + " has just been replaced, so it was not signed");
       }
       for (String key : keys) {
-        deployment = sponsorLimit.sign(deployment, References.key(key));
+        deployment = sponsorLimit.coSign(deployment, References.key(key));
       }
       for (String key : sponsors) {
         deployment = SponsorLimit.sponsor(deployment, References.key(key));

@@ -10,8 +10,8 @@ import tollgate.protocol.Sponsorship;
 /** Keeps a key that pays for another's call from giving more than fuel and deposit. */
 final class SponsorLimit {
   @Option(
-      names = "--allow-sponsor-draws",
-      description = "Let the program draw on the purses of a payer who is not the caller.")
+      names = {"--allow-draws", "--allow-sponsor-draws"},
+description = "Let the program draw on, or speak for, a payer who is not the caller, or a key that signs a file.")
   boolean allowsDraws;
 
   Deployment sign(Deployment deployment, SigningKey key) {
@@ -20,13 +20,21 @@ final class SponsorLimit {
         : deployment.fundedBy(key);
   }
 
+  /** For a file, whose writer chose this key's role. */
+  Deployment coSign(Deployment deployment, SigningKey key) {
+    return allowsDraws ? deployment.fundedBy(key) : unless(Sponsorship.excessInAnyRole(deployment, key.publicKey()), deployment, key);
+  }
+
   static Deployment sponsor(Deployment deployment, SigningKey key) {
-    Optional<String> excess = Sponsorship.excess(deployment, key.publicKey());
+    return unless(Sponsorship.excess(deployment, key.publicKey()), deployment, key);
+  }
+
+  private static Deployment unless(Optional<String> excess, Deployment deployment, SigningKey key) {
     if (excess.isPresent()) {
       throw Failure.of(
               "sponsor-gives-more", "a sponsor gives only fuel and deposit, but " + excess.get())
           .explained(
-              "Nothing was signed. The user should sign first, and the program should declare `purse wallet` and draw on that. To give more, sign with --key and --allow-sponsor-draws.");
+              "Nothing was signed. If you mean to give that, sign with --key and --allow-draws. To be sponsored, the user signs first, and the program draws on a `purse wallet`.");
     }
     return deployment.fundedBy(key);
   }

@@ -1,5 +1,6 @@
 package tollgate.cli.user;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,8 +91,30 @@ class SponsoringTest {
     assertThat(desk.run("sign out.json --sponsor dev:2").err()).contains("speak for the sponsor");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "--key dev:1 --purse wallet=main.purse",
+    "--key dev:1 --purse wallet=savings.purse",
+    "--signer dev:2",
+    "--signer dev:2 --signer dev:1 --purse wallet=main.purse"})
+  void norIsItDrawnOnInAnotherRole(String roles) throws IOException {
+    deploy(FROM_WALLET, roles);
+    assertThatThrownBy(() -> written().signedBy(SPONSOR)).hasMessageContaining("fundedBy");
+    assertThat(desk.run("sign out.json --json --key dev:2").errorCode()).isEqualTo(REFUSED);
+    desk.run("sign out.json --key dev:2 --allow-draws");
+    assertThat(written().awaitedSigners()).doesNotContain(SPONSOR.publicKey());
+  }
+
   @Test
-  void aDraftKeepsToTheSameRule() {
+  void aPurseThatMayHaveBeenForgottenIsNotTheCallers() throws IOException {
+    String both = "--key dev:1 --key dev:2";
+    assertThat(deploy(FROM_WALLET, both).out()).contains("--purse wallet=");
+    assertThat(deploy("purse wallet\natomic as wallet { return 1 }", both).out()).contains("--purse wallet=");
+    assertThat(deploy("purse other\n" + FROM_WALLET, "--key dev:1").out()).contains("one purse");
+    assertThat(deploy(FROM_WALLET, both + " --purse wallet=dev:2").exitCode()).isZero();
+  }
+
+  @Test void aDraftKeepsToTheSameRule() {
     assertThatThrownBy(() -> payment().signedBy(SPONSOR).build()).hasMessageContaining("fundedBy");
     assertThat(payment().fundedBy(SPONSOR).build().awaitedSigners()).isEmpty();
   }
