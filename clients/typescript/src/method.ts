@@ -2,13 +2,14 @@ import { hex } from "@scure/base";
 import { ASSET_SUFFIX, callProgram, IMPORT, stacksOfAssets } from "./call-program.js";
 import { checkHash, Decoder, demand, type Hash } from "./codec.js";
 import type { Deployment, Import } from "./deployment.js";
+import { TOKEN } from "./items.js";
 import type { Json } from "./json.js";
 import type { Domain } from "./network.js";
 import { type Call, Program } from "./program.js";
 import { readSignature, type Signature } from "./signature.js";
 
 export interface MethodCall extends Omit<Call, "imports"> {
-  /** A stack's asset, by its name, in place of {@link Method.assets}. If it is wrong, the call aborts. */
+  /** A stack's asset, by its name. It is needed unless it is the token. If it is wrong, the call aborts. */
   readonly assets?: Readonly<Record<string, Hash>>;
 }
 
@@ -41,6 +42,13 @@ export class Method {
   }
 
   call(network: Domain, call: MethodCall): Deployment {
+    for (const [name, id] of Object.entries(this.assets)) {
+      const given = call.assets?.[name] ?? call.arguments?.[name + ASSET_SUFFIX];
+      demand(
+        id === TOKEN || typeof given === "string" || given instanceof Uint8Array,
+        `${name} is not of tokens. To pay in the asset that the service wants, add assets: { ${name}: "${id}" }`,
+      );
+    }
     const assets = Object.entries({ ...this.assets, ...call.assets }).map(
       ([name, id]) => [name + ASSET_SUFFIX, hex.decode(checkHash(id))] as const,
     );

@@ -7,7 +7,9 @@ import { after, test } from "node:test";
 import {
   type Address,
   type Bindings,
-  checkAddress, Deployment, formatAddress,
+  checkAddress,
+  Deployment,
+  formatAddress,
   Purse,
   SigningKey,
   type TypedCall,
@@ -266,4 +268,14 @@ test("a deployment that was received draws on a key only if that is agreed", asy
     await assert.rejects(received.signedWith(bob), /fundedBy/);
     assert.deepEqual(received.fundedBy(bob).toBytes(), call.deployment.signedBy(bob).toBytes());
   }
+});
+
+test("no asset but the token is drawn unless it is named", async () => {
+  const source = `service "mint" ends never { asset coin
+    method melt(pay: Stack<coin>) { burn(pay) } }`;
+  await net.deploy(await net.build("mint", net.write("mint.rho", source)), { signers: [owner] });
+  const melt = await net.client.method({ ...name, label: "mint" }, "melt");
+  const call = { ...asBob, arguments: { pay: 5n } };
+  assert.throws(() => melt.call(net.network, call), /add assets: \{ pay:/);
+  melt.call(net.network, { ...call, assets: melt.assets });
 });

@@ -152,7 +152,10 @@ async function refresh(minHeight: number): Promise<number> {
 show("me", me);
 controls.disabled = false;
 onSubmit("post", (field) =>
-  methods.post({ route: field("route"), budget: BigInt(field("budget")) }, sponsored),
+  methods.post(
+    { route: field("route"), budget: BigInt(field("budget")) },
+    { ...sponsored, assets: { budget: dollar } },
+  ),
 );
 onSubmit("bid", (field) =>
   methods.bid({ load: BigInt(field("load")), price: BigInt(field("price")) }, sponsored),

@@ -1,5 +1,7 @@
 package tollgate.client;
 
+import tollgate.protocol.Movements;
+import java.util.List;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -45,7 +47,7 @@ public final class ServiceMethod {
     }
   }
 
-  /** The same, whose drafts come with the assets that the service's terms ask for. */
+  /** The same, which knows the assets that the service's terms ask for. */
   public ServiceMethod(Name service, Terms terms, Signature signature) {
     this(new Import(service, terms.id()), signature);
     assets.putAll(assets(signature, terms::assetOf));
@@ -93,7 +95,7 @@ public final class ServiceMethod {
     return program;
   }
 
-  /** The block's last arguments, which a draft has already, by name and in order. */
+  /** The block's last arguments as the service wants them, by name and in order. */
   public Map<String, Data> assets() {
     return Collections.unmodifiableMap(assets);
   }
@@ -109,10 +111,17 @@ public final class ServiceMethod {
     return assets;
   }
 
-  /** A call that lacks only its signers and its arguments. */
+  /** Those of them that are the token. Any other asset is drawn only if the caller names it. */
+  public Map<String, Data> defaults() {
+    Map<String, Data> tokens = new LinkedHashMap<>(assets);
+    tokens.values().retainAll(List.of(Draft.asset(Movements.TOKEN)));
+    return tokens;
+  }
+
+/** A call that lacks only its signers, and its arguments but for the {@link #defaults}. */
   public Draft draft(Domain network) {
     Draft draft = new Draft(network, program).importing(CallProgram.IMPORT, service);
-    assets.forEach(draft::argument);
+    defaults().forEach(draft::argument);
     return draft;
   }
 

@@ -1,5 +1,6 @@
 package tollgate.cli.user;
 
+import tollgate.codec.Hash;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ import tollgate.protocol.Name;
     name = "call",
     description = "Calls a service's method, and waits for its certified receipt.",
     footer = {
-      "A Stack argument is an amount, of the asset that the service wants. To name that: --arg NAME.asset=ASSET.",
+      "A Stack argument is an amount, of tokens unless you name the asset that the service wants: --arg NAME.asset=ASSET.",
       "To call only the deployment that `tollgate name` showed, write PUBLISHER@ID.",
       "Exits with 1 if it is refused or aborts, or if a message that it sent faults."
     })
@@ -66,8 +67,11 @@ final class CallCommand implements Action {
               "method", method, LiveService.declaredBy(found).published(), Signature::name);
       ServiceMethod callee = new ServiceMethod(name, found.terms().orElseThrow(), wanted);
       for (Map.Entry<String, Data> asset : callee.assets().entrySet()) {
-        arguments.orElse(asset.getKey(), Notation.of(asset.getValue()));
-      }
+        if (callee.defaults().containsKey(asset.getKey())) {
+arguments.orElse(asset.getKey(), "token");
+} else if (!arguments.given().containsKey(asset.getKey())) {
+throw unnamed(asset.getKey(), asset.getValue(), target.session());
+} }
       Program program = callee.program().program();
 
       Draft draft = signing.draft(callee.draft(target.network().domain()), party);
@@ -81,5 +85,10 @@ final class CallCommand implements Action {
       Review.warningsAbout(name.label(), found, target.session()).forEach(console::progress);
       return signing.finish(deployment, party, console);
     }
+  }
+
+  private static Failure unnamed(String argument, Data asset, Session session) {
+    Hash id = Hash.read(((Data.Blob) asset).value().array(), 0);
+    return Failure.of("unnamed-asset", "the method takes no tokens, but the asset \"%s\". To pay in that, add: --arg %s=%s".formatted(AssetNames.shown(id, session), Shown.escaped(argument), id));
   }
 }
