@@ -1,5 +1,9 @@
 package tollgate.cli.user;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.client.Fate;
+import tollgate.client.Client;
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -116,19 +120,26 @@ class TollsTest {
         .containsExactly("9");
   }
 
-  @Test
-  void anEarlierBuildThatCannotPayForWhatItGetsIsRefusedBeforehand() throws IOException {
-    runs(
-        "kiosk",
-        """
+  private void openKiosk(String owner) throws IOException {
+    runs("kiosk", """
         new open in { publish open as "kiosk" |
-          contract open(ret) = { new till in { ret!(*till) | contract till(@s: Stack) = { deposit(s, deployer()) } } } }""",
-        "");
-    Path built =
-        Path.of(
-            System.getProperty("tollgate.root"),
-            "tools/cli/src/test/resources/customer-of-0.3.0.json");
-    Files.copy(built, folder.resolve("customer.json"));
+          contract open(ret) = { new till in { ret!(*till) | contract till(@s: Stack) = { deposit(s, deployer()) } } } }""", owner);
+    Files.copy(Desk.ROOT.resolve("tools/cli/src/test/resources/customer-of-0.3.0.json"), folder.resolve("customer.json"), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/open-names-toll-can-be-raised.md", withExceptions = AssertionError.class)
+  void theLibrarySendsNothingThatCannotPayAToll() throws IOException {
+    openKiosk(" --key dev:7");
+    desk.run("deploy customer.json --import open=dev:7 --out unpaid.json");
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Fate fate = client.submit(DeploymentFile.read(folder.resolve("unpaid.json"))).join().fate();
+      assertThat(fate).isInstanceOf(Fate.Invalid.class);
+    }
+  }
+
+  @Test void anEarlierBuildThatCannotPayForWhatItGetsIsRefusedBeforehand() throws IOException {
+    openKiosk("");
 
     assertThat(desk.run("deploy customer.json --json").errorCode()).isEqualTo("toll-unknown");
     assertThat(desk.run("deploy customer.json --allow-faults --json").exitCode()).isZero();
