@@ -47,7 +47,11 @@ const issued = await net.submit(
   }),
 );
 const post = await net.client.method({ publisher: bankers, label: "freight" }, "post");
-const posting = { signers: [shipper], arguments: { route: "x", budget: 900n } } as const;
+const posting = {
+  signers: [shipper],
+  arguments: { route: "x", budget: 900n },
+  assets: { budget: dollar },
+} as const;
 const posted = await net.submit(post.call(net.network, posting));
 
 /** Gives the real answer's bytes, changed. */

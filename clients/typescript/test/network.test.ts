@@ -75,6 +75,7 @@ test("a co-signer has days, and the payer has a deposit held for the id meanwhil
   const draft = transfer.call(net.network, {
     ...paying(addressOf(bob)),
     signers: [alice, bob.publicKey],
+    purses: { wallet: Purse.of(alice) },
     validForMs: 30 * 24 * 3_600_000,
   });
   const signed = Deployment.parse(draft.toText()).signedBy(bob);

@@ -208,7 +208,7 @@ public final class Draft {
       deployment = deployment.fundedBy(key);
     }
     var _ = Deployment.read(deployment.toBytes()).orThrow();
- return deployment;
+    return deployment;
   }
 
   private static Data valueOf(Hash address) {

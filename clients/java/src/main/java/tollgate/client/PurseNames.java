@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import tollgate.protocol.Intent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.PublicKey;
 import tollgate.kernel.Program;
+import tollgate.protocol.Intent;
 import tollgate.protocol.Policy;
 import tollgate.protocol.Purse;
 
@@ -44,14 +44,15 @@ public final class PurseNames {
   }
 
   /**
-   * A program's purses are its parties, and one that is left out is the caller's. So a
-   * party that was forgotten would make the caller pay, or be paid, in its place.
-   
+   * A program's purses are its parties, and one that is left out is the caller's. So a party that
+   * was forgotten would make the caller pay, or be paid, in its place.
    */
   public static void requireMeant(Program program, Intent intent, Set<String> given) {
     List<Purse> purses = intent.purses();
     boolean hasIdleSigner =
-        intent.signers().stream().skip(1).anyMatch(key -> purses.stream().noneMatch(it -> it.policy().keys().contains(key)));
+        intent.signers().stream()
+            .skip(1)
+            .anyMatch(key -> purses.stream().noneMatch(it -> it.policy().keys().contains(key)));
     Map<Purse, String> parties = new HashMap<>();
     for (int i = 0; i < purses.size(); i++) {
       String name = program.header().purses().get(i);
@@ -66,7 +67,8 @@ public final class PurseNames {
       }
       if (hasIdleSigner && !given.contains(name)) {
         throw new MalformedException(
-            "%s is left out, and so is the caller's, while another signer has no purse. Say whose it is, as with --purse %s=PURSE".formatted(name, name));
+            "%s is left out, and so is the caller's, while another signer has no purse. Say whose it is, as with --purse %s=PURSE, or with --from"
+                .formatted(name, name));
       }
     }
   }

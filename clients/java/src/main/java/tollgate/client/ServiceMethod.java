@@ -1,9 +1,8 @@
 package tollgate.client;
 
-import tollgate.protocol.Movements;
-import java.util.List;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,6 +18,7 @@ import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Signature;
 import tollgate.kernel.service.Type;
 import tollgate.protocol.Import;
+import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
 import tollgate.schema.Terms;
 
@@ -118,7 +118,7 @@ public final class ServiceMethod {
     return tokens;
   }
 
-/** A call that lacks only its signers, and its arguments but for the {@link #defaults}. */
+  /** A call that lacks only its signers, and its arguments but for the {@link #defaults}. */
   public Draft draft(Domain network) {
     Draft draft = new Draft(network, program).importing(CallProgram.IMPORT, service);
     defaults().forEach(draft::argument);

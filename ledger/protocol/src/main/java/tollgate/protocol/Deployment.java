@@ -28,13 +28,18 @@ public final class Deployment {
   // Empty when the program goes by its hash alone.
   private final Bytes programBytes;
   // Whether it was read from bytes, which anyone may have written.
- private final boolean isReceived;
+  private final boolean isReceived;
 
-// Known if it was decoded, and otherwise computed on demand. A race only repeats work.
+  // Known if it was decoded, and otherwise computed on demand. A race only repeats work.
   private @Nullable Hash id;
 
-  private Deployment(Intent intent, List<Bytes> signatures, Bytes programBytes, @Nullable Hash id, boolean isReceived) {
- this.isReceived = isReceived;
+  private Deployment(
+      Intent intent,
+      List<Bytes> signatures,
+      Bytes programBytes,
+      @Nullable Hash id,
+      boolean isReceived) {
+    this.isReceived = isReceived;
     this.intent = intent;
     this.signatures = signatures;
     this.programBytes = programBytes;
@@ -43,7 +48,11 @@ public final class Deployment {
 
   public static Deployment unsigned(Intent intent) {
     return new Deployment(
-        intent, Collections.nCopies(intent.signers().size(), Bytes.EMPTY), Bytes.EMPTY, null, /* isReceived= */ false);
+        intent,
+        Collections.nCopies(intent.signers().size(), Bytes.EMPTY),
+        Bytes.EMPTY,
+        null,
+        /* isReceived= */ false);
   }
 
   /**
@@ -72,7 +81,11 @@ public final class Deployment {
     byte[] program = in.bytes(BYTES_MAX);
     Require.that(in.position() - start <= BYTES_MAX, "a deployment has at most 65,536 bytes");
     return new Deployment(
-        intent, List.of(signatures), program.length == 0 ? Bytes.EMPTY : Bytes.wrap(program), id, /* isReceived= */ true);
+        intent,
+        List.of(signatures),
+        program.length == 0 ? Bytes.EMPTY : Bytes.wrap(program),
+        id,
+        /* isReceived= */ true);
   }
 
   public Encoder encode(Encoder out) {
@@ -130,9 +143,14 @@ public final class Deployment {
     return intent.domain().statement("deployment", id());
   }
 
-  /** A key that pays for another's call signs only as {@link #sponsoredBy} does. To a deployment that was read from bytes, any key gives only that, or its share in a joint purse. */
-public Deployment signedBy(SigningKey key) {
-if (isReceived) { return signedUnless(Sponsorship.excessInAnyRole(this, key.publicKey()), key); }
+  /**
+   * A key that pays for another's call signs only as {@link #sponsoredBy} does. To a deployment
+   * that was read from bytes, any key gives only that, or its share in a joint purse.
+   */
+  public Deployment signedBy(SigningKey key) {
+    if (isReceived) {
+      return signedUnless(Sponsorship.excessInAnyRole(this, key.publicKey()), key);
+    }
     return Sponsorship.isSponsor(intent, key.publicKey()) ? sponsoredBy(key) : fundedBy(key);
   }
 
@@ -143,9 +161,9 @@ if (isReceived) { return signedUnless(Sponsorship.excessInAnyRole(this, key.publ
    */
   public Deployment sponsoredBy(SigningKey key) {
     return signedUnless(Sponsorship.excess(this, key.publicKey()), key);
-}
+  }
 
-private Deployment signedUnless(Optional<String> excess, SigningKey key) {
+  private Deployment signedUnless(Optional<String> excess, SigningKey key) {
     if (excess.isPresent()) {
       throw new MalformedException(
           "a sponsor gives only fuel and deposit, but %s. To agree to that, sign with fundedBy"

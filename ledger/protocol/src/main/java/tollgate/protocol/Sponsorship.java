@@ -37,8 +37,8 @@ public final class Sponsorship {
   }
 
   /**
-   * The same for a key in any role. Its owner is taken to mean a joint purse that it shares with the
-   * first signer, and nothing else, since whoever wrote the deployment chose the roles.
+   * The same for a key in any role. Its owner is taken to mean a joint purse that it shares with
+   * the first signer, and nothing else, since whoever wrote the deployment chose the roles.
    */
   public static Optional<String> excessInAnyRole(Deployment deployment, PublicKey key) {
     Intent intent = deployment.intent();
@@ -46,20 +46,26 @@ public final class Sponsorship {
       return excess(deployment, key);
     }
     PublicKey first = intent.signers().getFirst();
-    IntPredicate isJoint = purse -> {
-      Policy policy = intent.purses().get(purse).policy();
-      return policy.threshold() > 1 && policy.keys().contains(first);
-    };
+    IntPredicate isJoint =
+        purse -> {
+          Policy policy = intent.purses().get(purse).policy();
+          return policy.threshold() > 1 && policy.keys().contains(first);
+        };
     if (first.equals(key)) {
       return Optional.of("this key is the caller, so the program speaks for it");
     }
-    IntPredicate isOwn = purse -> intent.purses().get(purse).policy().keys().contains(key) && !isJoint.test(purse);
-    return IntStream.range(0, intent.purses().size()).anyMatch(isOwn) ? useOf(deployment, isOwn) : Optional.empty();
+    IntPredicate isOwn =
+        purse -> intent.purses().get(purse).policy().keys().contains(key) && !isJoint.test(purse);
+    return IntStream.range(0, intent.purses().size()).anyMatch(isOwn)
+        ? useOf(deployment, isOwn)
+        : Optional.empty();
   }
 
   private static Optional<String> useOf(Deployment deployment, IntPredicate isOwn) {
     Intent intent = deployment.intent();
-    Program program = deployment.programBytes()
+    Program program =
+        deployment
+            .programBytes()
             .filter(bytes -> Hash.of(bytes.array()).equals(intent.program()))
             .map(bytes -> ProgramCodec.decode(bytes.array()))
             .orElse(null);

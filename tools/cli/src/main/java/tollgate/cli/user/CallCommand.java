@@ -1,6 +1,5 @@
 package tollgate.cli.user;
 
-import tollgate.codec.Hash;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +15,8 @@ import tollgate.cli.Failure;
 import tollgate.client.Draft;
 import tollgate.client.Published;
 import tollgate.client.ServiceMethod;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
-import tollgate.kernel.Notation;
 import tollgate.kernel.Program;
 import tollgate.kernel.service.Signature;
 import tollgate.protocol.Call;
@@ -68,10 +67,11 @@ final class CallCommand implements Action {
       ServiceMethod callee = new ServiceMethod(name, found.terms().orElseThrow(), wanted);
       for (Map.Entry<String, Data> asset : callee.assets().entrySet()) {
         if (callee.defaults().containsKey(asset.getKey())) {
-arguments.orElse(asset.getKey(), "token");
-} else if (!arguments.given().containsKey(asset.getKey())) {
-throw unnamed(asset.getKey(), asset.getValue(), target.session());
-} }
+          arguments.orElse(asset.getKey(), "token");
+        } else if (!arguments.given().containsKey(asset.getKey())) {
+          throw unnamed(asset.getKey(), asset.getValue(), target.session());
+        }
+      }
       Program program = callee.program().program();
 
       Draft draft = signing.draft(callee.draft(target.network().domain()), party);
@@ -89,6 +89,9 @@ throw unnamed(asset.getKey(), asset.getValue(), target.session());
 
   private static Failure unnamed(String argument, Data asset, Session session) {
     Hash id = Hash.read(((Data.Blob) asset).value().array(), 0);
-    return Failure.of("unnamed-asset", "the method takes no tokens, but the asset \"%s\". To pay in that, add: --arg %s=%s".formatted(AssetNames.shown(id, session), Shown.escaped(argument), id));
+    return Failure.of(
+        "unnamed-asset",
+        "the method takes no tokens, but the asset \"%s\". To pay in that, add: --arg %s=%s"
+            .formatted(AssetNames.shown(id, session), Shown.escaped(argument), id));
   }
 }

@@ -11,7 +11,8 @@ import tollgate.protocol.Sponsorship;
 final class SponsorLimit {
   @Option(
       names = {"--allow-draws", "--allow-sponsor-draws"},
-description = "Let the program draw on, or speak for, a payer who is not the caller, or a key that signs a file.")
+      description =
+          "Let the program draw on, or speak for, a payer who is not the caller, or a key that signs a file.")
   boolean allowsDraws;
 
   Deployment sign(Deployment deployment, SigningKey key) {
@@ -22,7 +23,9 @@ description = "Let the program draw on, or speak for, a payer who is not the cal
 
   /** For a file, whose writer chose this key's role. */
   Deployment coSign(Deployment deployment, SigningKey key) {
-    return allowsDraws ? deployment.fundedBy(key) : unless(Sponsorship.excessInAnyRole(deployment, key.publicKey()), deployment, key);
+    return allowsDraws
+        ? deployment.fundedBy(key)
+        : unless(Sponsorship.excessInAnyRole(deployment, key.publicKey()), deployment, key);
   }
 
   static Deployment sponsor(Deployment deployment, SigningKey key) {

@@ -87,7 +87,7 @@ class BooksTest {
     assertThat(paid.err()).contains("up to 120 of asset", "freezable");
     assertThat(paid.out())
         .containsOnlyOnce("120 from %s to %s, of asset".formatted(address(1), address(2)));
-    send("call dev:0 " + LABEL + " keep --from dev:1 --arg pay=30");
+    send("call dev:0 " + LABEL + " keep --from dev:1 --arg pay=30 --arg pay.asset=" + DOLLAR);
     send("call dev:0 " + LABEL + " block --arg who=dev:1");
 
     assertThat(desk.type("tollgate balance dev:1", false))
@@ -111,7 +111,7 @@ class BooksTest {
     issue(4, 70);
     desk.type("tollgate balance dev:4 --json > before.json", false);
     long fromMs = send("transfer 9 --from dev:4 --to dev:5 --json").json().get("timeMs").nat();
-    send("call dev:0 " + LABEL + " keep --from dev:4 --arg pay=30");
+    send("call dev:0 " + LABEL + " keep --from dev:4 --arg pay=30 --arg pay.asset=" + DOLLAR);
     JsonValue last = send("transfer 40 --from dev:4 --to dev:5 --json --asset " + DOLLAR).json();
 
     String text =
@@ -288,7 +288,11 @@ class BooksTest {
             refund(all)
           }
         }""");
-    for (String call : List.of("issue", "keep --arg pay=50", "settle --arg to=dev:14")) {
+    for (String call :
+        List.of(
+            "issue",
+            "keep --arg pay=50 --arg pay.asset=dev:23/escrow/chip",
+            "settle --arg to=dev:14")) {
       send("call dev:23 escrow " + call + " --from dev:23");
     }
 
@@ -389,7 +393,11 @@ class BooksTest {
   @Test
   void aCoSignerIsToldWhoCanUpgradeAndFreezeOrThatNoOneWasAsked() throws IOException {
     desk.type(
-        "tollgate call dev:0 " + LABEL + " keep --arg pay=3 --signer dev:8 --out keep.json", false);
+        "tollgate call dev:0 "
+            + LABEL
+            + " keep --arg pay=3 --signer dev:8 --out keep.json --arg pay.asset="
+            + DOLLAR,
+        false);
     assertThat(desk.run("sign keep.json --network net").out())
         .contains("5000 ms after posting new code", "up to 3 of asset " + address(0), "freezable")
         .doesNotContain("unchecked");

@@ -227,7 +227,8 @@ class DeceptionTest {
   @Test
   void noAssetIsDrawnUnlessItIsNamed() throws IOException {
     send("deploy examples/services/dollar.rho --key dev:8");
-    write("param money: Asset\npurse owner\nservice \"kiosk\" ends never { method buy(pay: Stack<money>) { deposit(pay, owner) } }");
+    write(
+        "param money: Asset\npurse owner\nservice \"kiosk\" ends never { method buy(pay: Stack<money>) { deposit(pay, owner) } }");
     send("deploy it.rho --arg money=dev:8/bank/dollar");
     String buy = "call dev:0 kiosk buy --arg pay=5 --out kiosk.json";
     assertThat(desk.run(buy).err()).contains("bank/dollar", "--arg pay.asset=");
@@ -235,11 +236,13 @@ class DeceptionTest {
     try (Client client = Client.open(NetworkFile.read(desk.net()))) {
       Name name = new Name(DevelopmentPurses.purse(0, 0).address(), "kiosk");
       var draft = ServiceMethod.find(client, name, "buy").join().draft(client.network().domain());
-      assertThatThrownBy(draft.signedBy(DevelopmentPurses.key(1)).argument("pay", 5)::build).hasMessageContaining("pay.asset");
+      assertThatThrownBy(draft.signedBy(DevelopmentPurses.key(1)).argument("pay", 5)::build)
+          .hasMessageContaining("pay.asset");
     }
   }
 
-@Test void anAddressIsNeitherANumberNorAnAsset() throws IOException {
+  @Test
+  void anAddressIsNeitherANumberNorAnAsset() throws IOException {
     for (String type : List.of("Wide", "Asset")) {
       assertThat(given(type, "--arg it=dev:1").err()).contains("--arg it");
       assertThat(given("List<(Nat, " + type + "), 2>", "--arg it=[(1,dev:1)]").err())

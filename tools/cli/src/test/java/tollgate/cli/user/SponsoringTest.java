@@ -1,6 +1,5 @@
 package tollgate.cli.user;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.cli.Call;
 import tollgate.client.Draft;
 import tollgate.codec.Bytes;
@@ -92,11 +92,13 @@ class SponsoringTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "--key dev:1 --purse wallet=main.purse",
-    "--key dev:1 --purse wallet=savings.purse",
-    "--signer dev:2",
-    "--signer dev:2 --signer dev:1 --purse wallet=main.purse"})
+  @ValueSource(
+      strings = {
+        "--key dev:1 --purse wallet=main.purse",
+        "--key dev:1 --purse wallet=savings.purse",
+        "--signer dev:2",
+        "--signer dev:2 --signer dev:1 --purse wallet=main.purse"
+      })
   void norIsItDrawnOnInAnotherRole(String roles) throws IOException {
     deploy(FROM_WALLET, roles);
     assertThatThrownBy(() -> written().signedBy(SPONSOR)).hasMessageContaining("fundedBy");
@@ -109,12 +111,14 @@ class SponsoringTest {
   void aPurseThatMayHaveBeenForgottenIsNotTheCallers() throws IOException {
     String both = "--key dev:1 --key dev:2";
     assertThat(deploy(FROM_WALLET, both).out()).contains("--purse wallet=");
-    assertThat(deploy("purse wallet\natomic as wallet { return 1 }", both).out()).contains("--purse wallet=");
+    assertThat(deploy("purse wallet\natomic as wallet { return 1 }", both).out())
+        .contains("--purse wallet=");
     assertThat(deploy("purse other\n" + FROM_WALLET, "--key dev:1").out()).contains("one purse");
     assertThat(deploy(FROM_WALLET, both + " --purse wallet=dev:2").exitCode()).isZero();
   }
 
-  @Test void aDraftKeepsToTheSameRule() {
+  @Test
+  void aDraftKeepsToTheSameRule() {
     assertThatThrownBy(() -> payment().signedBy(SPONSOR).build()).hasMessageContaining("fundedBy");
     assertThat(payment().fundedBy(SPONSOR).build().awaitedSigners()).isEmpty();
   }

@@ -1,14 +1,11 @@
 package tollgate.cli.user;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import tollgate.client.Fate;
-import tollgate.client.Client;
-import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
@@ -16,7 +13,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
+import tollgate.client.Client;
+import tollgate.client.Fate;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
 import tollgate.schema.ErrorCode;
@@ -121,14 +121,22 @@ class TollsTest {
   }
 
   private void openKiosk(String owner) throws IOException {
-    runs("kiosk", """
+    runs(
+        "kiosk",
+        """
         new open in { publish open as "kiosk" |
-          contract open(ret) = { new till in { ret!(*till) | contract till(@s: Stack) = { deposit(s, deployer()) } } } }""", owner);
-    Files.copy(Desk.ROOT.resolve("tools/cli/src/test/resources/customer-of-0.3.0.json"), folder.resolve("customer.json"), StandardCopyOption.REPLACE_EXISTING);
+          contract open(ret) = { new till in { ret!(*till) | contract till(@s: Stack) = { deposit(s, deployer()) } } } }""",
+        owner);
+    Files.copy(
+        Desk.ROOT.resolve("tools/cli/src/test/resources/customer-of-0.3.0.json"),
+        folder.resolve("customer.json"),
+        StandardCopyOption.REPLACE_EXISTING);
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/open-names-toll-can-be-raised.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/open-names-toll-can-be-raised.md",
+      withExceptions = AssertionError.class)
   void theLibrarySendsNothingThatCannotPayAToll() throws IOException {
     openKiosk(" --key dev:7");
     desk.run("deploy customer.json --import open=dev:7 --out unpaid.json");
@@ -138,7 +146,8 @@ class TollsTest {
     }
   }
 
-  @Test void anEarlierBuildThatCannotPayForWhatItGetsIsRefusedBeforehand() throws IOException {
+  @Test
+  void anEarlierBuildThatCannotPayForWhatItGetsIsRefusedBeforehand() throws IOException {
     openKiosk("");
 
     assertThat(desk.run("deploy customer.json --json").errorCode()).isEqualTo("toll-unknown");
