@@ -1,9 +1,9 @@
 # Java's feed skips cuts, and their deposits, after a `next()` that timed out
 
 - Ids: `clients/java-feed-skips-after-timeout`
-- Status: open
+- Status: fixed
 - Found by: a model tester, on 0.6.0
-- Test: none yet
+- Test: [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java)
 
 **Steps.** `next()` waits for as long as no cut comes, so an exchange bounds it: `feed.next().orTimeout(1, SECONDS)`. When that fails, it pauses and asks again. Customers pay it, and two of four validators pause for 1.5 s, three times.
 
@@ -12,3 +12,9 @@
 **Seen.** "After cut 229 the feed gave cut 236". Of 360 executed deposits, 9 were never credited, with no further error.
 
 **Cause** in 0.6.0 (read, and it fits). `clients/java/src/main/java/tollgate/client/Feed.java:50` and `:66`. The future that the caller holds has failed, but the read behind it goes on. When cuts come, `taken` moves `height`, and no one gets them. By the code, `cancel` does the same, and so does `get(timeout)` followed by a new `next()`. `taken` sets `height` without comparing it, so a late read can also move the feed back and repeat cuts.
+
+**Fix.** The feed's height is read off its last future: it has moved if and only if that succeeded. The future fails when a wait for it, or for a stage made from it, times out or is interrupted, and when `next()` is called again.
+
+**Wrong guess.** Moving only if `complete` succeeds looked enough. But `get(timeout)` leaves a plain future open, so the cuts would still go to no one.
+
+**Cost.** A program that polls one future with `get(timeout)` now sees it fail, and must call `next()` again.

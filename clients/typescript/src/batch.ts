@@ -5,7 +5,8 @@ import {
   type ProofAssembler,
 } from "./assembler.js";
 import { Decoder, demand, Encoder, joined } from "./codec.js";
-import type { Peer } from "./peer.js";
+import { afterReading } from "./failover.js";
+import { type Peer, type Room, SMALL_BYTES_MAX } from "./peer.js";
 import type { Timer } from "./platform-type.js";
 import { ApiError, ERROR_CODES } from "./problem.js";
 import { type ReceiptForm, skimReceiptAndPath } from "./proofs.js";
@@ -27,6 +28,10 @@ const PATHS = {
 export type Kind = keyof typeof PATHS;
 /** Requests to one validator are this far apart, and what comes between shares the next one. */
 const GAP_MS = 10;
+/** Twice what a validator is asked to wait. */
+const TIMEOUT_MS = 20_000;
+/** The end of a response follows its last answer. To hang up sooner would waste the connection. */
+const LINGER_MS = 500;
 const KINDS = ["admitted", "rejected", "full", "asBefore", "short"] as const;
 
 /** One copy of a deployment, on its way to one validator. */
@@ -95,7 +100,7 @@ export class Batcher {
     let framesLeft = 2 * parcels.length + 1;
     // Each deployment is admitted once, and ends once.
     let answersLeft = 2 * parcels.length;
-    for await (const frame of framesOf(await this.peer.open({ path, body }, request.signal))) {
+    const take = (frame: Uint8Array) => {
       demand(framesLeft-- > 0, "there are more answers than deployments");
       this.peer.onHeard();
       for (const { index, answer } of answersIn(frame)) {
@@ -109,17 +114,44 @@ export class Batcher {
           else parcel.resolve(this.assembler.proofOf(answer, this.peer));
         }
       }
+    };
+    const hangUp = () => request.abort();
+    const timers = [afterReading(TIMEOUT_MS, hangUp)];
+    try {
+      const response = await this.peer.open({ path, body }, request.signal);
+      for await (const frame of framesOf(response, this.peer, request.signal)) {
+        take(frame);
+        if (open.size === 0) timers.push(afterReading(LINGER_MS, hangUp));
+      }
+    } catch (thrown) {
+      hangUp();
+      throw thrown;
+    } finally {
+      for (const timer of timers) clearTimeout(timer);
     }
   }
 }
 
-async function* framesOf(body: AsyncIterable<Uint8Array>): AsyncGenerator<Uint8Array> {
+/** A large frame takes its turn with the validator's other large answers. */
+async function* framesOf(
+  body: AsyncIterable<Uint8Array>,
+  peer: Peer,
+  signal: AbortSignal,
+): AsyncGenerator<Uint8Array> {
+  const chunks = body[Symbol.asyncIterator]();
   // The pieces are joined only once they make a frame, since a large one comes in hundreds.
   let [pieces, bytes, end]: [Uint8Array[], number, number] = [[], 0, LENGTH_BYTES];
-  for await (const chunk of body) {
-    pieces.push(chunk);
-    bytes += chunk.length;
-    if (bytes < end) continue;
+  const gather = async (room: Room) => {
+    while (bytes < end) {
+      if (bytes > SMALL_BYTES_MAX) await room();
+      const chunk = await chunks.next();
+      if (chunk.done === true) return false;
+      pieces.push(chunk.value);
+      bytes += chunk.value.length;
+    }
+    return true;
+  };
+  while (await peer.withRoom(signal, gather)) {
     let rest = joined(pieces);
     for (; rest.length >= (end = endOfFrame(rest)); rest = rest.subarray(end)) {
       yield rest.subarray(LENGTH_BYTES, end);

@@ -12,10 +12,11 @@ import type { Bindings } from "./bindings.js";
 import { checkHash, Decoder, demand, Encoder, type Hash } from "./codec.js";
 import { Committee } from "./committee.js";
 import type { Data } from "./data.js";
+import { isLack } from "./denials.js";
 import type { Deployment, Import, Name, Window } from "./deployment.js";
 import { type News, pathOf, type Subject } from "./events.js";
 import { carry, delayOf, type Job } from "./failover.js";
-import { feed } from "./feed.js";
+import { cutReader, feed } from "./feed.js";
 import { Followers, type Following } from "./followers.js";
 import { Histories } from "./histories.js";
 import { type History, PAGE_ITEMS_MAX, Pages } from "./history.js";
@@ -27,7 +28,7 @@ import type { Network } from "./network.js";
 import { parseJson, type Peer } from "./peer.js";
 import { Leg } from "./place.js";
 import { platform } from "./platform.js";
-import { demandCurrentOrPast, demandRecent, Present } from "./present.js";
+import { demandRecent, Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import {
   type Balance,
@@ -50,6 +51,7 @@ import {
   type RowsQuery,
   type ServiceAnswer,
 } from "./service.js";
+import { demandCurrentOrPast } from "./staleness.js";
 import { type ContractState, queryText, readState, type StateQuery } from "./state.js";
 import { Agreement, type Tally } from "./tally.js";
 import { gistOfTerms, readTerms, type Terms } from "./terms.js";
@@ -155,7 +157,13 @@ export class Client {
   submit(deployment: Deployment): Promise<Fate> {
     const window = this.#options.form === "short" ? deployment.intent : undefined;
     const bytes = deployment.toBytes();
-    const testimony = new Testimony(deployment, this.network, this.#roster, this.#present);
+    const testimony = new Testimony(
+      deployment,
+      this.network,
+      this.#roster,
+      this.#present,
+      this.#options,
+    );
     let [refusalsOfRoom, isRetry] = [0, false];
     let fate: Fate | undefined;
     const send = async (peer: Peer, kind: Kind, signal: AbortSignal, onAdmitted?: () => void) => {
@@ -202,7 +210,7 @@ export class Client {
   }
 
   /**
-   * What would happen now, as two or three validators foretell alike. It changes nothing. The signatures are left
+   * What would happen now, as enough validators foretell alike. It changes nothing. The signatures are left
    * off, since whoever saw them could submit it.
    */
   async dryRun(deployment: Deployment): Promise<Receipt> {
@@ -253,7 +261,7 @@ export class Client {
         throw new ApiError("pruned", "only a follow-up of it is kept");
       });
     } catch (thrown) {
-      if (lesser === undefined) throw thrown;
+      if (lesser === undefined || !(thrown instanceof ApiError && isLack(thrown))) throw thrown;
       return lesser;
     }
   }
@@ -319,7 +327,7 @@ export class Client {
   }
 
   /**
-   * A page of a purse's accounts, each proved. Two or three validators list the same assets. While
+   * A page of a purse's accounts, each proved. Enough validators list the same assets. While
    * there are `more`, pass the last one's as `after`.
    */
   async assets(
@@ -330,10 +338,10 @@ export class Client {
     const gistOf = ({ accounts, more }: Certified<AssetBalances>) =>
       [more, ...accounts.map(({ asset }) => asset)].join();
     await this.#present.recent();
-    return this.#read(ask, new Agreement(() => this.#roster.fewWitnesses, gistOf));
+    return this.#read(ask, new Agreement(this.#roster.sample(), gistOf));
   }
 
-  /** An asset's name, issuer and supply, as two or three validators give them. */
+  /** An asset's name, issuer and supply, as enough validators give them. */
   async asset(id: Hash, minHeight = 0): Promise<Asset> {
     const path = `/v1/assets/${checkHash(id)}?minHeight=${minHeight}`;
     return this.#borneOut(async (peer, signal) => {
@@ -358,9 +366,8 @@ export class Client {
     afterHeight: number,
     signal: AbortSignal = new AbortController().signal,
   ): AsyncGenerator<Cut> {
-    const proved = (ask: Read<Cut[]>) =>
-      inquire({ ask, isProved: true, signal }, this.#roster, this.#options);
-    return feed(afterHeight, this.#committee, proved, this.#options.onBehind, signal);
+    const read = cutReader(this.#roster, this.#options, signal);
+    return feed(afterHeight, read, this.#options.onBehind, signal);
   }
 
   /** A name, pinned to the deployment that over a third of the committee say publishes it now. */
@@ -400,12 +407,12 @@ export class Client {
         demand(!isId || terms.intent !== undefined, "the terms lack what was signed");
         return terms;
       },
-      new Agreement(() => this.#roster.witnessesMin, gistOfTerms),
+      new Agreement(this.#roster.overAThird, gistOfTerms),
     );
     return isId ? found : ofPin(contract, found);
   }
 
-  /** A page of the state of the contract that publishes a name, as two or three validators give it. */
+  /** A page of the state of the contract that publishes a name, as enough validators give it. */
   async state(name: Name, query: StateQuery = {}): Promise<ContractState> {
     const request = {
       path: `${pathOf(name)}/state?${queryText(query)}`,
@@ -420,7 +427,7 @@ export class Client {
   }
 
   /**
-   * Runs a service's view, free and unsigned, until two or three validators agree. If it aborts,
+   * Runs a service's view, free and unsigned, until enough validators agree. If it aborts,
    * the error has that as its reason, and the service's text.
    */
   async view(
@@ -479,10 +486,7 @@ export class Client {
     await this.#present.recent();
     return this.#read(
       async (peer, signal) => read(parseJson(await peer.fetch(request, signal))),
-      new Agreement<T>(
-        () => this.#roster.witnessesMin,
-        (answer) => JSON.stringify(answer),
-      ),
+      new Agreement<T>(this.#roster.overAThird, (answer) => JSON.stringify(answer)),
     );
   }
 
@@ -526,7 +530,7 @@ export class Client {
     await this.#present.recent();
     const gistOf = (answer: T) => JSON.stringify({ ...answer, height: 0, timeMs: 0 }, tagged);
     const lower = (a: T, b: T) => (a.height < b.height ? a : b);
-    return this.#read(ask, new Agreement(() => this.#roster.fewWitnesses, gistOf, lower));
+    return this.#read(ask, new Agreement(this.#roster.sample(), gistOf, lower));
   }
 
   #proved<T>(ask: Read<T>): Promise<T> {

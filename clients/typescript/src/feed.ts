@@ -1,17 +1,32 @@
 import { demand } from "./codec.js";
-import type { Committee } from "./committee.js";
-import type { Read } from "./inquiry.js";
+import type { Timing } from "./failover.js";
+import { inquire, type Read } from "./inquiry.js";
 import { ApiError } from "./problem.js";
 import { type Cut, FEW_HEIGHTS, HEIGHTS_MAX, verifyCuts } from "./proved-cuts.js";
+import type { Roster } from "./roster.js";
 import { sleep } from "./sleep.js";
 
 const PAUSE_MS = 200;
 
+/** At least one whole cut, and at most `limit`. */
+export type ReadCuts = (first: number, limit: number) => Promise<Cut[]>;
+
+export function cutReader(roster: Roster, timing: Timing, signal: AbortSignal): ReadCuts {
+  return (first, limit) => {
+    const ask: Read<Cut[]> = async (peer, request, offTheClock) => {
+      const bytes = await peer.fetch({ path: `/v1/cuts?from=${first}&limit=${limit}` }, request);
+      return offTheClock(() =>
+        verifyCuts(bytes, roster.committee, [first, limit], request, (cut) => cut),
+      );
+    };
+    return inquire({ ask, isProved: true, awaitsEveryone: true, signal }, roster, timing);
+  };
+}
+
 /** Whole cuts above a height, from whoever proves them. See `Client.feed`. */
 export async function* feed(
   afterHeight: number,
-  committee: Committee,
-  proved: (ask: Read<Cut[]>) => Promise<Cut[]>,
+  read: ReadCuts,
   onBehind: (problem: ApiError, cursor: string) => void,
   signal: AbortSignal,
 ): AsyncGenerator<Cut> {
@@ -19,15 +34,9 @@ export async function* feed(
   let [next, limit] = [afterHeight + 1, FEW_HEIGHTS];
   const isOver = () => signal.aborted;
   while (!isOver()) {
-    const [first, count] = [next, limit];
     let cuts: Cut[] = [];
     try {
-      cuts = await proved(async (peer, request, offTheClock) => {
-        const bytes = await peer.fetch({ path: `/v1/cuts?from=${first}&limit=${count}` }, request);
-        return offTheClock(() =>
-          verifyCuts(bytes, committee, [first, count], request, (cut) => cut),
-        );
-      });
+      cuts = await read(next, limit);
       limit = Math.min(HEIGHTS_MAX, Math.max(limit, 2 * cuts.length));
     } catch (thrown) {
       if (isOver()) return;

@@ -6,10 +6,11 @@ import { provedPart } from "./page-proof.js";
 import { Lack, PageTally } from "./page-tally.js";
 import type { Peer } from "./peer.js";
 import { FIRST, formatCursor, Leg, parseCursor } from "./place.js";
-import { demandCurrentOrPast, isStalePast, type Present } from "./present.js";
+import type { Present } from "./present.js";
 import { ApiError } from "./problem.js";
 import { ProvedCuts } from "./proved-cuts.js";
 import type { Roster } from "./roster.js";
+import { demandCurrentOrPast, isStalePast } from "./staleness.js";
 
 const NEWS_ITEMS_MAX = 50;
 const OLDEST_KEPT = "0.0";
@@ -75,7 +76,7 @@ export class Histories {
   }
 
   #tally(leg: Leg, limit: number): PageTally {
-    return new PageTally(leg, () => this.roster.fewWitnesses, limit);
+    return new PageTally(leg, this.roster.sample(), limit);
   }
 
   async #read(

@@ -1,15 +1,19 @@
-import { toHex } from "./codec.js";
 import { type Denial, Denials } from "./denials.js";
 import { Itinerary, type Timing } from "./failover.js";
 import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
+import { demandCurrentOrPast } from "./staleness.js";
 import { Agreement, type Tally } from "./tally.js";
 import { type OffTheClock, Timers } from "./timers.js";
 
 const PAUSE_MS_MIN = 25;
 const PAUSE_MS_MAX = 500;
 const REQUEST_TIMEOUT_MS = 10_000;
+/** Before anyone is taken to be down in a search for an archive, it is asked again so often. */
+const SEARCH_RETRIES = 4;
+/** An error about what would prove itself proves nothing, so a few may end the read. */
+const FEW_DENIALS = 3;
 
 export type Read<T> = (peer: Peer, signal: AbortSignal, offTheClock: OffTheClock) => Promise<T>;
 
@@ -19,6 +23,8 @@ export interface Question<T> {
   readonly tally?: Tally<T>;
   /** Whether `ask` verifies all of the answer, so that a follower's will do. */
   readonly isProved?: boolean;
+  /** Whether `pruned` takes the word even of validators that are down. */
+  readonly awaitsEveryone?: boolean;
   /** How long a validator may wait before it answers. */
   readonly waitMs?: number;
   readonly signal?: AbortSignal;
@@ -29,6 +35,13 @@ export function inquire<T>(question: Question<T>, roster: Roster, timing: Timing
   return new Promise((resolve, reject) =>
     new Inquiry(question, roster, timing, resolve, reject).start(),
   );
+}
+
+function inOrderOf(drawn: readonly string[], peers: readonly Peer[]): readonly Peer[] {
+  if (drawn.length === 0) return peers;
+  const places = new Map(drawn.map((member, place) => [member, place]));
+  const placeOf = ({ identity }: Peer) => places.get(identity) ?? drawn.length;
+  return [...peers].sort((a, b) => placeOf(a) - placeOf(b));
 }
 
 /**
@@ -55,6 +68,7 @@ class Inquiry<T> {
   readonly #timers = new Timers();
   #setback = new ApiError("unreachable", "no validator answered in time");
   #pauseMs = PAUSE_MS_MIN;
+  #retries = 0;
   #isPausing = false;
   #isOver = false;
 
@@ -65,8 +79,9 @@ class Inquiry<T> {
     private readonly resolve: (result: T) => void,
     private readonly reject: (problem: ApiError) => void,
   ) {
-    this.#itinerary = new Itinerary(roster.peers, question.isProved === true);
     this.#tally = question.tally ?? new Agreement();
+    const peers = inOrderOf(this.#tally.witnesses.drawn, roster.peers);
+    this.#itinerary = new Itinerary(peers, question.isProved === true);
     this.#needsOneOnly = this.#tally.wanted === 1;
     this.#waitMs = question.waitMs ?? 0;
   }
@@ -89,20 +104,22 @@ class Inquiry<T> {
     );
   }
 
-  /** Whether one that is up has yet to say that it lacks the answer. It may be the archive. */
-  get #mayBeCrowdedOut(): boolean {
+  /** Whether one that may be the archive has yet to say that it has pruned the answer too. */
+  get #mayBeKept(): boolean {
     return (
-      this.#tally.skipsWhatIsPruned === true &&
-      [...this.#unheard].some(([peer, code]) => this.#mayYetAnswer(peer, code))
+      this.#prunings.includesCode("pruned") &&
+      [...this.#unheard].some(
+        ([peer, code]) => !this.#prunings.includes(peer.identity) && this.#mayYetAnswer(peer, code),
+      )
     );
   }
 
   #mayYetAnswer(peer: Peer, last: ApiError["code"]): boolean {
-    if (last === "not-ready" || last === "internal") {
-      // One that has left is never ready again, and nor is the old address of one that has moved.
-      return this.roster.isWitness(peer) && !this.#prunings.includes(toHex(peer.validator.voteKey));
-    }
-    return last === "busy" || (last === "unreachable" && peer.hasAnsweredLately);
+    const isNamed = peer.standing === "follower";
+    // One that has left is never ready again.
+    if (["not-ready", "internal", "behind"].includes(last)) return isNamed || peer.hasSeat;
+    const isAwaited = isNamed || (peer.hasSeat && this.question.awaitsEveryone === true);
+    return last === "busy" || (last === "unreachable" && (isAwaited || peer.hasAnsweredLately));
   }
 
   /** @param patienceMs how long those whom it now asks may take before they are overdue */
@@ -132,10 +149,15 @@ class Inquiry<T> {
     const willDo =
       this.#tally.verdict(false) !== undefined ||
       (haveTheFewAnswered && [...this.#open.values()].every((peer) => peer.isUnreachable));
+    const isSearchOver =
+      this.#prunings.count > 0 &&
+      this.#denials.count + this.#prunings.count >= this.roster.witnessesMin &&
+      this.#retries >= SEARCH_RETRIES &&
+      !this.#mayBeKept;
     const isVain =
       (this.#toAskAgain.length === 0 && !this.#tally.asksAgain) ||
-      (this.#denials.count + this.#prunings.count >= this.roster.witnessesMin &&
-        !this.#mayBeCrowdedOut) ||
+      isSearchOver ||
+      this.#isBorneOut(this.#denials.commonest) ||
       haveTheFewAnswered;
     if ((this.#open.size === 0 && isVain) || (this.#awaited.size === 0 && willDo)) {
       this.#finish();
@@ -143,9 +165,10 @@ class Inquiry<T> {
       this.#isPausing = true;
       this.#after(this.#pauseMs, () => {
         this.#isPausing = false;
+        this.#retries++;
         const differing = this.#tally.asksAgain ? this.#answered.splice(0) : [];
-        for (const peer of [...this.#toAskAgain.splice(0, 1), ...differing])
-          this.#itinerary.release(peer);
+        const failed = this.#toAskAgain.splice(0, this.#tally.wanted + this.#prunings.count);
+        for (const peer of [...failed, ...differing]) this.#itinerary.release(peer);
         this.#advance(this.#waitMs + this.timing.hedgeMs);
       });
       this.#pauseMs = Math.min(2 * this.#pauseMs, PAUSE_MS_MAX);
@@ -159,7 +182,15 @@ class Inquiry<T> {
     this.#awaited.add(request);
     this.#awaitFor(request, peer, patienceMs);
     this.#after(this.#waitMs + Math.max(REQUEST_TIMEOUT_MS, patienceMs), () => request.abort());
-    const ask = () => this.question.ask(peer, request.signal, this.#timers.offTheClock);
+    const ask = () =>
+      this.question
+        .ask(peer, request.signal, this.#timers.offTheClock)
+        .catch(async (thrown: unknown) => {
+          // That a height is yet to come counts only from one that is current.
+          if (thrown instanceof ApiError && thrown.code === "behind")
+            await demandCurrentOrPast(Infinity, peer, request.signal);
+          throw thrown;
+        });
     const outcome = await this.roster.following(peer, request.signal, ask).then(
       (answer) => () => this.#onAnswer(peer, answer),
       (thrown: unknown) => () => this.#onProblem(peer, peer.judge(thrown)),
@@ -176,14 +207,14 @@ class Inquiry<T> {
       if (!this.#awaited.delete(request)) return;
       // To be quiet for as long as it was asked to wait is no fault.
       if (patienceMs >= this.#waitMs) peer.avoid();
-      this.#itinerary.doubtRegionOf(peer);
+      if (this.#tally.witnesses.drawn.length === 0) this.#itinerary.doubtRegionOf(peer);
       this.#advance(this.#waitMs + 2 * patienceMs);
     });
   }
 
   #onAnswer(peer: Peer, answer: T): void {
     this.#unheard.delete(peer);
-    const identity = toHex(peer.validator.voteKey);
+    const { identity } = peer;
     const isEnough = peer.standing === "follower" ? this.question.isProved : this.#needsOneOnly;
     if (!this.roster.isWitness(peer) && isEnough !== true) {
       this.#tally.hearFromFormer?.(answer, identity);
@@ -198,7 +229,7 @@ class Inquiry<T> {
   #onProblem(peer: Peer, problem: ApiError): void {
     this.roster.hear(problem, peer);
     this.#unheard.set(peer, problem.code);
-    const identity = toHex(peer.validator.voteKey);
+    const { identity } = peer;
     const isOwnFault = problem.isValidatorsFault || problem.code === "busy";
     const isDenial = !isOwnFault && !problem.needsArchive && this.roster.isWitness(peer);
     if (isOwnFault && problem.code !== "false-answer") this.#toAskAgain.push(peer);
@@ -207,16 +238,21 @@ class Inquiry<T> {
     } else if (problem.needsArchive && this.roster.isWitness(peer)) {
       this.#prunings.hear(identity, problem);
       this.#tally.hearOfLack?.(problem, identity);
+    } else if (problem.needsArchive) {
+      this.#tally.hearOfOutsidersLack?.(problem);
     } else if (isOwnFault && this.#setback.code === "unreachable") {
       this.#setback = problem;
     }
   }
 
-  /** A few are enough, as for a page, but they cannot end a search for an archive. */
+  /** It takes as many as an answer does, and they cannot end a search for an archive. */
   #isBorneOut(denial: Denial | undefined): boolean {
-    const { fewWitnesses, witnessesMin } = this.roster;
-    const wanted = Math.min(Math.max(this.#prunings.count + 1, fewWitnesses), witnessesMin);
-    return denial !== undefined && denial.count >= wanted;
+    if (denial === undefined) return false;
+    const { size } = denial.sayers;
+    const areEnough = this.#needsOneOnly
+      ? size >= FEW_DENIALS
+      : this.#tally.witnesses.missing(denial.sayers) === 0;
+    return size >= this.roster.witnessesMin || (areEnough && size > this.#prunings.count);
   }
 
   /** A reader who is told `pruned` skips ahead, so that takes as many as a page does. */
@@ -230,8 +266,8 @@ class Inquiry<T> {
     const isHarmless =
       this.#needsOneOnly && denial?.problem.code === "unknown" && lack?.code !== "pruned";
     if (denial && (this.#isBorneOut(denial) || isHarmless)) return denial.problem;
-    if (lack && this.#mayBeCrowdedOut) {
-      const message = "a validator that may have older receipts is too busy, or not ready, to say";
+    if (lack && this.#mayBeKept) {
+      const message = "a validator that may have older receipts is busy, down or not ready";
       return new ApiError("not-ready", message, "unconfirmed");
     }
     if (lack) return lack;

@@ -1,13 +1,15 @@
 import type { News } from "./events.js";
 import type { History } from "./history.js";
 import { FIRST, formatCursor, Leg, parseCursor, type Place } from "./place.js";
-import { LAG_HEIGHTS_MAX } from "./present.js";
 import { ApiError } from "./problem.js";
 import { HEIGHTS_MAX } from "./proved-cuts.js";
+import { LAG_HEIGHTS_MAX } from "./staleness.js";
 import type { Tally } from "./tally.js";
+import type { Witnesses } from "./witnesses.js";
 
 /** A proved page that goes so far is not kept waiting for one that might go further. */
 const WORTHWHILE_HEIGHTS = 100;
+const PROVED_PAGES_MAX = 3;
 
 /** That a validator has pruned a page, and where it has receipts again. */
 export class Lack extends ApiError {
@@ -26,35 +28,42 @@ export class Lack extends ApiError {
  * never believed: where the others have pruned, they must prove their pages.
  */
 export class PageTally implements Tally<History> {
-  readonly skipsWhatIsPruned = true;
   /** Those that reach furthest come first. */
   readonly #pages: { page: History; reach: Place; validator: string; isMember: boolean }[] = [];
   readonly #items = new Map<string, News>();
   readonly #lacking = new Map<string, Place>();
+  readonly #outsidersEndsOfLack: Place[] = [];
 
   constructor(
     readonly leg: Leg,
-    private readonly witnesses: () => number,
+    readonly witnesses: Witnesses,
     readonly limit: number,
     private readonly arePagesProved = false,
   ) {}
 
   get wanted(): number {
-    if (this.#vouched.length < this.witnesses()) return this.witnesses() - this.#vouched.length;
-    if (this.arePagesProved) return 0;
+    const { witnesses } = this;
+    const vouchers = new Set(this.#vouched.map(({ validator }) => validator));
+    if (this.arePagesProved)
+      return Math.max(0, Math.min(PROVED_PAGES_MAX, witnesses.fewest) - vouchers.size);
+    const missing = witnesses.missing(vouchers);
+    if (missing > 0) return missing;
     // Validators that have all the news differ only by the few quiet heights that they have seen.
     const isQuiet =
       this.leg.isForward &&
       this.#furthest[0] - this.#agreed[0] <= LAG_HEIGHTS_MAX &&
       this.#itemsUpTo(this.#agreed).length === this.#items.size &&
       this.#pages.every(({ page }) => !page.more);
-    const isHeldBack = this.leg.isPast(this.#furthest, this.#agreed);
-    return isHeldBack && !isQuiet && this.#vouched.length < 2 * this.witnesses() - 1 ? 1 : 0;
+    if (isQuiet || !this.leg.isPast(this.#furthest, this.#agreed)) return 0;
+    const hasMoved = this.leg.isPast(this.#agreed, this.leg.from);
+    const majority = hasMoved ? witnesses.fewest : witnesses.sure();
+    return Math.max(0, Math.min(2 * majority - 1 - vouchers.size, Math.ceil(majority / 3)));
   }
 
-  /** Where the validators that have pruned this page have receipts again, nearest first. */
+  /** Where those that have pruned this page have receipts again, nearest first. */
   get endsOfLack(): Place[] {
-    return this.#lackers.map(([, end]) => end).sort((a, b) => this.leg.compare(a, b));
+    const ends = [...this.#lackers.map(([, end]) => end), ...this.#outsidersEndsOfLack];
+    return ends.sort((a, b) => this.leg.compare(a, b));
   }
 
   /**
@@ -66,7 +75,7 @@ export class PageTally implements Tally<History> {
     return (
       this.#pages.length > 0 &&
       this.wanted > 0 &&
-      this.#lackers.length >= this.witnesses() &&
+      this.#lackers.length >= this.witnesses.fewest &&
       height < Infinity &&
       this.#itemsUpTo(agreed).length === 0 &&
       Math.abs(agreed[0] - height) < HEIGHTS_MAX
@@ -98,6 +107,10 @@ export class PageTally implements Tally<History> {
     this.#lacking.set(validator, problem instanceof Lack ? problem.end : this.leg.end);
   }
 
+  hearOfOutsidersLack(problem: ApiError): void {
+    if (problem instanceof Lack) this.#outsidersEndsOfLack.push(problem.end);
+  }
+
   verdict(haveOthersPruned: boolean): { result: History } | undefined {
     const reach = this.arePagesProved ? this.#furthest : this.#agreed;
     // A page that one validator keeps from moving would seem the last, or the present.
@@ -120,8 +133,12 @@ export class PageTally implements Tally<History> {
     return this.#pages.filter(({ isMember }) => isMember);
   }
 
+  /** The furthest place to which enough have searched. */
   get #agreed(): Place {
-    return this.#vouched[this.witnesses() - 1]?.reach ?? this.leg.from;
+    const searchers = new Set<string>();
+    for (const { validator, reach } of this.#vouched)
+      if (this.witnesses.missing(searchers.add(validator)) === 0) return reach;
+    return this.leg.from;
   }
 
   get #furthest(): Place {

@@ -1,5 +1,5 @@
 import { authorization, baseUrl } from "./base-url.js";
-import { demand, joined } from "./codec.js";
+import { demand, joined, MalformedError, toHex } from "./codec.js";
 import { Json } from "./json.js";
 import type { Validator } from "./network.js";
 import { Pace } from "./pace.js";
@@ -11,6 +11,8 @@ import { Shared } from "./shared.js";
 const BINARY = "application/octet-stream";
 const ANSWER_BYTES_MAX = 32 * 1024 * 1024;
 export const SMALL_BYTES_MAX = 256 * 1024;
+const VALUES_MAX = 1 << 20;
+const [BACKSLASH, QUOTE, COMMA, BRACKET, BRACE] = new TextEncoder().encode('\\",[{');
 const LARGE_ANSWERS_MAX = 2;
 const SUSPECT_MS = 5_000;
 const LATELY_MS = 30_000;
@@ -23,7 +25,10 @@ export interface Request {
 }
 
 /** Waits until an answer may grow large. Each validator has only a few such in memory at a time. */
-type Room = () => Promise<void>;
+export type Room = () => Promise<void>;
+
+/** For an error or a status, which is parsed before anything in it is checked. */
+const noRoom: Room = () => Promise.reject(new MalformedError("the answer is too long"));
 
 /** One that is filling or catching up gives its status with a 503. */
 class Unready extends ApiError {
@@ -52,9 +57,16 @@ export class Peer {
 
   /** Its URL, with no password. */
   readonly base: string;
+  /** Its key, which is the same at all its addresses. */
+  readonly identity: string;
 
   constructor(readonly validator: Validator) {
     this.base = baseUrl(validator.api);
+    this.identity = toHex(validator.voteKey);
+  }
+
+  get hasSeat(): boolean {
+    return this.standing === "member" || this.standing === "moved";
   }
 
   get isAvoided(): boolean {
@@ -96,7 +108,7 @@ export class Peer {
   async status(signal: AbortSignal): Promise<Json> {
     try {
       return parseJson(
-        await this.fetch({ path: "/v1/status", accept: "application/json" }, signal),
+        await this.fetch({ path: "/v1/status", accept: "application/json" }, signal, noRoom),
       );
     } catch (thrown) {
       if (!(thrown instanceof Unready)) throw thrown;
@@ -107,7 +119,8 @@ export class Peer {
 
   /** @param room one's own, if the answer is not done with as soon as it has come */
   async fetch(request: Request, signal: AbortSignal, room?: Room): Promise<Uint8Array> {
-    return this.#collect(await this.open(request, signal), signal, room);
+    const body = await this.open(request, signal);
+    return room ? collect(body, room) : this.withRoom(signal, (own) => collect(body, own));
   }
 
   /** Runs a task that fetches one answer, and holds the room of a large one until it ends. */
@@ -147,22 +160,22 @@ export class Peer {
     this.isUnreachable = false;
     demand(response.body !== null, "the answer has no body");
     const chunks = platform.chunksOf(response.body);
-    if (response.status !== 200)
-      throw problemIn(response.status, await this.#collect(chunks, signal));
+    if (response.status !== 200) throw problemIn(response.status, await collect(chunks, noRoom));
     this.#answeredMs = performance.now();
     return chunks;
   }
-
-  async #collect(
-    body: AsyncIterable<Uint8Array>,
-    signal: AbortSignal,
-    room?: Room,
-  ): Promise<Uint8Array> {
-    return room ? collect(body, room) : this.withRoom(signal, (own) => collect(body, own));
-  }
 }
 
+/** Parsing cannot be interrupted, and costs by the value. So they are counted first. */
 export function parseJson(bytes: Uint8Array): Json {
+  let [values, isInText] = [0, false];
+  for (let i = 0; i < bytes.length; i++) {
+    const byte = bytes[i];
+    if (byte === BACKSLASH) i++;
+    else if (byte === QUOTE) isInText = !isInText;
+    else if (!isInText && (byte === COMMA || byte === BRACKET || byte === BRACE))
+      demand(++values <= VALUES_MAX, "the answer has too many values");
+  }
   return Json.parse(new TextDecoder().decode(bytes));
 }
 

@@ -6,13 +6,12 @@ import type { Peer } from "./peer.js";
 import { ApiError } from "./problem.js";
 import type { Roster } from "./roster.js";
 import { Shared } from "./shared.js";
+import { demandCurrentOrPast } from "./staleness.js";
 import { Agreement } from "./tally.js";
+import { Witnesses } from "./witnesses.js";
 
 /** An old balance or checkpoint has a true proof too, so one older than this is not believed. */
 const AGE_MS_MAX = 30_000;
-/** More than a validator that is current can be behind. */
-export const LAG_HEIGHTS_MAX = 200;
-const CURRENT_PHASES = ["ready", "filling"];
 
 function isRecent(timeMs: number): boolean {
   return Date.now() - timeMs <= AGE_MS_MAX;
@@ -23,26 +22,6 @@ export function demandRecent(what: string, timeMs: number): void {
     const message = `the ${what} is old, or this machine's clock is ahead`;
     throw new ApiError("not-ready", message, "stale");
   }
-}
-
-/**
- * Throws unless the validator says that it has this height. For one that is yet to come, it must
- * say that it keeps up with the network.
- */
-export async function demandCurrentOrPast(height: number, peer: Peer, signal: AbortSignal) {
-  const status = await (height === Infinity ? peer.lateStatus.get(signal) : peer.status(signal));
-  const [phase, own] = [status.get("phase").text(), status.get("height").nat()];
-  if (own < height && !(CURRENT_PHASES.includes(phase) && height - own > LAG_HEIGHTS_MAX)) {
-    const message = `${peer.base}: it is ${phase} at height ${own}, so it may lack receipts`;
-    throw new ApiError("not-ready", message, phase);
-  }
-}
-
-/** Whether the validator says that it is not current, but is far past this height. */
-export async function isStalePast(height: number, peer: Peer, signal: AbortSignal) {
-  const status = await peer.lateStatus.get(signal);
-  const [phase, own] = [status.get("phase").text(), status.get("height").nat()];
-  return !CURRENT_PHASES.includes(phase) && own - height > LAG_HEIGHTS_MAX;
 }
 
 /**
@@ -81,7 +60,11 @@ export class Present {
         await demandCurrentOrPast(Infinity, peer, request);
         await roster.committee.catchUp(peer, request);
       };
-      await inquire({ ask, tally: new Agreement(() => roster.quorum), signal }, roster, timing);
+      await inquire(
+        { ask, tally: new Agreement(new Witnesses(() => roster.quorum)), signal },
+        roster,
+        timing,
+      );
     }
     this.#seenMs = performance.now();
   }

@@ -1,11 +1,12 @@
 import { equalBytes } from "@noble/curves/utils.js";
+import { baseUrl } from "./base-url.js";
 import type { Committee } from "./committee.js";
 import { quorumOf, type Validator } from "./network.js";
 import { Peer } from "./peer.js";
 import { platform } from "./platform.js";
 import type { ApiError } from "./problem.js";
+import { Witnesses } from "./witnesses.js";
 
-const FEW_WITNESSES = 3;
 const WATCH_MS = 10_000;
 const ASK_GAP_MS = 1_000;
 const ASK_TIMEOUT_MS = 5_000;
@@ -15,6 +16,7 @@ const SURVEY_MS = 1_000;
 export class Roster {
   /** In the order in which to try them. It grows with each handover that brings an address. */
   readonly peers: Peer[];
+  readonly overAThird = new Witnesses(() => this.witnessesMin);
   readonly #askedMs = new Map<Peer, number>();
   #members: readonly Validator[];
 
@@ -43,19 +45,25 @@ export class Roster {
   }
 
   /** Whether its answer to a read bears out another's. */
-  isWitness({ standing }: Peer): boolean {
-    return standing === "follower" ? this.onlyFollowers : standing !== "left";
+  isWitness(peer: Peer): boolean {
+    return this.onlyFollowers || peer.hasSeat;
   }
 
   get quorum(): number {
     return this.onlyFollowers ? 1 : quorumOf(this.#members);
   }
 
-  /** For reads that are too many or too heavy to put to a third of a large committee. */
-  get fewWitnesses(): number {
-    return Math.min(FEW_WITNESSES, this.witnessesMin);
+  /** A fresh one, for one read. */
+  sample(): Witnesses {
+    return new Witnesses(this.overAThird.sure, () =>
+      [...new Set(this.peers.filter((peer) => peer.hasSeat).map((peer) => peer.identity))]
+        .map((member) => ({ member, lot: crypto.getRandomValues(new Uint32Array(1))[0] ?? 0 }))
+        .sort((a, b) => a.lot - b.lot)
+        .map(({ member }) => member),
+    );
   }
 
+  /** An old address may be a stranger's by now, so what is said there settles no fate. */
   includesAnHonestOne(witnesses: Iterable<Peer>): boolean {
     return [...witnesses].filter((peer) => peer.standing === "member").length >= this.#honestMin;
   }
@@ -128,8 +136,9 @@ function seatOfFollower(api: string): Validator {
   return { api, region: api, voteKey: new TextEncoder().encode(api) };
 }
 
+/** A committee's URLs have no passwords. */
 function isSame(a: Validator, b: Validator): boolean {
-  return a.api === b.api && equalBytes(a.voteKey, b.voteKey);
+  return equalBytes(a.voteKey, b.voteKey) && baseUrl(a.api) === baseUrl(b.api);
 }
 
 /** An old address that is now another's must not let that one speak twice. */
@@ -137,6 +146,6 @@ function standingOf(known: Validator, members: readonly Validator[]): Peer["stan
   if (members.some((member) => isSame(member, known))) return "member";
   const hasMoved =
     members.some(({ voteKey }) => equalBytes(voteKey, known.voteKey)) &&
-    members.every(({ api }) => api !== known.api);
+    members.every(({ api }) => baseUrl(api) !== baseUrl(known.api));
   return hasMoved ? "moved" : "left";
 }

@@ -1,16 +1,18 @@
 import type { ApiError } from "./problem.js";
+import { Witnesses } from "./witnesses.js";
 
 /** Weighs the answers that different validators give to one question. */
 export interface Tally<T> {
+  readonly witnesses: Witnesses;
   hear(answer: T, validator: string): void;
   /** One that has left may still be the only archive, but it bears out no one else. */
   hearFromFormer?(answer: T, validator: string): void;
   /** A validator has pruned the answer. */
   hearOfLack?(problem: ApiError, validator: string): void;
+  /** The same of a follower, or of one that has left. */
+  hearOfOutsidersLack?(problem: ApiError): void;
   /** Whether answers change with the ledger, so that those who differ may yet agree. */
   readonly asksAgain?: boolean;
-  /** Whether a reader who is told `pruned` skips ahead, and so loses what was not. */
-  readonly skipsWhatIsPruned?: boolean;
   /** How many more answers to ask for. With none, the verdict is there. */
   readonly wanted: number;
   /** What the answers so far come to, if they are enough. The others may no longer keep it. */
@@ -21,11 +23,11 @@ export interface Tally<T> {
 export class Agreement<T> implements Tally<T> {
   readonly #sayers = new Map<string, Set<string>>();
   readonly #chosen = new Map<string, T>();
-  #leading: { result: T; count: number } | undefined;
+  #leading: { result: T; sayers: ReadonlySet<string> } | undefined;
 
   /** By default one is enough: the answer proves itself, or is known to be one validator's word. */
   constructor(
-    private readonly witnesses: () => number = () => 1,
+    readonly witnesses = new Witnesses(() => 1),
     private readonly gistOf: (answer: T) => string = () => "",
     /** Which of two answers that are alike is given. */
     private readonly choose: (earlier: T, later: T) => T = (_, later) => later,
@@ -36,9 +38,9 @@ export class Agreement<T> implements Tally<T> {
   }
 
   get wanted(): number {
-    const missing = Math.max(0, this.witnesses() - (this.#leading?.count ?? 0));
+    const missing = this.witnesses.missing(this.#leading?.sayers ?? new Set());
     // An answer that changes with each cut is alike only from those who are asked together.
-    return missing > 0 && this.asksAgain ? missing + this.witnesses() + 1 : missing;
+    return missing > 0 && this.asksAgain ? missing + this.witnesses.fewest + 1 : missing;
   }
 
   hear(answer: T, validator: string): void {
@@ -47,8 +49,8 @@ export class Agreement<T> implements Tally<T> {
     this.#chosen.set(gist, result);
     const alike = (this.#sayers.get(gist) ?? new Set<string>()).add(validator);
     this.#sayers.set(gist, alike);
-    const count = alike.size;
-    if (count > (this.#leading?.count ?? 0)) this.#leading = { result, count };
+    if (alike.size > (this.#leading?.sayers.size ?? 0) || this.witnesses.missing(alike) === 0)
+      this.#leading = { result, sayers: new Set(alike) };
   }
 
   verdict(): { readonly result: T } | undefined {

@@ -1,4 +1,7 @@
+import { isAbsent } from "./absence.js";
 import type { Deployment } from "./deployment.js";
+import type { Timing } from "./failover.js";
+import { cutReader } from "./feed.js";
 import type { Domain } from "./network.js";
 import type { Peer } from "./peer.js";
 import type { Present } from "./present.js";
@@ -15,13 +18,16 @@ export type Denial =
 export class Testimony {
   readonly #said = { invalid: new Set<Peer>(), expired: new Set<Peer>(), pruned: new Set<Peer>() };
   readonly #heard = new Set<Peer>();
+  readonly #lastErrors = new Map<Peer, ApiError["code"]>();
   #pruned: ApiError | undefined;
+  #proving: Promise<boolean> | undefined;
 
   constructor(
     private readonly deployment: Deployment,
     private readonly network: Domain,
     private readonly roster: Roster,
     private readonly present: Present,
+    private readonly timing: Timing,
   ) {}
 
   /** Whether the search for an archive has heard every validator. */
@@ -34,6 +40,11 @@ export class Testimony {
 
   /** The fate that a validator's error settles, if this is enough to believe it. */
   async weigh(problem: ApiError, peer: Peer): Promise<Denial | undefined> {
+    this.#lastErrors.set(peer, problem.code);
+    if (this.#expiryNeedsProof) {
+      this.#proving ??= this.#proveExpiry().finally(() => (this.#proving = undefined));
+      if (await this.#proving.catch(() => false)) return { kind: "expired" };
+    }
     const word = wordOf(problem);
     if (word === undefined || word === "pruned") return undefined;
     const denial: Denial = word === "expired" ? { kind: word } : { kind: word, problem };
@@ -45,10 +56,31 @@ export class Testimony {
     return latest !== undefined && latest.timeMs > afterMs && isEnough() ? denial : undefined;
   }
 
+  /** Enough say so, but as followers or at old addresses, and no one else is left to ask. */
+  get #expiryNeedsProof(): boolean {
+    const { roster } = this;
+    const sayers = [...this.#lastErrors].flatMap(([peer, code]) =>
+      code === "expired" && roster.isWitness(peer) ? [peer] : [],
+    );
+    return (
+      sayers.length >= roster.witnessesMin &&
+      !roster.includesAnHonestOne(sayers) &&
+      roster.peers.every((peer) => peer.standing !== "member" || this.#lastErrors.has(peer))
+    );
+  }
+
+  async #proveExpiry(): Promise<boolean> {
+    const { id, intent } = this.deployment;
+    const { height, timeMs } = await this.present.confirm();
+    const read = cutReader(this.roster, this.timing, AbortSignal.timeout(this.timing.patienceMs));
+    return timeMs > intent.untilMs && isAbsent(id, intent, height, read);
+  }
+
   /** Notes an error that settled nothing, and says whether it has a new witness. */
   hear(problem: ApiError, peer: Peer): boolean {
-    this.#heard.add(peer);
     const word = wordOf(problem);
+    // After any other error it may yet give the receipt.
+    if (word !== undefined || problem.code === "false-answer") this.#heard.add(peer);
     if (word === undefined || this.#said[word].has(peer)) return false;
     // One that has a gap says more than one that has only the present.
     if (word === "pruned" && this.#pruned?.reason !== "gap") this.#pruned = problem;

@@ -1,4 +1,5 @@
 import type { TestContext } from "node:test";
+import { setImmediate as turn } from "node:timers/promises";
 
 /**
  * Stops all that the client tells time by, at 0. The function that it returns lets time pass.
@@ -24,4 +25,17 @@ export function stoppedClock(t: TestContext): (ms: number) => void {
       for (const timer of timers) if (timer.dueMs <= nowMs && timers.delete(timer)) timer.step();
     }
   };
+}
+
+/** What a promise gives or throws, as the time of a stopped clock passes. */
+export async function outcomeOf(promise: Promise<unknown>, pass: (ms: number) => void) {
+  const outcomes: unknown[] = [];
+  const note = (outcome: unknown) => outcomes.push(outcome);
+  promise.then(note, note);
+  await turn();
+  while (outcomes.length === 0 && performance.now() < 120_000) {
+    pass(10);
+    await turn();
+  }
+  return outcomes[0];
 }

@@ -29,6 +29,7 @@ import type { Present } from "../src/present.js";
 import { ApiError } from "../src/problem.js";
 import { Roster } from "../src/roster.js";
 import { Agreement } from "../src/tally.js";
+import { Witnesses } from "../src/witnesses.js";
 import { Timers } from "../src/timers.js";
 import { stoppedClock } from "./clock.js";
 import { Devnet } from "./devnet.js";
@@ -126,7 +127,7 @@ test("one liar neither repeats nor hides a receipt, nor leads a follower astray"
 
 test("a page back that one validator keeps from moving waits for a third", () => {
   const [from, lowest] = [at(cursors, 3), "1.0"];
-  const tally = new PageTally(new Leg(from, false), () => 2, 50);
+  const tally = new PageTally(new Leg(from, false), new Witnesses(() => 2), 50);
   const whole = { items: all.slice(0, 3), cursor: lowest, more: false, retainedFromHeight: 0 };
   tally.hear({ ...whole, items: [], cursor: from }, "a");
   tally.hear(whole, "b");
@@ -137,7 +138,7 @@ test("a page back that one validator keeps from moving waits for a third", () =>
 
 test("a cursor that no validator takes is false, and none that lags far is taken", () => {
   assert.throws(() => parseCursor("7.2147483648"), /not a cursor/);
-  const tally = new PageTally(new Leg("7", true), () => 2, 50);
+  const tally = new PageTally(new Leg("7", true), new Witnesses(() => 2), 50);
   for (const cursor of ["7", "900"])
     tally.hear({ items: [], cursor, more: false, retainedFromHeight: 0 }, cursor);
   assert.deepEqual([tally.wanted, tally.verdict(false)], [1, undefined]);
@@ -212,7 +213,7 @@ const emptyTo = (height: number, more: boolean) => ({
 });
 
 test("a liar who ends where an honest page does cannot say that it is the last", () => {
-  const tally = new PageTally(new Leg("0", true), () => 2, 50);
+  const tally = new PageTally(new Leg("0", true), new Witnesses(() => 2), 50);
   tally.hear(emptyTo(7, true), "honest");
   tally.hear(emptyTo(7, false), "liar");
   assert.equal(tally.verdict(false)?.result.more, true);
@@ -276,7 +277,7 @@ function readOf(roster: Roster, answers: (History | ApiError)[]): Promise<Histor
     const answer = at(answers, roster.peers.indexOf(peer));
     return answer instanceof ApiError ? Promise.reject(answer) : Promise.resolve(answer);
   };
-  const tally = new PageTally(new Leg("7", true), () => 2, 50);
+  const tally = new PageTally(new Leg("7", true), new Witnesses(() => 2), 50);
   return inquire({ ask, tally }, roster, { hedgeMs: 60_000, patienceMs: 1_000 });
 }
 
@@ -375,7 +376,7 @@ test("a liar who ends a history in the middle of a cut does not end it", async (
 
 test("a validator that hangs is waited for only while little is proved", () => {
   for (const height of [99, 100]) {
-    const tally = new PageTally(new Leg("0", true), () => 2, 50).ofProvedPages();
+    const tally = new PageTally(new Leg("0", true), new Witnesses(() => 2), 50).ofProvedPages();
     tally.hear(emptyTo(height, true), "archive");
     assert.equal(tally.verdict(false) !== undefined, height === 100);
   }
@@ -463,7 +464,7 @@ test("one validator cannot say that a contract has retired", async () => {
   const roster = new Roster(new Committee(net.network), [0, 1, 2, 3]);
   const ask = (peer: Peer) =>
     Promise.reject(new ApiError(peer === roster.peers[0] ? "unknown" : "busy", "so I say"));
-  const asking = inquire({ ask, tally: new Agreement(() => 2) }, roster, {
+  const asking = inquire({ ask, tally: new Agreement(new Witnesses(() => 2)) }, roster, {
     hedgeMs: 200,
     patienceMs: 200,
   });
@@ -553,7 +554,7 @@ test("the archive's pages do not wait for a validator that has already timed out
     wasWaitedFor = true;
     throw new Error("timed out");
   };
-  const tally = new PageTally(new Leg("7", true), () => 2, 50);
+  const tally = new PageTally(new Leg("7", true), new Witnesses(() => 2), 50);
   const read = inquire({ ask, tally }, roster, { hedgeMs: 50, patienceMs: 60_000 });
   assert.equal(await read.then(() => wasWaitedFor), false);
 });
@@ -565,7 +566,7 @@ test("those who have left bear out nothing, though a liar calls it pruned", asyn
     peer.standing === "left"
       ? Promise.resolve({ items: [], cursor: "999", more: false, retainedFromHeight: 0 })
       : Promise.reject(new ApiError(peer === roster.peers[0] ? "pruned" : "busy", "so I say"));
-  const tally = new PageTally(new Leg("7", true), () => 2, 50);
+  const tally = new PageTally(new Leg("7", true), new Witnesses(() => 2), 50);
   await assert.rejects(inquire({ ask, tally }, roster, { hedgeMs: 200, patienceMs: 1_000 }));
 });
 

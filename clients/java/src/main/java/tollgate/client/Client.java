@@ -1,5 +1,7 @@
 package tollgate.client;
 
+import static tollgate.client.Callbacks.apart;
+
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +33,10 @@ import tollgate.schema.ServiceAnswer;
 import tollgate.schema.ServiceQuery;
 import tollgate.schema.Terms;
 
-/** A connection to a whole network. Any thread may use it, and one is enough for a process. */
+/**
+ * A connection to a whole network. Any thread may use it, and one is enough for a process. Each
+ * future completes on a thread of its own, so callbacks may block, and may run side by side.
+ */
 public final class Client implements AutoCloseable {
   private final NetworkFile network;
   private final Transport transport;
@@ -88,7 +93,7 @@ public final class Client implements AutoCloseable {
    * itself.
    */
   public CompletableFuture<NetworkFile> followCommittee() {
-    return dispatch.present().follow();
+    return apart(dispatch.present().follow());
   }
 
   public Options options() {
@@ -100,9 +105,10 @@ public final class Client implements AutoCloseable {
    * long, the client is short of CPU, and its waits are not the network's alone.
    */
   public CompletableFuture<?> caughtUp() {
-    return CompletableFuture.completedFuture(true)
-        .thenRunAsync(() -> {}, checker)
-        .thenRunAsync(() -> {}, transport.loop());
+    return apart(
+        CompletableFuture.completedFuture(true)
+            .thenRunAsync(() -> {}, checker)
+            .thenRunAsync(() -> {}, transport.loop()));
   }
 
   /**
@@ -128,14 +134,14 @@ public final class Client implements AutoCloseable {
     Delivery delivery =
         new Delivery(dispatch, deployment, dispatch.withFollowers(checked(preference)), result);
     dispatch.open(delivery);
-    return result;
+    return apart(result);
   }
 
   /** See {@link ValidatorApi#receipt}. An old one is found if any validator archives it. */
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
     return waitMs == 0
         ? old.receipt(id)
-        : old.receipt(id, proved(waitMs, validator -> validator.currentReceipt(id, waitMs)));
+        : apart(old.receipt(id, proved(waitMs, validator -> validator.currentReceipt(id, waitMs))));
   }
 
   /**
@@ -152,7 +158,7 @@ public final class Client implements AutoCloseable {
    * it.
    */
   public CompletableFuture<History> history(Subject subject, String cursor, int limit) {
-    return histories.before(subject, cursor, limit);
+    return apart(histories.before(subject, cursor, limit));
   }
 
   /** A recent balance. Pass a receipt's height as {@code minHeight} to see its effects. */
@@ -166,7 +172,7 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * A page of a purse's accounts, each proved. Two or three validators list the same assets.
+   * A page of a purse's accounts, each proved. Enough validators list the same assets.
    *
    * @param after {@link Hash#ZERO}, or the last asset of the page before
    */
@@ -174,16 +180,19 @@ public final class Client implements AutoCloseable {
     return readUntil(
         validator -> validator.assets(address, after, minHeight),
         new Agreement<>(
-            dispatch::fewWitnesses,
+            dispatch.sample(),
             it -> List.of(it.more(), it.accounts().stream().map(AssetAccount::asset).toList()),
             BinaryOperator.maxBy(Comparator.comparingLong(AssetBalances::height))));
   }
 
-  /** An asset's name, issuer and supply, as two or three validators give them. */
+  /** An asset's name, issuer and supply, as enough validators give them. */
   public CompletableFuture<Asset> asset(Hash id, long minHeight) {
-    return borneOut(
+    return readUntil(
         validator -> validator.asset(id, minHeight),
-        it -> List.of(it.identity(), it.supply(), it.held()));
+        new Agreement<>(
+            dispatch.sample(),
+            it -> List.of(it.identity(), it.supply(), it.held()),
+            BinaryOperator.minBy(Comparator.comparingLong(Asset::height))));
   }
 
   /**
@@ -191,12 +200,7 @@ public final class Client implements AutoCloseable {
    * none is altered or left out is proved, so one follower's or archive's answer will do.
    */
   public CompletableFuture<Cuts> cuts(long fromHeight, int limit) {
-    return proved(
-        0,
-        validator ->
-            validator
-                .cuts(fromHeight, limit)
-                .thenApply(it -> validator.believe(it, !it.receipts().isEmpty())));
+    return apart(dispatch.cuts(fromHeight, limit));
   }
 
   /** All the network's receipts above a height, cut by cut. Pass 0 to start at the genesis. */
@@ -205,14 +209,14 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * What two or three validators agree is held, and the newest of their balances. If anything is
-   * held they must agree on the balance too, or one from another height could count it twice.
+   * What enough validators agree is held, and the newest of their balances. If anything is held
+   * they must agree on the balance too, or one from another height could count it twice.
    */
   public CompletableFuture<Holdings> holdings(Hash address, long minHeight) {
     return readUntil(
         validator -> validator.holdings(address, minHeight),
         new Agreement<>(
-            dispatch::fewWitnesses,
+            dispatch.sample(),
             it ->
                 List.of(it.held(), it.places(), it.held() > 0 ? it.balance().proof().balance() : 0),
             BinaryOperator.maxBy(
@@ -220,56 +224,60 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * A page that two or three validators give alike. Pass a receipt's height to see its effects. It
-   * has the lowest of their heights, so that whoever follows the news from there misses none.
+   * A page that enough validators give alike. Pass a receipt's height to see its effects. It has
+   * the lowest of their heights, so that whoever follows the news from there misses none.
    */
   public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
     return readUntil(
         validator -> validator.state(query, minHeight),
         new Agreement<>(
-            dispatch::fewWitnesses,
+            dispatch.sample(),
             it -> List.of(it.deployment(), it.messages(), it.cursor()),
             BinaryOperator.minBy(Comparator.comparingLong(ContractState::height))));
   }
 
   /**
-   * A service's answer, as two or three validators give it, with the lowest of their heights. If a
-   * view aborts, the problem has that as its reason, and the service's text.
+   * A service's answer, as enough validators give it, with the lowest of their heights. If a view
+   * aborts, the problem has that as its reason, and the service's text.
    */
   public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, long minHeight) {
     return readUntil(
         validator -> validator.query(service, query, minHeight),
         new Agreement<>(
-            dispatch::fewWitnesses,
+            dispatch.sample(),
             it -> List.of(it.deployment(), it.value(), it.more()),
             BinaryOperator.minBy(Comparator.comparingLong(ServiceAnswer::height))));
   }
 
-  /** See {@link ValidatorApi#dryRun}. Two or three validators must foretell the same. */
+  /** See {@link ValidatorApi#dryRun}. Enough validators must foretell the same. */
   public CompletableFuture<Receipt> dryRun(Deployment deployment) {
     return borneOut(validator -> validator.dryRun(deployment), Client::apartFromItsCut);
   }
 
-  /** As {@link #agreed}, but by two or three validators, for a question that is often asked. */
+  /**
+   * As {@link #agreed}, but by a sample of a large committee, for a question that is often asked.
+   */
   public <T> CompletableFuture<T> borneOut(
       Function<ValidatorApi, CompletableFuture<T>> question, Function<T, ?> gist) {
-    return readUntil(question, new Agreement<>(dispatch::fewWitnesses, gist));
+    return readUntil(question, new Agreement<>(dispatch.sample(), gist));
   }
 
   /** See {@link ValidatorApi#news}. It is put together as {@link #history} is. */
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
-    return histories.after(subject, cursor, waitMs);
+    return apart(histories.after(subject, cursor, waitMs));
   }
 
   /**
-   * A published name, as over a third of the committee give it. If the options allow fewer, the
-   * deployment that they name must have a receipt, so that no code to come can be pinned.
+   * A published name, as over a third of the committee give it. If the options allow fewer
+   * validators, the deployment that they name must have a receipt, so that no code to come can be
+   * pinned.
    */
   public CompletableFuture<Published> published(Name name) {
     return agreed(validator -> validator.published(name), Function.identity())
         .thenCompose(
             published ->
-                dispatch.witnessesAtHand() == dispatch.roster().witnessesMin()
+                options().onlyFollowers()
+                        || dispatch.witnessesAtHand() == dispatch.roster().witnessesMin()
                     ? CompletableFuture.completedFuture(published)
                     : receipt(published.deployment(), 0).thenApply(_ -> published));
   }
@@ -303,7 +311,7 @@ public final class Client implements AutoCloseable {
 
   public <T> CompletableFuture<T> read(
       List<Integer> preference, Function<ValidatorApi, CompletableFuture<T>> question) {
-    return dispatch.read(checked(preference), 0, question, Agreement.ofOne());
+    return apart(dispatch.read(checked(preference), 0, question, Agreement.ofOne()));
   }
 
   /**
@@ -312,7 +320,8 @@ public final class Client implements AutoCloseable {
    */
   <T> CompletableFuture<T> proved(
       long waitMs, Function<ValidatorApi, CompletableFuture<T>> question) {
-    return dispatch.read(dispatch.withFollowers(List.of()), waitMs, question, Agreement.ofProof());
+    return apart(
+        dispatch.read(dispatch.withFollowers(List.of()), waitMs, question, Agreement.ofProof()));
   }
 
   /** Stops at once. Submissions that are under way end with their fate unknown. */
@@ -331,9 +340,10 @@ public final class Client implements AutoCloseable {
 
   private <T> CompletableFuture<T> readUntil(
       Function<ValidatorApi, CompletableFuture<T>> question, Agreement<T> agreement) {
-    return dispatch
-        .onceCommitteeIsKnown(true)
-        .thenCompose(_ -> dispatch.read(List.of(), 0, question, agreement));
+    return apart(
+        dispatch
+            .onceCommitteeIsKnown(true)
+            .thenCompose(_ -> dispatch.read(List.of(), 0, question, agreement)));
   }
 
   private static Receipt apartFromItsCut(Receipt it) {

@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +52,7 @@ final class Delivery implements Dispatch.Job {
   private final Set<Peer> sayExpired = new HashSet<>();
   private final Set<Peer> sayPruned = new HashSet<>();
   private final Set<Peer> sayInvalid = new HashSet<>();
+  private final BitSet failed = new BitSet(0);
   private @Nullable Peer current;
   private @Nullable Attempt newest;
 
@@ -182,12 +184,25 @@ final class Delivery implements Dispatch.Job {
     if (problem.code() != ErrorCode.UNREACHABLE || lastProblem.code() == ErrorCode.UNREACHABLE) {
       lastProblem = FINAL_WORDS.contains(problem.code()) ? unconfirmed(problem) : problem;
     }
+    failed.set(peer.index());
     switch (problem.code()) {
       case INVALID -> onCalledInvalid(peer, problem);
       case EXPIRED -> onCalledExpired(peer);
       case PRUNED -> onCalledPruned(peer, problem);
       default -> onTurnedAway(peer, problem);
     }
+    if (!result.isDone() && expiryNeedsProof()) {
+      Absence absence = new Absence(dispatch, id, deployment.window(), () -> !result.isDone());
+      confirm(absence::isProved, deployment.window().untilMs(), new Fate.Expired());
+    }
+  }
+
+  /** Enough say so, but as followers or at old addresses, and no one else is left to ask. */
+  private boolean expiryNeedsProof() {
+    return sayExpired.stream().filter(dispatch::isWitness).count() >= dispatch.witnessesAtHand()
+        && dispatch
+            .witnesses()
+            .allMatch(it -> it.standing() != Peer.Standing.MEMBER || failed.get(it.index()));
   }
 
   private void onTurnedAway(Peer peer, Problem problem) {
@@ -231,7 +246,7 @@ final class Delivery implements Dispatch.Job {
   private void onCalledInvalid(Peer peer, Problem problem) {
     sayInvalid.add(peer);
     if (isCheckedLocally && dispatch.roster().includesAnHonestOne(sayInvalid)) {
-      confirm(sayInvalid, 0, new Fate.Invalid(problem));
+      confirm(byWordOf(sayInvalid), 0, new Fate.Invalid(problem));
     } else if (isCheckedLocally) {
       retryIfCurrent(peer);
     } else {
@@ -256,7 +271,7 @@ final class Delivery implements Dispatch.Job {
   private void onCalledExpired(Peer peer) {
     boolean isNewWitness = sayExpired.add(peer);
     if (dispatch.roster().includesAnHonestOne(sayExpired)) {
-      confirm(sayExpired, deployment.window().untilMs(), new Fate.Expired());
+      confirm(byWordOf(sayExpired), deployment.window().untilMs(), new Fate.Expired());
     } else if (isNewWitness) {
       tryNext();
       if (attempts < 2 * dispatch.roster().witnessesMin()) {
@@ -267,11 +282,20 @@ final class Delivery implements Dispatch.Job {
     }
   }
 
+  /** Whether a fate holds, given a fresh height. */
+  private interface Evidence {
+    CompletableFuture<Boolean> holdsAt(long height);
+  }
+
+  private Evidence byWordOf(Set<Peer> witnesses) {
+    return _ -> CompletableFuture.completedFuture(dispatch.roster().includesAnHonestOne(witnesses));
+  }
+
   /**
-   * Ends with a fate that invites another payment, once the witnesses are seen to be of today's
-   * committee, and the ledger's time to be past {@code afterMs}.
+   * Ends with a fate that invites another payment, if the evidence holds once today's committee is
+   * known, and the ledger's time is seen to be past {@code afterMs}.
    */
-  private void confirm(Set<Peer> witnesses, long afterMs, Fate fate) {
+  private void confirm(Evidence evidence, long afterMs, Fate fate) {
     if (isConfirming) {
       return;
     }
@@ -280,12 +304,16 @@ final class Delivery implements Dispatch.Job {
     dispatch
         .present()
         .confirm()
+        .thenComposeAsync(
+            latest ->
+                latest.timeMs() > afterMs
+                    ? evidence.holdsAt(latest.height())
+                    : CompletableFuture.completedFuture(false),
+            dispatch.threads()::onLoop)
         .whenCompleteAsync(
-            (latest, thrown) -> {
+            (holds, thrown) -> {
               isConfirming = false;
-              if (thrown == null
-                  && latest.timeMs() > afterMs
-                  && dispatch.roster().includesAnHonestOne(witnesses)) {
+              if (thrown == null && holds) {
                 finish(fate);
               } else {
                 after(RECONFIRM_MS, this::tryNext);

@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tollgate.client.http.Clock;
 import tollgate.codec.Bytes;
@@ -23,13 +25,14 @@ import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
 import tollgate.codec.Recent;
 import tollgate.crypto.Domain;
+import tollgate.crypto.PublicKey;
 import tollgate.kernel.ProgramCodec;
 import tollgate.protocol.Deployment;
+import tollgate.schema.Cuts;
 
 /** What all of one client's deliveries share. Only the loop touches it. */
 final class Dispatch {
   private static final int PROGRAMS_MAX = 1024;
-  private static final int FEW_WITNESSES = 3;
 
   /**
    * When the network is slow for everyone, copies make it slower. So only prompt receipts pay for
@@ -91,9 +94,23 @@ final class Dispatch {
       long waitMs,
       Function<ValidatorApi, CompletableFuture<T>> question,
       Tally<T> tally) {
-    Inquiry<T> inquiry = new Inquiry<>(this, itinerary(preference), waitMs, question, tally);
+    List<PublicKey> drawn = tally.witnesses().drawn();
+    Itinerary itinerary = itinerary(drawn.isEmpty() ? preference : indexesOf(drawn));
+    Inquiry<T> inquiry = new Inquiry<>(this, itinerary, waitMs, question, tally);
     open(inquiry);
     return inquiry.result();
+  }
+
+  /** At least one. Any thread may ask. */
+  CompletableFuture<Cuts> cuts(long fromHeight, int limit) {
+    return read(
+        withFollowers(List.of()),
+        0,
+        validator ->
+            validator
+                .cuts(fromHeight, limit)
+                .thenApply(it -> validator.believe(it, !it.receipts().isEmpty())),
+        Agreement.ofCuts());
   }
 
   /** What must come before validators are counted as witnesses. Any thread may ask. */
@@ -153,16 +170,37 @@ final class Dispatch {
     return options.onlyFollowers() ? 1 : Math.min(roster.witnessesMin(), usableCount());
   }
 
-  /** For reads that are too many or too heavy to put to a third of a large committee. */
-  int fewWitnesses() {
-    return Math.min(FEW_WITNESSES, witnessesAtHand());
+  /** A fresh one, for one read. */
+  Witnesses sample() {
+    return new Sample(this::witnessesAtHand, this::draw);
+  }
+
+  /** Those that the options let it use. */
+  Stream<Peer> witnesses() {
+    return roster.peers().stream()
+        .filter(
+            it -> options.only().isEmpty() ? it.hasSeat() : options.only().contains(it.index()));
+  }
+
+  private List<PublicKey> draw() {
+    List<PublicKey> members =
+        witnesses().map(Peer::identity).distinct().collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(members, new SecureRandom());
+    return members;
+  }
+
+  private List<Integer> indexesOf(List<PublicKey> members) {
+    Map<PublicKey, List<Peer>> addresses =
+        roster.peers().stream().collect(Collectors.groupingBy(Peer::identity));
+    return members.stream()
+        .flatMap(it -> addresses.getOrDefault(it, List.of()).stream())
+        .map(Peer::index)
+        .toList();
   }
 
   /** Whether its answer to a read bears out another's. */
   boolean isWitness(Peer peer) {
-    return peer.standing() == Peer.Standing.MEMBER
-        || peer.standing() == Peer.Standing.MOVED
-        || !options.only().isEmpty();
+    return peer.hasSeat() || !options.only().isEmpty();
   }
 
   /** Any thread may start a job. One that meets the client's closing ends at once. */

@@ -2,11 +2,13 @@ package tollgate.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.schema.Cuts;
 import tollgate.schema.ErrorCode;
+import tollgate.schema.Problem;
 
 /**
  * Every receipt of the network, in order. Each cut is checked against a certified checkpoint, so a
@@ -21,7 +23,7 @@ public final class Feed {
   public record Cut(Checkpoint checkpoint, List<Receipt> receipts) {}
 
   private final Client client;
-  private volatile long height;
+  private Step last;
 
   /** It grows while pages come, and shrinks if one does not, so that a thin link gets on too. */
   private volatile int limit = FEW_HEIGHTS;
@@ -31,42 +33,89 @@ public final class Feed {
       throw new IllegalArgumentException("a height cannot be negative");
     }
     this.client = client;
-    this.height = afterHeight;
+    this.last = new Step(afterHeight);
   }
 
   /** That of the last cut given. */
-  public long height() {
-    return height;
+  public synchronized long height() {
+    return last.reached();
   }
 
   /**
-   * The next cuts, at least one. It waits for as long as the network has made none. If it fails,
-   * the feed has not moved: try again, unless the problem {@linkplain
-   * tollgate.schema.Problem#needsArchive needs an archive}.
+   * The next cuts, at least one. It waits while current validators have none. If it fails, the feed
+   * has not moved: try again, unless the problem {@linkplain tollgate.schema.Problem#needsArchive
+   * needs an archive}. It also fails once a wait for it times out or is interrupted, and if this is
+   * called again first.
    */
-  public CompletableFuture<List<Cut>> next() {
-    return client
-        .cuts(height + 1, limit)
-        .thenApply(this::taken)
-        .exceptionallyCompose(
-            thrown -> {
-              if (ApiException.problemOf(thrown).code() != ErrorCode.BEHIND) {
-                limit = 1;
-                return CompletableFuture.failedFuture(thrown);
-              }
-              return client
-                  .dispatch()
-                  .threads()
-                  .completeAfter(PAUSE_MS, new CompletableFuture<>())
-                  .thenCompose(_ -> next());
-            });
+  public synchronized CompletableFuture<List<Cut>> next() {
+    last.result.cancel(false);
+    last = new Step(last.reached());
+    client.dispatch().open(last);
+    return last.result;
   }
 
-  private List<Cut> taken(Cuts cuts) {
-    height = cuts.nextHeight() - 1;
-    limit = Math.clamp(2L * cuts.receipts().size(), limit, Cuts.HEIGHTS_MAX);
-    return IntStream.range(0, cuts.receipts().size())
-        .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
-        .toList();
+  /** One call of {@link #next}. */
+  private final class Step implements Dispatch.Job {
+    final CompletableFuture<List<Cut>> result = new Offer<>();
+    private final long afterHeight;
+    private volatile List<Cut> offered = List.of();
+
+    Step(long afterHeight) {
+      this.afterHeight = afterHeight;
+    }
+
+    long reached() {
+      boolean isTaken =
+          result.state() == Future.State.SUCCESS && offered.equals(result.resultNow());
+      return afterHeight + (isTaken ? result.resultNow().size() : 0);
+    }
+
+    @Override
+    public void start() {
+      if (result.isDone()) {
+        client.dispatch().onClosed(this);
+      } else {
+        var _ =
+            client
+                .cuts(afterHeight + 1, limit)
+                .whenComplete(
+                    (cuts, thrown) -> {
+                      if (thrown == null) {
+                        offer(cuts);
+                      } else {
+                        onProblem(thrown);
+                      }
+                    });
+      }
+    }
+
+    @Override
+    public void giveUp() {
+      onProblem(new ApiException(new Problem(ErrorCode.UNREACHABLE, "the client is closed")));
+    }
+
+    private void offer(Cuts cuts) {
+      limit = Math.clamp(2L * cuts.receipts().size(), limit, Cuts.HEIGHTS_MAX);
+      offered =
+          IntStream.range(0, cuts.receipts().size())
+              .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
+              .toList();
+      end(() -> result.complete(offered));
+    }
+
+    private void onProblem(Throwable thrown) {
+      Dispatch dispatch = client.dispatch();
+      if (ApiException.problemOf(thrown).code() == ErrorCode.BEHIND) {
+        dispatch.threads().onLoop(() -> dispatch.after(PAUSE_MS, this::start));
+      } else {
+        limit = 1;
+        end(() -> result.completeExceptionally(thrown));
+      }
+    }
+
+    private void end(Runnable completion) {
+      client.dispatch().onClosed(this);
+      Callbacks.run(completion);
+    }
   }
 }

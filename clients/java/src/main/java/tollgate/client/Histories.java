@@ -116,7 +116,7 @@ final class Histories {
                         validator.history(
                             subject, from.equals(Place.END) ? "" : from.toString(), limit));
     return CompletableFuture.completedFuture(cursor)
-        .thenApply(it -> new PageTally(Leg.before(it), dispatch::fewWitnesses, Math.max(1, limit)))
+        .thenApply(it -> new PageTally(Leg.before(it), dispatch.sample(), Math.max(1, limit)))
         .thenCompose(
             tally ->
                 read(subject, tally, 0, older)
@@ -138,7 +138,7 @@ final class Histories {
   }
 
   private PageTally tallyAfter(Place from) {
-    return new PageTally(new Leg(from, true), dispatch::fewWitnesses, History.ITEMS_MAX);
+    return new PageTally(new Leg(from, true), dispatch.sample(), History.ITEMS_MAX);
   }
 
   private CompletableFuture<History> news(Subject subject, PageTally tally, long waitMs) {

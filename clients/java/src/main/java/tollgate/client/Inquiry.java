@@ -25,13 +25,20 @@ import tollgate.schema.Problem;
 final class Inquiry<T> implements Dispatch.Job {
   private static final long PAUSE_MS_MIN = 25;
   private static final long PAUSE_MS_MAX = 500;
+
+  /** Before anyone is taken to be down in a search for an archive, it is asked again so often. */
+  private static final int SEARCH_RETRIES = 4;
+
+  /** An error about what would prove itself proves nothing, so a few may end the read. */
+  private static final int FEW_DENIALS = 3;
+
   private static final Problem UNCONFIRMED =
       new Problem(ErrorCode.NOT_READY, "unconfirmed", "too few validators bear out the answer");
   private static final Problem CROWDED_OUT =
       new Problem(
           ErrorCode.NOT_READY,
           "unconfirmed",
-          "a validator that may have older receipts is too busy, or not ready, to say");
+          "a validator that may have older receipts is busy, down or not ready");
 
   /** One question to one validator. */
   private static final class Request {
@@ -70,6 +77,7 @@ final class Inquiry<T> implements Dispatch.Job {
 
   private Problem setback = new Problem(ErrorCode.UNREACHABLE, "timed out");
   private long pauseMs = PAUSE_MS_MIN;
+  private int retries;
   private boolean isPausing;
 
   /** {@code waitMs} is how long a validator may wait before it answers. */
@@ -105,9 +113,7 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** {@code patienceMs} is how long those whom it now asks may take before they are overdue. */
   private void advance(long patienceMs) {
-    boolean isDenied =
-        witnesses.isEmpty() && denials.commonest().filter(this::isBorneOut).isPresent();
-    if (result.isDone() || tally.wanted() == 0 || isDenied) {
+    if (result.isDone() || tally.wanted() == 0 || (witnesses.isEmpty() && isDenied())) {
       giveUp();
       return;
     }
@@ -123,9 +129,15 @@ final class Inquiry<T> implements Dispatch.Job {
 
   private void onAllAsked() {
     boolean haveTheFewAnswered = haveOthersPruned() && tally.verdict(true).isPresent();
+    boolean isSearchOver =
+        prunings.count() > 0
+            && denials.count() + prunings.count() >= enough()
+            && retries >= SEARCH_RETRIES
+            && !mayBeKept();
     boolean isVain =
         (toAskAgain.isEmpty() && !tally.asksAgain())
-            || (denials.count() + prunings.count() >= enough() && !mayBeCrowdedOut())
+            || isSearchOver
+            || isDenied()
             || haveTheFewAnswered;
     // A slow validator may be the true archive, so it is waited for unless it has already failed.
     boolean willDo =
@@ -142,7 +154,10 @@ final class Inquiry<T> implements Dispatch.Job {
 
   private void askAgain() {
     isPausing = false;
-    Optional.ofNullable(toAskAgain.poll()).ifPresent(itinerary::release);
+    retries++;
+    for (int i = 0; i < tally.wanted() + prunings.count() && !toAskAgain.isEmpty(); i++) {
+      itinerary.release(toAskAgain.remove());
+    }
     if (tally.asksAgain()) {
       answered.forEach(itinerary::release);
       answered.clear();
@@ -156,6 +171,7 @@ final class Inquiry<T> implements Dispatch.Job {
     awaited.add(request);
     CompletableFuture.completedFuture(request.peer.api())
         .thenCompose(question)
+        .exceptionallyCompose(thrown -> unlessStale(request.peer, thrown))
         .whenCompleteAsync(
             (answer, thrown) -> {
               open.remove(request);
@@ -171,12 +187,22 @@ final class Inquiry<T> implements Dispatch.Job {
     awaitFor(request, patienceMs);
   }
 
+  /** That a height is yet to come counts only from one that is current. */
+  private CompletableFuture<T> unlessStale(Peer peer, Throwable thrown) {
+    CompletableFuture<T> failed = CompletableFuture.failedFuture(thrown);
+    return ApiException.problemOf(thrown).code() == ErrorCode.BEHIND
+        ? peer.api().currentOrPast(Long.MAX_VALUE).thenCompose(_ -> failed)
+        : failed;
+  }
+
   private void awaitFor(Request request, long patienceMs) {
     after(
         patienceMs,
         () -> {
           if (awaited.remove(request)) {
-            itinerary.doubtRegionOf(request.peer);
+            if (tally.witnesses().drawn().isEmpty()) {
+              itinerary.doubtRegionOf(request.peer);
+            }
             advance(waitMs + 2 * patienceMs);
           }
         });
@@ -208,11 +234,14 @@ final class Inquiry<T> implements Dispatch.Job {
 
   private void onProblem(Peer peer, Throwable thrown) {
     Problem problem = ApiException.problemOf(thrown);
+    boolean isOwnFault = peer.judgeBy(problem) || problem.code() == ErrorCode.BUSY;
+    if (result.isDone()) {
+      return;
+    }
     unheard.put(peer, problem.code());
     // To wait in vain at every validator in turn would take far too long.
     boolean needsArchive =
         waitMs == 0 ? problem.needsArchive() : problem.code() == ErrorCode.PRUNED;
-    boolean isOwnFault = peer.judgeBy(problem) || problem.code() == ErrorCode.BUSY;
     boolean isDenial = !isOwnFault && !needsArchive && dispatch.isWitness(peer);
     if (isOwnFault && problem.code() != ErrorCode.FALSE_ANSWER) {
       toAskAgain.add(peer);
@@ -221,32 +250,47 @@ final class Inquiry<T> implements Dispatch.Job {
       denials.hear(peer.identity(), problem);
     } else if (needsArchive) {
       itinerary.preferArchives();
-      if (dispatch.isWitness(peer) && !result.isDone()) {
+      if (dispatch.isWitness(peer)) {
         prunings.hear(peer.identity(), problem);
         tally.hearOfLack(peer.identity(), ApiException.endOfLackIn(thrown));
+      } else {
+        ApiException.endOfLackIn(thrown).ifPresent(tally::hearOfOutsidersLack);
       }
     } else if (isOwnFault && setback.code() == ErrorCode.UNREACHABLE) {
       setback = problem;
     }
   }
 
-  /** A few are enough, as for a page, but they cannot end a search for an archive. */
-  private boolean isBorneOut(Denials.Denial denial) {
-    return denial.count() >= Math.clamp(prunings.count() + 1L, dispatch.fewWitnesses(), enough());
+  private boolean isDenied() {
+    return denials.commonest().filter(this::isBorneOut).isPresent();
   }
 
-  /** Whether one that is up has yet to say that it lacks the answer. It may be the archive. */
-  private boolean mayBeCrowdedOut() {
-    return tally.skipsWhatIsPruned()
-        && unheard.entrySet().stream().anyMatch(it -> mayYetAnswer(it.getKey(), it.getValue()));
+  /** It takes as many as an answer does, and they cannot end a search for an archive. */
+  private boolean isBorneOut(Denials.Denial denial) {
+    boolean areEnough =
+        needsOneOnly
+            ? denial.count() >= FEW_DENIALS
+            : tally.witnesses().missing(denial.sayers()) == 0;
+    return denial.count() >= enough() || (areEnough && denial.count() > prunings.count());
+  }
+
+  /** Whether one that may be the archive has yet to say that it has pruned the answer too. */
+  private boolean mayBeKept() {
+    return prunings.includes(ErrorCode.PRUNED)
+        && unheard.entrySet().stream()
+            .filter(it -> !prunings.includes(it.getKey().identity()))
+            .anyMatch(it -> mayYetAnswer(it.getKey(), it.getValue()));
   }
 
   private boolean mayYetAnswer(Peer peer, ErrorCode last) {
+    boolean isNamed = peer.standing() == Peer.Standing.FOLLOWER;
+    // One that has left is never ready again.
+    boolean isInService = isNamed || dispatch.isWitness(peer);
     return switch (last) {
       case BUSY -> true;
-      case UNREACHABLE -> peer.api().hasAnsweredLately();
-      // One that has left is never ready again, and nor is the old address of one that has moved.
-      case NOT_READY, INTERNAL -> dispatch.isWitness(peer) && !prunings.includes(peer.identity());
+      case UNREACHABLE ->
+          isNamed || (isInService && tally.awaitsEveryone()) || peer.api().hasAnsweredLately();
+      case NOT_READY, INTERNAL, BEHIND -> isInService;
       default -> false;
     };
   }
@@ -286,7 +330,7 @@ final class Inquiry<T> implements Dispatch.Job {
         .commonest()
         .filter(it -> isBorneOut(it) || (it.problem().code() == ErrorCode.UNKNOWN && isHarmless))
         .map(Denials.Denial::problem)
-        .or(() -> lack.map(it -> mayBeCrowdedOut() ? CROWDED_OUT : it.problem()))
+        .or(() -> lack.map(it -> mayBeKept() ? CROWDED_OUT : it.problem()))
         .orElse(witnesses.isEmpty() && denials.count() == 0 ? setback : UNCONFIRMED);
   }
 }

@@ -48,6 +48,7 @@ final class OldReceipts {
         .exceptionallyCompose(
             thrown ->
                 lesser.stream()
+                    .filter(_ -> Denials.isLack(ApiException.problemOf(thrown)))
                     .max(Comparator.comparingLong(proof -> proof.receipt().height()))
                     .map(CompletableFuture::completedFuture)
                     .orElseGet(() -> CompletableFuture.failedFuture(thrown)));

@@ -3,12 +3,13 @@ package tollgate.client;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import tollgate.crypto.PublicKey;
 import tollgate.schema.Cuts;
@@ -24,8 +25,10 @@ final class PageTally implements Tally<History> {
   /** A proved page that goes so far is not kept waiting for one that might go further. */
   private static final int WORTHWHILE_HEIGHTS = 100;
 
+  private static final int PROVED_PAGES_MAX = 3;
+
   private final Leg leg;
-  private final IntSupplier witnesses;
+  private final Witnesses witnesses;
   private final int limit;
   private final boolean arePagesProved;
 
@@ -38,12 +41,13 @@ final class PageTally implements Tally<History> {
   private final Map<PublicKey, Place> vouched = new HashMap<>();
 
   private final Map<PublicKey, Place> lacking = new HashMap<>();
+  private final List<Place> outsidersEndsOfLack = new ArrayList<>();
 
-  PageTally(Leg leg, IntSupplier witnesses, int limit) {
+  PageTally(Leg leg, Witnesses witnesses, int limit) {
     this(leg, witnesses, limit, false);
   }
 
-  private PageTally(Leg leg, IntSupplier witnesses, int limit, boolean arePagesProved) {
+  private PageTally(Leg leg, Witnesses witnesses, int limit, boolean arePagesProved) {
     this.leg = leg;
     this.witnesses = witnesses;
     this.limit = limit;
@@ -53,11 +57,6 @@ final class PageTally implements Tally<History> {
 
   Leg leg() {
     return leg;
-  }
-
-  @Override
-  public boolean skipsWhatIsPruned() {
-    return true;
   }
 
   @Override
@@ -78,9 +77,16 @@ final class PageTally implements Tally<History> {
     lacking.put(validator, end.orElse(leg.end()));
   }
 
-  /** Where the validators that have pruned this page have receipts again, nearest first. */
+  @Override
+  public void hearOfOutsidersLack(Place end) {
+    outsidersEndsOfLack.add(end);
+  }
+
+  /** Where those that have pruned this page have receipts again, nearest first. */
   List<Place> endsOfLack() {
-    return lackers().map(lacking::get).sorted(leg.order()).toList();
+    return Stream.concat(lackers().map(lacking::get), outsidersEndsOfLack.stream())
+        .sorted(leg.order())
+        .toList();
   }
 
   /**
@@ -88,7 +94,7 @@ final class PageTally implements Tally<History> {
    * among them could make a reader crawl, so their page must be worth a step of the proof.
    */
   boolean needsProof() {
-    if (pages.isEmpty() || wanted() == 0 || lackers().count() < witnesses()) {
+    if (pages.isEmpty() || wanted() == 0 || lackers().count() < witnesses.fewest()) {
       return false;
     }
     return !leg.from().equals(Place.END)
@@ -115,12 +121,14 @@ final class PageTally implements Tally<History> {
   @Override
   public int wanted() {
     if (arePagesProved) {
-      return Math.max(0, witnesses() - vouched.size());
+      return Math.max(0, Math.min(PROVED_PAGES_MAX, witnesses.fewest()) - vouched.size());
     }
-    if (vouched.size() < witnesses()) {
-      return witnesses() - vouched.size();
+    int missing = witnesses.missing(vouched.keySet());
+    if (missing > 0 || !isHeldBack()) {
+      return missing;
     }
-    return vouched.size() >= 2 * witnesses() - 1 || !isHeldBack() ? 0 : 1;
+    int majority = leg.isPast(agreed(), leg.from()) ? witnesses.fewest() : witnesses.sure();
+    return Math.clamp(2L * majority - 1 - vouched.size(), 0, Math.ceilDiv(majority, 3));
   }
 
   @Override
@@ -143,16 +151,24 @@ final class PageTally implements Tally<History> {
     return Math.abs(place.height() - leg.from().height());
   }
 
-  private int witnesses() {
-    return witnesses.getAsInt();
+  @Override
+  public Witnesses witnesses() {
+    return witnesses;
   }
 
+  /** The furthest place to which enough have searched. */
   private Place agreed() {
-    return vouched.values().stream()
-        .sorted(leg.order().reversed())
-        .skip(witnesses() - 1L)
-        .findFirst()
-        .orElse(leg.from());
+    Set<PublicKey> searchers = new HashSet<>();
+    for (Map.Entry<PublicKey, Place> next :
+        vouched.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(leg.order().reversed()))
+            .toList()) {
+      searchers.add(next.getKey());
+      if (witnesses.missing(searchers) == 0) {
+        return next.getValue();
+      }
+    }
+    return leg.from();
   }
 
   private boolean isHeldBack() {

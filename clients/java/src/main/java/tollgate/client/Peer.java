@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import tollgate.client.http.Call;
 import tollgate.crypto.Member;
 import tollgate.crypto.PublicKey;
+import tollgate.schema.BaseUrl;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
@@ -57,7 +58,7 @@ final class Peer {
   private boolean isIdler;
   private int idleness;
   private long nextHandoversNanos;
-  private Standing standing = Standing.MEMBER;
+  private volatile Standing standing = Standing.MEMBER;
 
   Peer(int index, Member member, Line line, Threads threads) {
     this.index = index;
@@ -95,8 +96,18 @@ final class Peer {
     return standing;
   }
 
+  /** Whether it is in the committee, at whichever address. */
+  boolean hasSeat() {
+    return standing == Standing.MEMBER || standing == Standing.MOVED;
+  }
+
   boolean holds(NetworkFile.Seat seat) {
-    return seat.member().identity().equals(identity()) && seat.api().equals(line.base());
+    return seat.member().identity().equals(identity()) && isAt(seat);
+  }
+
+  /** A committee's URLs have no passwords. */
+  private boolean isAt(NetworkFile.Seat seat) {
+    return BaseUrl.of(seat.api()).equals(BaseUrl.of(line.base()));
   }
 
   void markAsFollower() {
@@ -110,7 +121,7 @@ final class Peer {
     } else {
       boolean hasMoved =
           committee.stream().anyMatch(seat -> seat.member().identity().equals(identity()))
-              && committee.stream().noneMatch(seat -> seat.api().equals(line.base()));
+              && committee.stream().noneMatch(this::isAt);
       standing = hasMoved ? Standing.MOVED : Standing.LEFT;
     }
   }

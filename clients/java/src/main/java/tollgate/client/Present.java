@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import tollgate.protocol.Checkpoint;
 import tollgate.schema.ErrorCode;
@@ -82,7 +81,7 @@ final class Present {
   CompletableFuture<Long> height() {
     return dispatch
         .onceCommitteeIsKnown(true)
-        .thenCompose(_ -> latestOf(dispatch::fewWitnesses))
+        .thenCompose(_ -> latestOf(dispatch.sample()))
         .thenApply(Checkpoint::height);
   }
 
@@ -132,7 +131,7 @@ final class Present {
   }
 
   /** The highest that so many validators show. */
-  private CompletableFuture<Checkpoint> latestOf(IntSupplier witnesses) {
+  private CompletableFuture<Checkpoint> latestOf(Witnesses witnesses) {
     BinaryOperator<Checkpoint> higher =
         BinaryOperator.maxBy(Comparator.comparingLong(Checkpoint::height));
     return dispatch.read(

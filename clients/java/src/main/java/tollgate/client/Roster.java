@@ -63,6 +63,7 @@ final class Roster {
     return 2 * committeeSize / 3 + 1;
   }
 
+  /** An old address may be a stranger's by now, so what is said there settles no fate. */
   boolean includesAnHonestOne(Collection<Peer> witnesses) {
     return witnesses.stream().filter(each -> each.standing() == Peer.Standing.MEMBER).count()
         >= witnessesMin();

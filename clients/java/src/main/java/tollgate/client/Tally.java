@@ -17,8 +17,10 @@ interface Tally<T> {
     return false;
   }
 
-  /** Whether a reader who is told {@code pruned} skips ahead, and so loses what was not. */
-  default boolean skipsWhatIsPruned() {
+  Witnesses witnesses();
+
+  /** Whether {@code pruned} takes the word even of validators that are down. */
+  default boolean awaitsEveryone() {
     return false;
   }
 
@@ -27,6 +29,9 @@ interface Tally<T> {
 
   /** A validator has pruned the answer, and may have said where its history goes on. */
   default void hearOfLack(PublicKey validator, Optional<Place> end) {}
+
+  /** The same of a follower, or of one that has left. */
+  default void hearOfOutsidersLack(Place end) {}
 
   /** How many more answers to ask for. With none, the {@link #verdict} is there. */
   int wanted();

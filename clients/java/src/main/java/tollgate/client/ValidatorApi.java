@@ -1,5 +1,7 @@
 package tollgate.client;
 
+import static tollgate.client.Callbacks.apart;
+
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -84,17 +86,17 @@ public final class ValidatorApi {
 
   /** A validator that is not ready answers this too. */
   public CompletableFuture<Status> status() {
-    return line.read(Call.get("/v1/status").forJson(), 0).thenCompose(this::statusIn);
+    return apart(line.read(Call.get("/v1/status").forJson(), 0).thenCompose(this::statusIn));
   }
 
   /** In Prometheus's text format. */
   public CompletableFuture<String> metrics() {
-    return body(Call.get("/metrics"), 0)
-        .thenApply(text -> new String(text, StandardCharsets.UTF_8));
+    return apart(
+        body(Call.get("/metrics"), 0).thenApply(text -> new String(text, StandardCharsets.UTF_8)));
   }
 
   private CompletableFuture<Status> statusIn(Response response) {
-    return desk.read(response.body().array(), JsonValue::parse)
+    return desk.read(response.body().array(), JsonValue::parseAnswer)
         .thenApply(Status::fromJson)
         .thenApply(this::noted);
   }
@@ -111,7 +113,8 @@ public final class ValidatorApi {
 
   /** Hands in an approved change of committee. Only a handover shows that it took effect. */
   public <C extends ApprovedChange> CompletableFuture<C> propose(C change) {
-    return body(Call.post("/v1/committee-changes", change.toPayload()), 0).thenApply(_ -> change);
+    return apart(
+        body(Call.post("/v1/committee-changes", change.toPayload()), 0).thenApply(_ -> change));
   }
 
   public CompletableFuture<CertifiedCheckpoint> checkpoint(long height) {
@@ -339,8 +342,9 @@ public final class ValidatorApi {
   }
 
   public CompletableFuture<Published> published(Name name, long minHeight) {
-    return json(Call.get(Subject.name(name).path() + "?minHeight=" + minHeight))
-        .thenApplyAsync(this::publishedIn, desk);
+    return apart(
+        json(Call.get(Subject.name(name).path() + "?minHeight=" + minHeight))
+            .thenApplyAsync(this::publishedIn, desk));
   }
 
   /** Reads this validator's answer for a name, and checks any terms in it against their id. */
@@ -372,24 +376,25 @@ public final class ValidatorApi {
 
   /** They hash to the id. That the contract runs is this validator's word. */
   public CompletableFuture<Terms> terms(Hash id, long minHeight) {
-    return json(Call.get("/v1/deployments/" + id + "/terms?minHeight=" + minHeight))
-        .thenApplyAsync(
-            json -> {
-              Intent intent = intentIn(json, id);
-              return new Terms(
-                  intent,
-                  programIn(json, intent.program()),
-                  Published.changes(
-                      json.find("upgrade").map(JsonValue::hash),
-                      json.find("upgradable").map(ValidatorApi::upgradableIn)));
-            },
-            desk);
+    return apart(
+        json(Call.get("/v1/deployments/" + id + "/terms?minHeight=" + minHeight))
+            .thenApplyAsync(
+                json -> {
+                  Intent intent = intentIn(json, id);
+                  return new Terms(
+                      intent,
+                      programIn(json, intent.program()),
+                      Published.changes(
+                          json.find("upgrade").map(JsonValue::hash),
+                          json.find("upgradable").map(ValidatorApi::upgradableIn)));
+                },
+                desk));
   }
 
   /** The program with a hash, if a running contract has it or this validator has run it lately. */
   public CompletableFuture<VerifiedProgram> program(Hash hash) {
-    return json(Call.get("/v1/programs/" + hash))
-        .thenApplyAsync(json -> programIn(json, hash), desk);
+    return apart(
+        json(Call.get("/v1/programs/" + hash)).thenApplyAsync(json -> programIn(json, hash), desk));
   }
 
   private Intent intentIn(JsonValue json, Hash id) {
@@ -447,12 +452,13 @@ public final class ValidatorApi {
     Deployment unsigned =
         Deployment.unsigned(deployment.intent())
             .withProgram(deployment.programBytes().orElse(Bytes.EMPTY));
-    return binary(Call.post("/v1/dry-runs", unsigned.toBytes()), 0, Receipt::decode);
+    return apart(binary(Call.post("/v1/dry-runs", unsigned.toBytes()), 0, Receipt::decode));
   }
 
   /** Any call that answers JSON. Nothing in the answer is verified. */
   public CompletableFuture<JsonValue> json(Call call) {
-    return body(call.forJson(), 0).thenCompose(body -> desk.read(body, JsonValue::parse));
+    return apart(
+        body(call.forJson(), 0).thenCompose(body -> desk.read(body, JsonValue::parseAnswer)));
   }
 
   private CompletableFuture<History> page(Subject subject, String query, long waitMs) {
@@ -495,8 +501,9 @@ public final class ValidatorApi {
   }
 
   private <C, T> CompletableFuture<T> certified(CompletableFuture<C> claim, Function<C, T> check) {
-    return claim.thenComposeAsync(
-        it -> threads.epochs().checked(line, () -> check.apply(it), desk), desk);
+    return apart(
+        claim.thenComposeAsync(
+            it -> threads.epochs().checked(line, () -> check.apply(it), desk), desk));
   }
 
   private static ChannelType typeOf(JsonValue json) {

@@ -1,6 +1,7 @@
 package tollgate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +11,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.protocol.Receipt;
+import tollgate.protocol.Window;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
@@ -67,6 +71,49 @@ class FollowersTest {
     }
     try (Client client = network.open(following)) {
       assertThat(client.receipt(id, 0).join().isValid(network.file.newCommittee())).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "4, false", "6, false"})
+  void theyProveExpiryByEveryCutOfTheWindow(int keptFrom, boolean isProved) {
+    followers.all(MockNetwork.says(ErrorCode.EXPIRED));
+    MockLedger ledger = new MockLedger(network, 1, 1, 1, 1, 1, 1, 1, 1);
+    IntStream.range(0, 4).forEach(i -> ledger.serveFrom(followers.get(i), keptFrom));
+    Window window = new Window(4, 6);
+    try (Client client = network.open(following.withOnlyFollowers().withPatienceMs(2_000))) {
+      Fate fate = client.submit(network.deployment().window(window).build()).join().fate();
+      assertThat(fate).isInstanceOf(isProved ? Fate.Expired.class : Fate.Unknown.class);
+      for (String ran : Set.of("4.0", "6.0")) {
+        Absence absence = new Absence(client.dispatch(), Hash.ofText(ran), window, () -> true);
+        assertThat(absence.isProved(8).exceptionally(_ -> false).join()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void allThatIsKeptBeginsWhereALateArchiveDoes() {
+    MockLedger ledger = new MockLedger(network, 1, 1, 1, 1, 1);
+    for (int i = 0; i < 4; i++) {
+      ledger.serveFrom(network.get(i), 5);
+      ledger.serveFrom(followers.get(i), i == 2 ? 3 : 5);
+    }
+    try (Client client = network.open(following)) {
+      assertThat(client.news(MockLedger.SUBJECT, "0.0", 0).join().items().getFirst().cursor())
+          .isEqualTo("3.0");
+    }
+  }
+
+  @Test
+  void aFollowUpIsNotTheAnswerWhileTheArchiveCannotSay() {
+    Hash id = Hash.ofText("old");
+    for (int i = 0; i < 4; i++) {
+      network.get(i).onRead =
+          Encoder.bytesOf(network.receipt(id, Receipt.Status.FOLLOW_UP, network.quorum())::encode);
+      followers.get(i).refuseReads(new Problem(ErrorCode.BUSY, "busy"));
+    }
+    try (Client client = network.open(following.withPatienceMs(2_000))) {
+      assertThatThrownBy(client.receipt(id, 0)::join).hasMessageContaining("older receipts");
     }
   }
 

@@ -22,6 +22,8 @@ import tollgate.protocol.Name;
 import tollgate.protocol.Window;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
+import tollgate.schema.JsonValue;
+import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
 
 /** A client that was opened before a change of committee. */
@@ -101,6 +103,22 @@ class HandoverTest {
     Result result = client.submit(network.deployment().build()).join();
     assertThat(result.fate()).isInstanceOf(Fate.Final.class);
     assertThat(result.validator()).isGreaterThanOrEqualTo(4);
+  }
+
+  @Test
+  void aPasswordDoesNotMakeAnAddressAnother() {
+    String own = Json.toText(network.file.toJson()).replace("http://", "http://user:password@");
+    network.handOverTo(0, 1, 2, 3);
+    network.all(says(ErrorCode.EXPIRED));
+    try (Client proxied =
+        Client.open(NetworkFile.fromJson(JsonValue.parse(own)), Options.DEFAULT, network.clock)) {
+      proxied.followCommittee().join();
+      assertThat(proxied.dispatch().roster().peers())
+          .hasSize(4)
+          .allMatch(it -> it.standing() == Peer.Standing.MEMBER);
+      Deployment late = network.deployment().window(new Window(1, 2)).build();
+      assertThat(proxied.submit(late).join().fate()).isInstanceOf(Fate.Expired.class);
+    }
   }
 
   /** The false receipt used to stop the client from asking for handovers for some seconds. */

@@ -180,13 +180,31 @@ final class MockLedger {
 
   private static Checkpoint checkpoint(long height, Hash parent, Hash root, long count) {
     return new Checkpoint(
-        height, parent, Hash.ZERO, 1, Hash.ZERO, root, count, Hash.ZERO, new Supply(0, 0, 0, 0));
+        height,
+        parent,
+        Hash.ZERO,
+        height,
+        Hash.ZERO,
+        root,
+        count,
+        Hash.ZERO,
+        new Supply(0, 0, 0, 0));
   }
 
   private static Receipt payment(long height, int index) {
     Hash id = Hash.ofText(height + "." + index);
     Movements moved = new Movements(List.of(), List.of(new Amount(PURSE, 7)), 0);
     return new Receipt(
-        id, Receipt.Status.EXECUTED, height, 1, id, 0, 0, Charge.NONE, moved, Effects.NONE, null);
+        id,
+        Receipt.Status.EXECUTED,
+        height,
+        height,
+        id,
+        0,
+        0,
+        Charge.NONE,
+        moved,
+        Effects.NONE,
+        null);
   }
 }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.client.MockNetwork.says;
 
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tollgate.client.http.Call;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -92,14 +95,18 @@ class OneValidatorsWordTest {
   @CsvSource({"PRUNED, pruned", "UNKNOWN, unknown", "UNKNOWN, maybe-pruned", "BEHIND, behind"})
   void oneValidatorDoesNotChooseTheErrorOfARead(ErrorCode code, String reason) {
     IntStream.range(1, 4).forEach(i -> network.get(i).refuseReads(new Problem(code, reason, "")));
+    // An honest archive says these too, and what it keeps is not pruned.
+    Set<ErrorCode> cannotSay =
+        Set.of(ErrorCode.BUSY, ErrorCode.NOT_READY, ErrorCode.INTERNAL, ErrorCode.BEHIND);
     for (ErrorCode lie : ErrorCode.values()) {
+      boolean mayBeKept = code == ErrorCode.PRUNED && cannotSay.contains(lie);
       for (String finer : List.of("pending", Problem.MAYBE_PRUNED, Problem.GAP)) {
-        reopen(Options.DEFAULT);
+        reopen(Options.DEFAULT.withPatienceMs(1_000));
         network.get(0).refuseReads(new Problem(lie, finer, "so I say"));
         for (List<Integer> order : List.of(List.of(0), List.of(1, 0), List.of(1, 2, 3))) {
           assertThat(errorOf(client.read(order, validator -> validator.balance(TRUE_PIN, 0))))
               .as("%s, %s, %s", lie, finer, order)
-              .isEqualTo(code);
+              .isEqualTo(mayBeKept ? ErrorCode.NOT_READY : code);
         }
       }
     }
@@ -152,6 +159,21 @@ class OneValidatorsWordTest {
     }
     reopen(Options.DEFAULT.withOnly(List.of(0)));
     assertThatThrownBy(client.published(NAME)::join).hasCauseInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void aFollowerThatIsTrustedNeedsNoReceiptForAPin() {
+    publish(0, TRUE_PIN);
+    reopen(Options.DEFAULT.withFollowers(List.of(client.validator(0).base())).withOnlyFollowers());
+    assertThat(client.published(NAME).join().deployment()).isEqualTo(TRUE_PIN);
+  }
+
+  @Test
+  void anAnswerWithMillionsOfValuesIsFalse() {
+    network.get(0).onRead =
+        Json.toBytes(Json.object("more", Collections.nCopies(2_000_000, List.of())));
+    assertThat(errorOf(client.validator(0).json(Call.get("/v1/names"))))
+        .isEqualTo(ErrorCode.FALSE_ANSWER);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tollgate.schema;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -29,12 +30,24 @@ import tollgate.crypto.PublicKey;
  * field at fault.
  */
 public final class JsonValue {
+  private static final JsonFactory ANSWERS =
+      Json.FACTORY
+          .rebuild()
+          .streamReadConstraints(
+              Json.FACTORY.streamReadConstraints().rebuild().maxTokenCount(2 << 20).build())
+          .build();
+
   private final @Nullable Object plain;
   private final String place;
 
   private JsonValue(@Nullable Object plain, String place) {
     this.plain = plain;
     this.place = place;
+  }
+
+  /** For a validator's, whose padding could otherwise fill the heap. */
+  public static JsonValue parseAnswer(byte[] utf8) {
+    return parse(new String(utf8, StandardCharsets.UTF_8), ANSWERS);
   }
 
   public static JsonValue parse(byte[] utf8) {
@@ -46,7 +59,11 @@ public final class JsonValue {
   }
 
   public static JsonValue parse(String text) {
-    try (JsonParser in = Json.FACTORY.createParser(text)) {
+    return parse(text, Json.FACTORY);
+  }
+
+  private static JsonValue parse(String text, JsonFactory factory) {
+    try (JsonParser in = factory.createParser(text)) {
       if (in.nextToken() == null) {
         throw new MalformedException("expected JSON, but found nothing");
       }

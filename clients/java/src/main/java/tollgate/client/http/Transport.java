@@ -8,6 +8,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.URI;
@@ -99,7 +100,8 @@ public final class Transport implements AutoCloseable {
   /** Built on first use, because loading the system's authorities is slow. */
   SslContext tls() throws SSLException {
     if (tls == null) {
-      SslContextBuilder builder = SslContextBuilder.forClient();
+      // BoringSSL, which is Netty's choice where it is present, refuses P-521 and Ed25519 keys.
+      SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
       authorities.ifPresent(file -> builder.trustManager(file.toFile()));
       tls = builder.endpointIdentificationAlgorithm("HTTPS").build();
     }

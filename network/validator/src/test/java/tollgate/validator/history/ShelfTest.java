@@ -23,6 +23,7 @@ import tollgate.protocol.Effects;
 import tollgate.protocol.Receipt;
 import tollgate.protocol.Topics;
 import tollgate.protocol.Window;
+import tollgate.validator.Trail;
 import tollgate.validator.files.FramedFile;
 
 class ShelfTest {
@@ -173,6 +174,20 @@ class ShelfTest {
     var found = new Lookups(shelf).within(100L * shelf.sizeOf(999), it -> it.receiptsOf(id));
     assertThat(found).isPresent();
     assertThat(heights(found.get())).hasSize(65).startsWith(1L, 936L).endsWith(999L);
+  }
+
+  @Test
+  void followUpsWithoutTheReceiptThatTheyFollowAreNotSaidToBeAll() {
+    Records records = new Records();
+    Shelf shelf = open(disk, ROOMY);
+    Hash id = Hash.ofText("rent");
+    for (int height = 1; height <= 9; height++) {
+      records.add(List.of(Records.receipt(id, Receipt.Status.FOLLOW_UP, height, Effects.NONE)));
+    }
+    records.all.forEach(shelf::add);
+
+    Trail trail = new Trail(new Lookups(shelf).receiptsOf(id), false, 0, Trail.FollowUps.ALL);
+    assertThat(trail.followUps()).isEqualTo(Trail.FollowUps.SOME);
   }
 
   @Test

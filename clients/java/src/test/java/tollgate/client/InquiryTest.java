@@ -1,0 +1,101 @@
+package tollgate.client;
+
+import static java.util.function.UnaryOperator.identity;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tollgate.schema.ErrorCode;
+import tollgate.schema.Json;
+import tollgate.schema.NetworkFile;
+import tollgate.schema.Problem;
+
+/** Runs {@code vectors/inquiries.txt}, as the TypeScript client does. */
+class InquiryTest {
+  private final Map<URI, Queue<String>> scripts = new HashMap<>();
+
+  static Stream<String> rows() throws IOException {
+    return Files.readAllLines(Path.of(System.getProperty("tollgate.root"), "vectors/inquiries.txt"))
+        .stream()
+        .filter(it -> !it.isEmpty() && !it.startsWith("#"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("rows")
+  void aReadEndsAsTheTableSays(String row) {
+    List<String> cells = Stream.of(row.split("\\|", -1)).map(String::strip).toList();
+    List<String> ofValidators = scriptsIn(cells.get(1));
+    List<String> ofFollowers = scriptsIn(cells.get(2));
+    try (MockNetwork network = new MockNetwork(Math.max(1, ofValidators.size()));
+        MockNetwork followers = new MockNetwork(Math.max(1, ofFollowers.size()))) {
+      cast(network, ofValidators);
+      Options options =
+          Options.DEFAULT.withPatienceMs(5_000).withFollowers(cast(followers, ofFollowers));
+      try (Client client =
+          network.open(ofValidators.isEmpty() ? options.withOnlyFollowers() : options)) {
+        assertThat(read(client, cells.getFirst()).exceptionally(InquiryTest::wordOf).join())
+            .as(row)
+            .startsWith(cells.getLast());
+      }
+    }
+  }
+
+  private CompletableFuture<String> read(Client client, String kind) {
+    Dispatch dispatch = client.dispatch();
+    return switch (kind) {
+      case "proved" -> client.proved(0, this::answer);
+      case "cuts" ->
+          dispatch.read(dispatch.withFollowers(List.of()), 0, this::answer, Agreement.ofCuts());
+      default -> client.borneOut(this::answer, identity());
+    };
+  }
+
+  private static List<String> scriptsIn(String cell) {
+    return Stream.of(cell.split(" ", -1))
+        .filter(it -> !it.isEmpty())
+        .map(it -> (it.contains("*") ? it : "1*" + it).split("\\*", -1))
+        .flatMap(it -> Collections.nCopies(Integer.parseInt(it[0]), it[1]).stream())
+        .toList();
+  }
+
+  private List<URI> cast(MockNetwork mocks, List<String> parts) {
+    List<URI> apis =
+        mocks.file.validators().stream().limit(parts.size()).map(NetworkFile.Seat::api).toList();
+    MockLedger ledger = new MockLedger(mocks, 1);
+    for (int i = 0; i < parts.size(); i++) {
+      ledger.serve(mocks.get(i), parts.get(i).equals("stale") ? "stale" : "ready", 1, identity());
+      String words = parts.get(i).replace("stale", "behind");
+      scripts.put(apis.get(i), new ArrayDeque<>(List.of(words.split(",", -1))));
+    }
+    return apis;
+  }
+
+  private CompletableFuture<String> answer(ValidatorApi asked) {
+    Queue<String> words = scripts.getOrDefault(asked.base(), new ArrayDeque<>());
+    String word = words.size() > 1 ? words.remove() : words.element();
+    if (Character.isUpperCase(word.charAt(0))) {
+      return CompletableFuture.completedFuture(word);
+    }
+    String[] parts = (word + "//").split("/", -1);
+    ErrorCode code = ErrorCode.valueOf(parts[0].toUpperCase(Locale.ROOT).replace('-', '_'));
+    throw new ApiException(new Problem(code, parts[1], parts[2]));
+  }
+
+  private static String wordOf(Throwable thrown) {
+    Problem problem = ApiException.problemOf(thrown);
+    return String.join("/", Json.word(problem.code()), problem.reason(), problem.message());
+  }
+}

@@ -1,0 +1,51 @@
+// Runs vectors/inquiries.txt, as the Java client does.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+import { inquire } from "../src/inquiry.js";
+import { Json } from "../src/json.js";
+import type { Peer } from "../src/peer.js";
+import { ApiError, type ErrorCode } from "../src/problem.js";
+import { Agreement } from "../src/tally.js";
+import { outcomeOf, stoppedClock } from "./clock.js";
+import { rosterOf } from "./roster.js";
+
+function scriptsIn(cell: string): string[][] {
+  return [...cell.matchAll(/(?:(\d+)\*)?(\S+)/g)].flatMap(([, count = "1", words = ""]) =>
+    Array.from({ length: Number(count) }, () => words.split(",")),
+  );
+}
+
+function say(words: string[] = []): Promise<string> {
+  const word = (words.length > 1 ? words.shift() : words[0]) ?? "";
+  if (/^[A-Z]/.test(word)) return Promise.resolve(word);
+  const [code, reason = "", message = ""] = word.replace("stale", "behind").split("/");
+  return Promise.reject(new ApiError(code as ErrorCode, message, reason));
+}
+
+function read(t: TestContext, kind: string, validators: string[][], followers: string[][]) {
+  const { roster } = rosterOf(validators.length, followers.length);
+  const scripts = new Map<Peer, string[] | undefined>();
+  for (const peer of roster.peers) {
+    const words = (peer.standing === "follower" ? followers : validators).shift();
+    const status = JSON.stringify({ phase: words?.[0] === "stale" ? "stale" : "ready", height: 1 });
+    t.mock.method(peer, "status", () => Promise.resolve(Json.parse(status)));
+    scripts.set(peer, words);
+  }
+  const how =
+    kind === "view"
+      ? { tally: new Agreement<string>(roster.sample(), (answer) => answer) }
+      : { isProved: true, awaitsEveryone: kind === "cuts" };
+  const timing = { hedgeMs: 700, patienceMs: 5_000 };
+  return inquire({ ...how, ask: (peer) => say(scripts.get(peer)) }, roster, timing);
+}
+
+for (const row of readFileSync("vectors/inquiries.txt", "utf8").match(/^\w.*/gm) ?? []) {
+  const [kind = "", validators = "", followers = "", end = ""] = row.split(/ *\| */);
+  test(row, async (t) => {
+    const pass = stoppedClock(t);
+    const got = await outcomeOf(read(t, kind, scriptsIn(validators), scriptsIn(followers)), pass);
+    const word = got instanceof ApiError ? [got.code, got.reason, got.message].join("/") : got;
+    assert.match(String(word), new RegExp(`^${end}`));
+  });
+}
