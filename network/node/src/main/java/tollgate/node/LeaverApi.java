@@ -198,28 +198,35 @@ final class LeaverApi implements Leaver {
       spans.add(new Gap(low, gap.get("fromHeight").nat() - 1));
       low = gap.get("toHeight").nat() + 1;
     }
-    spans.add(new Gap(low, highest));
+    spans.add(new Gap(low, Long.MAX_VALUE));
     for (Gap span : spans.reversed()) {
       long floor = Math.max(lowest, span.fromHeight());
       long top = Math.min(highest, span.toHeight());
-      if (floor <= top && get(api, floor, 1).isPresent()) {
-        return window(api, lastProvable(api, floor, top), Backfill.HEIGHTS_PER_CERTIFICATE);
+      if (floor <= top && isProvedIn(api, span, floor)) {
+        return window(api, lastProvable(api, span, floor, top), Backfill.HEIGHTS_PER_CERTIFICATE);
       }
     }
     return List.of();
   }
 
   /** It may have stopped before it left, and cannot prove the last heights under a gap. */
-  private static long lastProvable(ApiQuery api, long held, long top) throws IOException {
+  private static long lastProvable(ApiQuery api, Gap span, long held, long top) throws IOException {
     long low = held;
     for (long high = top, next = top; low < high; next = low + Math.ceilDiv(high - low, 2)) {
-      if (get(api, next, 1).isPresent()) {
+      if (isProvedIn(api, span, next)) {
         low = next;
       } else {
         high = next - 1;
       }
     }
     return low;
+  }
+
+  /** A batch is believed from a certificate in it, so one beyond a gap is of no use. */
+  private static boolean isProvedIn(ApiQuery api, Gap span, long height) throws IOException {
+    return get(api, height, 1)
+        .filter(it -> decode(it, height).certified().chain().getLast().height() <= span.toHeight())
+        .isPresent();
   }
 
   private static List<CutRecord> genesis(ApiQuery api) throws IOException {

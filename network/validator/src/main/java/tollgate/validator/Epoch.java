@@ -1,5 +1,6 @@
 package tollgate.validator;
 
+import tollgate.validator.feed.CutHold;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -52,6 +53,7 @@ final class Epoch implements Feeder.Origin {
       KeptCuts cuts,
       PastCuts pastCuts,
       CutAge cutAge,
+      CutHold cutHold,
       Lane lane,
       Freshness freshness,
       ServedCertificates served,
@@ -235,7 +237,7 @@ final class Epoch implements Feeder.Origin {
         lasting
             .cutAge()
             .agedHeight(lasting.executor().executedHeight(), lasting.executor().executedTimeMs());
-    long spareHeight = lasting.keeper().history.ration().isShort() ? Long.MAX_VALUE : aged;
+    long spareHeight = lasting.keeper().history.ration().isShort() ? Long.MAX_VALUE : lasting.cutHold().limit(aged);
     prunePastCuts(spareHeight);
     lasting.cuts().tick();
     long prunable = Math.min(spareHeight, lasting.keeper().snapshots.prunableHeight());

@@ -87,6 +87,7 @@ public final class Feeder {
   private final Map<Guest, Share> shares = new EnumMap<>(Guest.class);
   private final NavigableMap<Long, byte[]> recent = new TreeMap<>();
   private final NavigableMap<Long, CertifiedCheckpoint> proofs = new TreeMap<>();
+  private final CutHold hold = new CutHold();
   private long recentBytes;
   private long wantedUntilMicros = Long.MIN_VALUE;
 
@@ -114,7 +115,12 @@ public final class Feeder {
     return Stream.of(Guest.values()).anyMatch(guest -> !heldFor(guest).isEmpty());
   }
 
+  public CutHold hold() {
+    return hold;
+  }
+
   public void onFinal(FinalCut cut) {
+    hold.onFinal(cut.blocks().stream().mapToLong(it -> it.id().payloadBytes()).sum());
     if (loop.nowMicros() < wantedUntilMicros) {
       keep(cut.cut().height(), WholeCut.of(cut).toBytes());
     }
@@ -129,6 +135,7 @@ public final class Feeder {
 
   /** Call this once history and the succession have heard of it. */
   public void onCertified(CertifiedCheckpoint newest) {
+    hold.onCertified(newest.checkpoint().height(), newest.checkpoint().rules());
     proofs.put(newest.checkpoint().height(), newest);
     proofs.headMap(proofs.lastKey() - RECENT_CUTS_MAX).clear();
     release(Guest.LISTED);
@@ -164,6 +171,7 @@ public final class Feeder {
   /** Answers once. */
   public void onRequest(Guest guest, FeedRequest request, Consumer<byte[]> reply) {
     wantedUntilMicros = loop.nowMicros() + WANTED_MICROS;
+    hold.onRequest(guest, request.fromHeight());
     Queue<Held> held = heldFor(guest);
     if (request.fromHeight() <= topFor(request)) {
       answer(guest, request, reply);
@@ -233,8 +241,16 @@ public final class Feeder {
           FeedPage.gone(from, read.keptFromHeight(), newestAbove(request, from - 1)).toFrame());
       return;
     }
+    long to = from + cuts.size() - 1;
+    Handover ended = handoverOf(request).filter(it -> it.last().height() == to).orElse(null);
+    if (ended != null) {
+      // No later page can cover these, so they must not depend on history's copy.
+      reply.accept(
+          frameOf(request, cuts, new CertifiedCheckpoint(List.of(ended.last()), ended.votes())));
+      return;
+    }
     history.ask(
-        lookups -> lookups.highestCheckpoint(from, from + cuts.size() - 1),
+        lookups -> lookups.highestCheckpoint(from, to),
         answer ->
             reply.accept(
                 answer instanceof Answer.Given<Optional<CertifiedCheckpoint>>(var found)

@@ -86,14 +86,15 @@ public final class Lookups {
 
   /** A checkpoint, with its descendants up to the first that has a certificate. */
   public Optional<CertifiedCheckpoint> checkpoint(long height) {
-    return chainFrom(height, /* bridges= */ false);
+    return shelf.holds(height) ? chainFrom(height) : Optional.empty();
   }
 
-  private Optional<CertifiedCheckpoint> chainFrom(long height, boolean bridges) {
+  /** A lone lost height does not break a chain, since the record above repeats its checkpoint. */
+  private Optional<CertifiedCheckpoint> chainFrom(long height) {
     List<Checkpoint> chain = new ArrayList<>();
     for (long at = height; chain.size() < CertifiedCheckpoint.CHAIN_MAX; at++) {
       if (!shelf.holds(at)) {
-        if (!bridges || !shelf.holds(at + 1)) {
+        if (!shelf.holds(at + 1)) {
           break;
         }
         chain.add(shelf.read(at + 1, false).previous());
@@ -109,12 +110,11 @@ public final class Lookups {
   }
 
   /**
-   * The proof of the highest height in a range that has one. A lone lost height does not break a
-   * chain here, since the record above repeats its checkpoint.
+   * The proof of the highest height in a range that has one.
    */
   public Optional<CertifiedCheckpoint> highestCheckpoint(long fromHeight, long toHeight) {
     for (long height = toHeight; height >= fromHeight; height--) {
-      Optional<CertifiedCheckpoint> found = chainFrom(height, /* bridges= */ true);
+      Optional<CertifiedCheckpoint> found = chainFrom(height);
       if (found.isPresent()) {
         return found;
       }
@@ -249,7 +249,11 @@ public final class Lookups {
   /** What is kept, less the heights under each gap whose certificate lies in it. */
   private Coverage provable() {
     return new Coverage(
-        coverage().spans().stream().flatMap(span -> shelf.provablePartOf(span).stream()).toList());
+        coverage().spans().stream().flatMap(span -> provablePartOf(span).stream()).toList());
+  }
+
+  private Optional<Span> provablePartOf(Span span) {
+    return isStranded(span.high()) ? shelf.provablePartOf(span) : Optional.of(span);
   }
 
   /** Whether the certificate above a height was torn off, and lies in a gap. */

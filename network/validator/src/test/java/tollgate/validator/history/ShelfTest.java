@@ -137,6 +137,17 @@ class ShelfTest {
   }
 
   @Test
+  void aLoneLostHeightTakesNoneBelowWithItsCertificate() {
+    Shelf shelf = open(disk, ROOMY);
+    CutRecord lost = all.stream().skip(100).filter(it -> it.votes() != null).findFirst().orElseThrow();
+    all.stream().filter(it -> !it.equals(lost)).forEach(shelf::add);
+    Lookups lookups = new Lookups(shelf);
+
+    assertThat(lookups.cuts(0, TOP)).hasSize((int) lost.height());
+    assertThat(lookups.checkpoint(lost.height() - 1).orElseThrow().isValid(Records.COMMITTEE)).isTrue();
+  }
+
+  @Test
   void anIdShowsItsLatestProgressAndThenItsAnswerWithItsNewestFollowUps() {
     Records records = new Records();
     Shelf shelf = open(disk, ROOMY);

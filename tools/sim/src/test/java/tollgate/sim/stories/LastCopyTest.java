@@ -1,5 +1,8 @@
 package tollgate.sim.stories;
 
+import tollgate.state.Rulebook;
+import tollgate.kernel.Tariff;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
@@ -166,6 +169,58 @@ class LastCopyTest {
     rig.world.runFor(30 * SECOND);
 
     assertThat(status(heir).cutGaps()).allMatch(it -> it.fromHeight() > 32 && it.toHeight() < 140);
+  }
+
+  @Test
+  void aListedArchiveThatWasAwayStillGetsEveryCut() {
+    archive.beListed();
+    rig.payFor(3);
+    archive.losePower();
+    outlastTheValidatorsMemory(rig);
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lone-archive-loses-cuts.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatNoValidatorLists() {
+    rig.payFor(3);
+    archive.losePower();
+    outlastTheValidatorsMemory(rig);
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).isEmpty();
+  }
+
+  @Test
+  void anArchiveThatStopsAtASwitchOfRulesStillGetsEveryCut() {
+    Rulebook both = Rulebook.from(6, Tariff.DEVELOPMENT);
+    Rig old = new Rig(493, 4, Rig.SETTINGS.withRulebook(Rulebook.of(both.first())));
+    Follower late =
+        new Follower(old.cluster, 7, old.cluster.members(), ARCHIVE.withRulebook(both), false);
+    old.payFor(2);
+    for (int each : old.members().toArray()) {
+      old.member(each).install(Rig.SETTINGS.withRulebook(both));
+      old.awaitReady(each);
+    }
+    old.await("the switch", () -> status(late).rules().inForce() > 6);
+    late.losePower();
+    outlastTheValidatorsMemory(old);
+
+    late.restart();
+    old.await("it serves", late::isReady);
+    old.world.runFor(3 * SECOND);
+
+    assertThat(status(late).cutGaps()).isEmpty();
+  }
+
+  private static void outlastTheValidatorsMemory(Rig rig) {
+    rig.world.runFor(90 * SECOND);
   }
 
   /** No source gives them back. */

@@ -1,5 +1,10 @@
 package tollgate.sim.stories;
 
+import tollgate.protocol.Checkpoint;
+import tollgate.codec.Decoder;
+import java.util.Arrays;
+import tollgate.host.Disk;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
@@ -83,6 +88,44 @@ class VotingArchiveTest {
     rig.world.runFor(SECOND);
 
     assertThat(rig.at(0).disk().names()).anyMatch(name -> name.startsWith("cuts"));
+  }
+
+  @Test
+  void anEpochsLastCutIsServedThoughItsReceiptsAreLost() {
+    archive.follow();
+    changeTo(1, 0, 1, 3, 2);
+    rig.world.runFor(10 * SECOND);
+    long last = rig.handovers.getFirst().last().height();
+    rig.members().forEach(Machine::losePower);
+    archive.validator().stop(() -> {});
+    rig.world.runFor(SECOND);
+    archive.losePower();
+    archive.disk().names().stream()
+        .filter(it -> it.matches("history-.*open"))
+        .forEach(it -> damageHeights(it, last - 2, last + 2));
+    archive.start();
+    rig.world.runFor(3 * SECOND);
+
+    FeedPage page = pageAt(last - 5);
+
+    assertThat(page.cuts()).hasSize(6);
+    assertThat(page.proof().orElseThrow().isValid(rig.committee())).isTrue();
+  }
+
+  private void damageHeights(String name, long fromHeight, long toHeight) {
+    ByteBuffer frames;
+    try (Disk.File file = archive.disk().open(name)) {
+      frames = ByteBuffer.wrap(file.read(0, (int) file.size()));
+    }
+    for (int head = 0; head < frames.limit(); ) {
+      int receipts = head + 8 + frames.getInt(head);
+      long height =
+          Checkpoint.decode(new Decoder(Arrays.copyOfRange(frames.array(), head + 8, receipts))).height();
+      if (fromHeight <= height && height <= toHeight) {
+        archive.disk().corrupt(name, head + 4);
+      }
+      head = receipts + 8 + frames.getInt(receipts);
+    }
   }
 
   private List<Gap> gapsLongAfterDamage() {
