@@ -3,8 +3,12 @@
 - Ids: K10
 - Status: open
 - Found by: a model, reading the records of 0.6.0
-- Test: none yet
+- Test: [`LastCopyTest.soDoesOneThatNoValidatorLists`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) is expected to fail
 
-**Seen.** An archive that votes never refetches lost cuts. A lone archive that is away over about two minutes loses those deployments for good. An upgraded network can never be replayed.
+**Seen.** A lone archive that is away over about two minutes loses those deployments for good. An upgraded network can never be replayed.
 
 **Cause.** Validators keep cuts only briefly, so no one else has them. See [journal/bugs/voting-archive-keeps-its-gaps.md](voting-archive-keeps-its-gaps.md), [network/README.md](../../network/README.md), [CHANGELOG.md](../../CHANGELOG.md).
+
+**Fixed in part.** A validator [holds up to 1 GiB of cuts](../holding-cuts.md) while none of its listed followers keeps up.
+
+**Left.** Nothing is held for an archive that is not listed, or once the validator restarts. Listed followers are not told apart, so one that keeps up ends the hold for all. No fix can bring back the cuts that a network pruned before its first archive.

@@ -1,6 +1,5 @@
 package tollgate.validator;
 
-import tollgate.validator.feed.CutHold;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -30,6 +29,7 @@ import tollgate.validator.door.Lane;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
+import tollgate.validator.feed.CutHold;
 import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
@@ -237,7 +237,10 @@ final class Epoch implements Feeder.Origin {
         lasting
             .cutAge()
             .agedHeight(lasting.executor().executedHeight(), lasting.executor().executedTimeMs());
-    long spareHeight = lasting.keeper().history.ration().isShort() ? Long.MAX_VALUE : lasting.cutHold().limit(aged);
+    long spareHeight =
+        lasting.keeper().history.ration().isShort()
+            ? Long.MAX_VALUE
+            : lasting.cutHold().limit(aged);
     prunePastCuts(spareHeight);
     lasting.cuts().tick();
     long prunable = Math.min(spareHeight, lasting.keeper().snapshots.prunableHeight());

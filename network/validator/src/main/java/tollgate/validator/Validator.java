@@ -171,7 +171,7 @@ public final class Validator implements Network.Receiver {
                 host, settings.retention().isArchive(), keeper.history, executor::executedHeight),
             new PastCuts(host.disk()),
             new CutAge(loop, settings.snapshotIntervalMs()),
-feeder.hold(),
+            feeder.hold(),
             lane,
             freshness,
             served,

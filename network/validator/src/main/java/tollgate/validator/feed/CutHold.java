@@ -4,8 +4,8 @@ import tollgate.validator.peers.Guest;
 
 /**
  * Puts off the pruning of cuts that an absent archive could get nowhere else: while no listed
- * follower keeps up, and after a switch of rules, at which every follower of an older release stops.
- * Each hold ends once a budget of newer cuts has come, so no follower can fill the disk.
+ * follower keeps up, and after a switch of rules, at which every follower of an older release
+ * stops. Each hold ends once a budget of newer cuts has come, so no follower can fill the disk.
  */
 public final class CutHold {
   static final long BYTES_MAX = 1L << 30;

@@ -109,9 +109,7 @@ public final class Lookups {
     return Optional.empty();
   }
 
-  /**
-   * The proof of the highest height in a range that has one.
-   */
+  /** The proof of the highest height in a range that has one. */
   public Optional<CertifiedCheckpoint> highestCheckpoint(long fromHeight, long toHeight) {
     for (long height = toHeight; height >= fromHeight; height--) {
       Optional<CertifiedCheckpoint> found = chainFrom(height);

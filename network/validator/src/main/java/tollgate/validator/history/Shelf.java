@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.MalformedException;
+import tollgate.codec.Recent;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Votes;
 import tollgate.host.Disk;
@@ -30,6 +31,10 @@ final class Shelf {
   /** One for new heights, and one for heights that come from peers. */
   private static final int UNSEALED_MAX = 2;
 
+  /** Each takes 4 KiB, and an archive has any number of volumes. */
+  private static final int DIRECTORIES_CACHED_MAX = 2_048;
+
+  private final Recent<Long, int[]> bucketOffsets = new Recent<>(DIRECTORIES_CACHED_MAX);
   private final Disk disk;
   private final Retention retention;
 
@@ -64,7 +69,7 @@ final class Shelf {
     for (long serial : sealed) {
       nextSerial = serial + 1;
       try {
-        Volume volume = Volume.openSealed(disk, serial);
+        Volume volume = Volume.openSealed(disk, serial, bucketOffsets);
         // Only indexes with one salt can be merged.
         salt = volume.salt();
         takeUp(volume, spare);
@@ -76,7 +81,7 @@ final class Shelf {
     for (long serial : Volume.NAMES.unsealed(disk)) {
       nextSerial = Math.max(nextSerial, serial + 1);
       try {
-        Volume volume = Volume.openUnsealed(disk, serial, salt);
+        Volume volume = Volume.openUnsealed(disk, serial, salt, bucketOffsets);
         if (sealed.contains(serial)) {
           // A restore has laid two runs' files together. Sealing this would replace the other.
           spare.add(volume.abandon());
@@ -232,7 +237,7 @@ final class Shelf {
     if (unsealed.size() >= UNSEALED_MAX) {
       seal(unsealed.getFirst());
     }
-    unsealed.add(Volume.openUnsealed(disk, nextSerial++, salt));
+    unsealed.add(Volume.openUnsealed(disk, nextSerial++, salt, bucketOffsets));
     return unsealed.getLast();
   }
 
@@ -294,7 +299,7 @@ final class Shelf {
             record -> {
               if (!holds(record.height())) {
                 if (runs.isEmpty() || !runs.getLast().span().touches(record.height())) {
-                  runs.add(Volume.openUnsealed(disk, nextSerial++, salt));
+                  runs.add(Volume.openUnsealed(disk, nextSerial++, salt, bucketOffsets));
                 }
                 grow(runs.getLast(), record);
               }

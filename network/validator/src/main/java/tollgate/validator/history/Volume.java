@@ -16,6 +16,7 @@ import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.Recent;
 import tollgate.host.Disk;
 import tollgate.protocol.EncodedReceipts;
 import tollgate.protocol.Receipt;
@@ -47,11 +48,12 @@ final class Volume {
   private final long serial;
   private final String name;
   private final long salt;
+  private final Recent<Long, int[]> bucketOffsets;
   private @Nullable Unsealed unsealed;
-  private int[] bucketOffsets = {};
   private Span span = Span.NONE;
 
-  private Volume(Disk disk, long serial, long salt) {
+  private Volume(Disk disk, long serial, long salt, Recent<Long, int[]> bucketOffsets) {
+    this.bucketOffsets = bucketOffsets;
     this.disk = disk;
     this.serial = serial;
     this.name = NAMES.of(serial);
@@ -64,8 +66,8 @@ final class Volume {
    * @throws MalformedException if a whole height may lie beyond the tear. The file is then
    *     unchanged
    */
-  static Volume openUnsealed(Disk disk, long serial, long salt) {
-    Volume volume = new Volume(disk, serial, salt);
+  static Volume openUnsealed(Disk disk, long serial, long salt, Recent<Long, int[]> bucketOffsets) {
+    Volume volume = new Volume(disk, serial, salt, bucketOffsets);
     FramedFile file = FramedFile.replaceable(disk, volume.name + FramedFile.UNSEALED);
     volume.unsealed = new Unsealed(file, new Index());
     if (file.size() > 0) {
@@ -106,13 +108,12 @@ final class Volume {
         new EncodedReceipts(isPacked ? Deflation.unpack(receipts, PACKED.length) : receipts));
   }
 
-  static Volume openSealed(Disk disk, long serial) {
+  static Volume openSealed(Disk disk, long serial, Recent<Long, int[]> bucketOffsets) {
     try (FramedFile file = FramedFile.replaceable(disk, NAMES.of(serial))) {
       Decoder in = new Decoder(file.directory());
-      Volume volume = new Volume(disk, serial, in.fixed64());
+      Volume volume = new Volume(disk, serial, in.fixed64(), bucketOffsets);
       volume.span = Span.decode(in);
-      volume.bucketOffsets =
-          IntStream.range(0, Index.BUCKETS).map(_ -> in.natUpTo(Integer.MAX_VALUE)).toArray();
+      bucketOffsets.put(serial, decodeOffsets(in));
       return volume;
     }
   }
@@ -217,12 +218,13 @@ final class Volume {
   void seal() {
     Unsealed open = Objects.requireNonNull(unsealed);
     Encoder directory = span.encode(new Encoder().fixed64(salt));
-    bucketOffsets = new int[Index.BUCKETS];
+    int[] offsets = new int[Index.BUCKETS];
     for (int bucket = 0; bucket < Index.BUCKETS; bucket++) {
-      bucketOffsets[bucket] = Math.toIntExact(open.file().append(open.index().bucketBytes(bucket)));
-      directory.nat(bucketOffsets[bucket]);
+      offsets[bucket] = Math.toIntExact(open.file().append(open.index().bucketBytes(bucket)));
+      directory.nat(offsets[bucket]);
     }
     open.file().seal(directory.toArray());
+    bucketOffsets.put(serial, offsets);
     unsealed = null;
   }
 
@@ -273,7 +275,22 @@ final class Volume {
   private LongBuffer bucket(FramedFile file, int bucket) {
     return unsealed != null
         ? unsealed.index().bucket(bucket)
-        : ByteBuffer.wrap(file.read(bucketOffsets[bucket])).asLongBuffer();
+        : ByteBuffer.wrap(file.read(offsetsIn(file)[bucket])).asLongBuffer();
+  }
+
+  private int[] offsetsIn(FramedFile file) {
+    return bucketOffsets.getOrAdd(
+        serial,
+        () -> {
+          Decoder in = new Decoder(file.directory());
+          in.fixed64();
+          Span.decode(in);
+          return decodeOffsets(in);
+        });
+  }
+
+  private static int[] decodeOffsets(Decoder in) {
+    return IntStream.range(0, Index.BUCKETS).map(_ -> in.natUpTo(Integer.MAX_VALUE)).toArray();
   }
 
   /** A sealed file is open only while it is read, since an archive has any number of them. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
+import tollgate.codec.Recent;
 import tollgate.host.Disk;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.CertifiedReceipt;
@@ -139,12 +140,25 @@ class ShelfTest {
   @Test
   void aLoneLostHeightTakesNoneBelowWithItsCertificate() {
     Shelf shelf = open(disk, ROOMY);
-    CutRecord lost = all.stream().skip(100).filter(it -> it.votes() != null).findFirst().orElseThrow();
+    CutRecord lost =
+        all.stream().skip(100).filter(it -> it.votes() != null).findFirst().orElseThrow();
     all.stream().filter(it -> !it.equals(lost)).forEach(shelf::add);
     Lookups lookups = new Lookups(shelf);
 
     assertThat(lookups.cuts(0, TOP)).hasSize((int) lost.height());
-    assertThat(lookups.checkpoint(lost.height() - 1).orElseThrow().isValid(Records.COMMITTEE)).isTrue();
+    assertThat(lookups.checkpoint(lost.height() - 1).orElseThrow().isValid(Records.COMMITTEE))
+        .isTrue();
+  }
+
+  @Test
+  void aVolumeReadsItsDirectoryAgainOnceTheCacheHasDroppedIt() {
+    filled(disk, ROOMY);
+    Recent<Long, int[]> onlyOne = new Recent<>(1);
+    Volume first = Volume.openSealed(disk, 0, onlyOne);
+    Volume.openSealed(disk, 1, onlyOne);
+    assertThat(onlyOne.get(0L)).isNull();
+
+    assertThat(first.read(7, true)).isEqualTo(all.get(7));
   }
 
   @Test

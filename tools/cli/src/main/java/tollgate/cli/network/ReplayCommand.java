@@ -1,6 +1,7 @@
 package tollgate.cli.network;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,10 +68,10 @@ final class ReplayCommand implements Action {
     requireOwnFolder();
     long height = to.isPresent() ? to.get() : Replay.presentHeight(apis, file);
     NodeConfig config =
-        NodeConfig.beside(NetworkFile.fileIn(network).toAbsolutePath(), NodeConfig.Development.OFF)
-            .following(
-                new NodeConfig.Follow(apis, true, true),
-                Addresses.parse("127.0.0.1:" + new LoopbackPorts().take(1)));
+        configOf(
+            NetworkFile.fileIn(network).toAbsolutePath(),
+            apis,
+            Addresses.parse("127.0.0.1:" + new LoopbackPorts().take(1)));
     Checkpoint reached =
         Replay.upTo(
             height,
@@ -88,12 +89,24 @@ final class ReplayCommand implements Action {
     return OK;
   }
 
+  private static NodeConfig configOf(Path network, List<URI> apis, InetSocketAddress listen) {
+    return NodeConfig.beside(network, NodeConfig.Development.OFF)
+        .following(new NodeConfig.Follow(apis, true, true), listen);
+  }
+
+  private static boolean isOfReplay(NodeConfig kept) {
+    return kept.follow()
+        .map(it -> configOf(kept.network(), it.sources(), kept.listen().api().orElseThrow()))
+        .filter(kept::equals)
+        .isPresent();
+  }
+
   /** Any other node's state may have come from a snapshot, and its config would be lost. */
   private void requireOwnFolder() throws IOException {
     Path file = dir.resolve(NodeConfig.NAME);
     boolean isOwn =
         Files.exists(file)
-            ? NodeConfig.read(file).follow().filter(NodeConfig.Follow::everyCut).isPresent()
+            ? isOfReplay(NodeConfig.readAsWritten(file))
             : !Files.exists(dir.resolve("data"));
     if (!isOwn) {
       throw Failure.of("foreign-data", dir + " is not a replay's folder. Choose a new one");

@@ -63,6 +63,7 @@ class FollowCommandTest {
     ok("committee", "propose", "--network", dir, "--add", card, "--out", change);
     ok("committee", "approve", change, "--network", dir, "--key", key);
     ok("committee", "submit", change, "--network", dir);
+    replay("--source", api, "--dir", dir.resolve("audit"), "--to", 1);
     long height = pay(api);
 
     JsonValue replayed =
@@ -145,6 +146,21 @@ class FollowCommandTest {
             "--source", devnet.validator(0).api(), "--dir", dir.resolve("audit"), "--timeout", 1);
 
     assertThat(said.get("error").get("code").text()).isEqualTo("not-ready");
+  }
+
+  @Test
+  void aReplayLeavesAnAuditingArchivesFolderAlone() throws IOException {
+    URI source = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false)).validator(0).api();
+    NodeConfig config =
+        NodeConfig.beside(dir.resolve(NetworkFile.NAME), NodeConfig.Development.OFF)
+            .following(
+                new NodeConfig.Follow(List.of(source), true, true), Addresses.parse("127.0.0.1:2"))
+            .asArchive();
+    Path file = Followers.prepare(dir.resolve("archive"), config);
+
+    replay("--source", source, "--dir", dir.resolve("archive"), "--to", 1, "--timeout", 1);
+
+    assertThat(file).hasContent(config.toText());
   }
 
   @Test

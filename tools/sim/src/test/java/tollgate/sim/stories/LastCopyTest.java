@@ -1,8 +1,5 @@
 package tollgate.sim.stories;
 
-import tollgate.state.Rulebook;
-import tollgate.kernel.Tariff;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
@@ -14,8 +11,11 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.host.Disk;
+import tollgate.kernel.Tariff;
 import tollgate.sim.world.Follower;
+import tollgate.state.Rulebook;
 import tollgate.validator.Phase;
 import tollgate.validator.Settings;
 import tollgate.validator.ValidatorStatus;

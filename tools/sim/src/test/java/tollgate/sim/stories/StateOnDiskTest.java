@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop.Worker;
 import tollgate.host.fake.MemoryDisk;
@@ -94,6 +95,19 @@ class StateOnDiskTest {
 
     rig.payFor(41 - seconds);
     rig.assertHasAllSaved(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/ready-lags-a-hung-disk.md",
+      withExceptions = AssertionError.class)
+  void oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady() {
+    Rig rig = new Rig(1);
+    rig.payFor(2);
+    rig.member(1).loop().setJobMicros(worker -> worker == Worker.BULK ? 40 * SECOND : 100);
+    rig.payFor(2);
+
+    assertThat(rig.at(1).status().forOperators(rig.at(1).phase())).isNotEqualTo(Phase.READY);
   }
 
   @Test

@@ -1,17 +1,17 @@
 package tollgate.sim.stories;
 
-import tollgate.protocol.Checkpoint;
-import tollgate.codec.Decoder;
-import java.util.Arrays;
-import tollgate.host.Disk;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tollgate.codec.Decoder;
 import tollgate.consensus.WholeCut;
+import tollgate.host.Disk;
+import tollgate.protocol.Checkpoint;
 import tollgate.sim.stories.EpochRig.Machine;
 import tollgate.validator.answer.Answer;
 import tollgate.validator.feed.FeedPage;
@@ -92,6 +92,7 @@ class VotingArchiveTest {
 
   @Test
   void anEpochsLastCutIsServedThoughItsReceiptsAreLost() {
+    rig.leaversFollow = true;
     archive.follow();
     changeTo(1, 0, 1, 3, 2);
     rig.world.runFor(10 * SECOND);
@@ -120,7 +121,8 @@ class VotingArchiveTest {
     for (int head = 0; head < frames.limit(); ) {
       int receipts = head + 8 + frames.getInt(head);
       long height =
-          Checkpoint.decode(new Decoder(Arrays.copyOfRange(frames.array(), head + 8, receipts))).height();
+          Checkpoint.decode(new Decoder(Arrays.copyOfRange(frames.array(), head + 8, receipts)))
+              .height();
       if (fromHeight <= height && height <= toHeight) {
         archive.disk().corrupt(name, head + 4);
       }
