@@ -1,9 +1,9 @@
 # Back loses the explorer's place in a history
 
 - Ids: none
-- Status: open
+- Status: fixed
 - Found by: a model tester, in Chromium, on 0.6.0
-- Test: none yet
+- Test: [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts)
 
 **Steps.** In a history press Older twice, open a row, and press Back.
 
@@ -11,4 +11,6 @@
 
 **Seen.** The first 25 rows, at the top.
 
-**Cause.** Not traced.
+**Cause.** Each visit built the page anew, and scrolled to its top.
+
+**Fix.** Each entry of the browser's history remembers its number of pages and its scroll. They are read again, so newer receipts push the rows down.

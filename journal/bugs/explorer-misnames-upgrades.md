@@ -1,9 +1,9 @@
 # The explorer links an upgrade to no one's purse, and leaves an asset in terms unnamed
 
 - Ids: none
-- Status: open
+- Status: fixed
 - Found by: a model tester, in Chromium, on 0.6.0
-- Test: none yet
+- Test: [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts)
 
 **Steps.** Open an upgrade's event, and terms with an `Asset` argument.
 
@@ -11,4 +11,6 @@
 
 **Seen.** A link to a purse that is no one's, and `Stack<_>`.
 
-**Cause.** Not traced.
+**Cause.** Every topic was linked as a purse, and every argument written as source.
+
+**Fix.** A topic that is one of the receipt's names links to that. Arguments, cells and methods' stacks name their assets.

@@ -1,9 +1,9 @@
 # The explorer shows an upgraded service's old source, unmarked
 
 - Ids: none
-- Status: open
+- Status: fixed
 - Found by: a model tester, in Chromium, on 0.6.0
-- Test: none yet
+- Test: [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts)
 
 **Steps.** Upgrade `meter.rho` to `meter-2.rho`, and open the service's and the deployment's pages.
 
@@ -11,4 +11,6 @@
 
 **Seen.** The old source, unmarked. The link to the new code says that it has no source.
 
-**Cause.** Not traced.
+**Cause.** The pages showed the first deployment's program.
+
+**Fix.** They show the code that runs, and then the first, marked as replaced.

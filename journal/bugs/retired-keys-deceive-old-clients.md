@@ -1,10 +1,12 @@
 # Keys of a past committee can deceive a client with an old network file
 
 - Ids: K31
-- Status: open
+- Status: no fix
 - Found by: a model, reading the records of 0.6.0
-- Test: none yet
+- Test: [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java)
 
 **Seen.** A quorum of retired keys deceives a client with an old file. 102 keys of any past committee forge a short receipt for one who does not know the window.
 
 **Cause.** A client trusts the committee of its file. See [network/README.md](../../network/README.md), [docs/promises.md](../../docs/promises.md).
+
+**Why there is no fix.** A quorum of the file's committee can sign, byte for byte, a history in which it never handed over. If the others have shut down, the client sees just what it would see if that history were true and they had crashed, and then it must believe it. So only knowledge from outside tells the two apart: a newer file. Keys that evolve would not help, since whoever can keep a key can keep its old state. The test is marked as expected to fail.

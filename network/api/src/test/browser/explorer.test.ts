@@ -1,11 +1,13 @@
 // The explorer in a real browser, served by a real validator. With SCREENSHOTS set to a folder,
 // each test leaves its last page there.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { after, test } from "node:test";
 import type { Page, Route } from "playwright-core";
 import {
   address,
+  assetId,
   Client,
   type News,
   formatAddress,
@@ -219,6 +221,16 @@ visit("a long history comes in pages", async (page) => {
     .locator("td:first-child a")
     .evaluateAll((links) => links.map((a) => a.getAttribute("title")));
   assert.deepEqual(ids.sort(), receipts.map(({ id }) => id).sort());
+
+  const oldest = page.locator("td:first-child a").last();
+  await oldest.scrollIntoViewIfNeeded();
+  const top = await page.evaluate(() => scrollY);
+  await oldest.dispatchEvent("click");
+  await cardOf(page, "Bound and charge").waitFor();
+  await page.goBack();
+  await cardOf(page, "History").waitFor();
+  assert.equal(await page.locator("td:first-child a").count(), 30);
+  assert.equal(await page.evaluate(() => scrollY), top);
 });
 
 visit("a refusal says why, to the last digit", async (page) => {
@@ -610,6 +622,84 @@ visit("a service's page shows its members, its cells, and who can replace it", a
   await service
     .getByRole("row", { name: `Cell operator Address ${formatAddress(publisher)}` })
     .waitFor();
+});
+
+visit("an asset is found by its name, named in terms, and whole on a phone", async (page) => {
+  const [issuer, holder] = [publisher, new Purse(1, [alice], "rich").address].map(
+    formatAddress,
+  ) as [string, string];
+  const source = `param to: Address
+    service "vault" ends never { asset doubloon; on start { deposit(mint(doubloon, 1152921504606846977), to) } }`;
+  const { id } = await net.deploy(await net.build("vault", net.write("vault.rho", source)), {
+    signers: [alice],
+    arguments: { to: holder },
+  });
+  const money = assetId(id, "doubloon");
+  const lot = ["lot=x", `money=${money}`, `closeAt=${Date.now() + 3_600_000}`];
+  const deployed = await net.run(
+    "deploy",
+    resolve("examples/services/asset-auction.rho"),
+    ...lot.flatMap((it) => ["--arg", it]),
+    "--json",
+  );
+  await search(page, `${issuer}/${/"label": *"([^"]*x)"/.exec(deployed)?.[1] ?? ""}`);
+  for (const title of ["Terms", "Service"])
+    await cardOf(page, title).getByText("doubloon").first().waitFor();
+  for (const [query, title] of [
+    [`${issuer}/vault/doubloon`, "Issue"],
+    [`${issuer}@${id}/vault`, "Service"],
+    [`${issuer}@${id}/vault/doubloon`, "Issue"],
+    [`${issuer}@${money}/vault`, "Nothing to show"],
+  ] as const) {
+    await search(page, query);
+    await cardOf(page, title).waitFor();
+  }
+  await page.setViewportSize({ width: 390, height: 800 });
+  for (const [query, title] of [
+    [holder, "Assets"],
+    [id, "Movements"],
+    [holder, "History"],
+  ] as const) {
+    await search(page, query);
+    const amounts = cardOf(page, title).locator(".scroll", {
+      hasText: "1,152,921,504,606,846,977",
+    });
+    await amounts.getByText("doubloon").first().waitFor();
+    assert.ok(await amounts.evaluate((it) => it.scrollWidth <= it.clientWidth), title);
+  }
+});
+
+visit("an upgraded service shows the code that runs, and its event names it", async (page) => {
+  const meter = await net.build("meter", resolve("examples/services/meter.rho"));
+  const admin = SigningKey.development(5);
+  const { id } = await net.deploy(meter, { signers: [admin], arguments: { noticeMs: 0n } });
+  const posted = await net.run(
+    "upgrade",
+    "dev:5",
+    "meter",
+    resolve("examples/services/meter-2.rho"),
+    "--from",
+    "dev:5",
+    "--json",
+  );
+  await until("it is upgraded", async () =>
+    (await (await fetchOnceReady(`${origin}/v1/deployments/${id}/terms`)).text()).includes(
+      "upgradeProgram",
+    ),
+  );
+  const lines = readFileSync("examples/services/meter-2.rho", "utf8").trimEnd().split("\n");
+  for (const [query, title] of [
+    [id, "Bound and charge"],
+    [`${Purse.of(admin).address}/meter`, "Service"],
+  ] as const) {
+    await search(page, query);
+    await cardOf(page, title).waitFor();
+    assert.deepEqual(await page.locator(".source").first().locator("li").allTextContents(), lines);
+    await cardOf(page, "Replaced source").waitFor();
+  }
+  await search(page, (JSON.parse(posted) as { id: string }).id);
+  await cardOf(page, "Bound and charge").waitFor();
+  await cardOf(page, "Events").getByRole("link", { name: "meter" }).first().waitFor();
 });
 
 // This stops validators, so it comes last.

@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.client.MockNetwork.gives;
 import static tollgate.client.MockNetwork.says;
@@ -119,6 +120,16 @@ class HandoverTest {
       Deployment late = network.deployment().window(new Window(1, 2)).build();
       assertThat(proxied.submit(late).join().fate()).isInstanceOf(Fate.Expired.class);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/retired-keys-deceive-old-clients.md", withExceptions = AssertionError.class)
+  void retiredKeysCertifyNothingAfterTheirEpoch() {
+    long height = MockNetwork.HEIGHT_AFTER_HANDOVER + 1;
+    byte[] forged = Encoder.bytesOf(network.certify(height, 1, Hash.ZERO, Hash.ZERO, network.quorum())::encode);
+    network.handOverTo(4, 5, 6, 7);
+    network.get(0).onRead = forged;
+    assertThat(client.validator(0).checkpoint(height).handle((_, thrown) -> thrown != null).join()).isTrue();
   }
 
   /** The false receipt used to stop the client from asking for handovers for some seconds. */

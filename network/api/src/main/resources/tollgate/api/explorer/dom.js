@@ -93,7 +93,15 @@ export function facts(entries) {
 export function table(headings, rows) {
   const kinds = headings.map((heading) => (heading.startsWith("#") ? ".number" : ""));
   /** @type {(tag: string, cells: Child[]) => HTMLElement} */
-  const row = (tag, cells) => el("tr", ...cells.map((cell, i) => el(tag + (kinds[i] ?? ""), cell)));
+  const row = (tag, cells) =>
+    el(
+      "tr",
+      ...cells.map((content, i) => {
+        const cell = el(tag + (kinds[i] ?? ""), content);
+        cell.dataset.heading = headings[i]?.replace("#", "");
+        return cell;
+      }),
+    );
   const head = el(
     "thead",
     row(

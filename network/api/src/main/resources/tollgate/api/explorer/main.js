@@ -13,6 +13,7 @@ import {
   pursePage,
   searchPage,
 } from "./pages.js";
+import { place } from "./place.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -39,18 +40,23 @@ const search = /** @type {HTMLFormElement} */ (document.getElementById("search")
 const feed = new Feed();
 /** @type {Overview | undefined} */
 let overview;
+/** @type {{top: number} | undefined} */
+let onView;
 
 const isOnOverview = () => !document.hidden && overview?.parts[0]?.isConnected === true;
 
 async function route() {
   const fragment = location.hash;
+  if (onView) onView.top = scrollY;
+  onView = undefined;
   fill(page, el("p.note", "Loading…"));
   const parts = await render(fragment).catch((/** @type {unknown} */ error) => [
     card("Nothing to show", el("p", error instanceof Error ? error.message : String(error))),
   ]);
   if (fragment !== location.hash) return;
   fill(page, ...parts);
-  scrollTo(0, 0);
+  onView = place();
+  scrollTo(0, onView.top);
 }
 
 /** @param {string} fragment */
@@ -100,6 +106,7 @@ search.addEventListener("submit", (event) => {
   if (fragment === location.hash) void route();
   else location.hash = fragment;
 });
+history.scrollRestoration = "manual";
 addEventListener("hashchange", () => void route());
 setInterval(() => {
   if (isOnOverview()) overview?.drawTimeline();

@@ -4,6 +4,8 @@ import { api, ifCurrent, ifKnown } from "./api.js";
 import { assetsCard, issueCard } from "./assets.js";
 import { card, count, cutLink, el, facts, fill, hashLink, link, table, utc } from "./dom.js";
 import { Ending } from "./ending.js";
+import { assetId } from "./ids.js";
+import { place } from "./place.js";
 import {
   badge,
   chargeCard,
@@ -42,7 +44,12 @@ export async function deploymentPage(id) {
   const receipt = terms ? await ifKnown(api.receipt(id)) : await api.receipt(id);
   if (!receipt) {
     const note = el("p.note", "It is a running contract, whose receipt is no longer kept here.");
-    return [heading("Deployment", id), note, terms && termsCard(terms), sourceCard(terms?.program)];
+    return [
+      heading("Deployment", id),
+      note,
+      terms && termsCard(terms),
+      ...codeCards(terms, terms?.program),
+    ];
   }
   if (receipt.status === "follow-up")
     return [
@@ -76,7 +83,10 @@ export async function deploymentPage(id) {
       ),
     receipt.refusal && refusalCard(receipt.refusal),
     terms && termsCard(terms),
-    columns([sourceCard(program, receipt.faults)], [chargeCard(receipt), ...effectCards(receipt)]),
+    columns(codeCards(terms, program, receipt.faults), [
+      chargeCard(receipt),
+      ...effectCards(receipt),
+    ]),
     isPart &&
       el("p.note", "Those are only the last cut's movements and events. Its history has the rest."),
     receipt.moreFollowUps &&
@@ -84,6 +94,21 @@ export async function deploymentPage(id) {
     (isPart || receipt.moreFollowUps) && (await historyOf(["deployments", id])).card,
     ...(receipt.followUps ?? []).flatMap(followUp),
   ];
+}
+
+/**
+ * The code that runs now, and then the first if that has been replaced.
+ * @param {import("./api.js").Terms | undefined} terms
+ * @param {import("./api.js").Program | undefined} first
+ * @param {import("./api.js").Fault[]} [faults]
+ */
+function codeCards(terms, first, faults) {
+  return terms?.upgradeProgram
+    ? [
+        sourceCard(terms.upgradeProgram, faults, "Source, since its upgrade"),
+        sourceCard(first, faults, "Replaced source"),
+      ]
+    : [sourceCard(first, faults, terms?.upgrade ? "Replaced source" : "Source")];
 }
 
 /** @param {import("./api.js").Receipt} receipt */
@@ -145,7 +170,7 @@ async function describePurse(address) {
     holdings.length > 0 &&
       card(
         "Where it is held",
-        table(["All or most drawn by", "In a", "At", "#Tokens"], holdings),
+        el("div.amounts", table(["All or most drawn by", "In a", "At", "#Tokens"], holdings)),
         unlisted > 0 &&
           el(
             "p.note",
@@ -197,7 +222,7 @@ export async function namePage(publisher, label) {
       ...effectCards(last),
     ]),
     history.card,
-    published && sourceCard(published.program),
+    ...(published ? codeCards(published, published.program) : []),
   ];
 }
 
@@ -238,16 +263,40 @@ export async function cutPage(height) {
 }
 
 /**
- * A height, an address, `publisher/label`, or a hash, which may be of four things.
+ * What `label` or `label/asset` names.
+ * @param {string} publisher
+ * @param {string} label
+ * @param {string} [pin] the deployment that is meant, since a label can be used again
+ */
+async function namedPage(publisher, label, pin) {
+  const holderOf = async (/** @type {string} */ label) =>
+    (await ifCurrent(ifKnown(api.published({ publisher, label }))))?.deployment;
+  const holder = await holderOf(label);
+  if (holder && holder === (pin ?? holder)) return namePage(publisher, label);
+  const [, service, name = ""] = /^(.+)\/(\w+)$/s.exec(label) ?? [];
+  const issuer = service && (pin ?? (await holderOf(service)));
+  if (issuer) {
+    const id = assetId(issuer, name);
+    const found = (await ifKnown(api.asset(id)))?.service;
+    if (found?.label === service && found.publisher === hexOf(publisher)) return assetPage(id);
+  }
+  if (pin)
+    throw new Error(`This validator does not show that deployment ${pin} has that name now.`);
+  return namePage(publisher, label);
+}
+
+/**
+ * A height, an address, a name, or a hash, which may be of four things.
  * @param {string} query
  */
 export async function searchPage(query) {
   if (/^\d[\d,]{0,18}$/.test(query)) return cutPage(query.replaceAll(",", ""));
-  const [, word, label] = /^([0-9a-f]{64}|tg\w+)(?:\/(.*))?$/is.exec(query) ?? [];
+  const [, word, pin, label] =
+    /^([0-9a-f]{64}|tg\w+)(?:(?:@([0-9a-f]{64}))?\/(.*))?$/is.exec(query) ?? [];
   if (!word)
     throw new Error(`“${query}” is not a height, an address (tg1…), a hash, or publisher/label`);
   const hash = word.toLowerCase();
-  if (label !== undefined) return namePage(hash, label);
+  if (label !== undefined) return namedPage(hash, label, pin?.toLowerCase());
   // The validator checks it, and says whether it is mistyped or a public key.
   if (hash.startsWith("tg")) return pursePage(hash);
   const deployment = await ifCurrent(ifKnown(deploymentPage(hash)).then((parts) => ({ parts })));
@@ -291,14 +340,15 @@ async function historyOf(subject, purse) {
   const holder = el("div");
   /** @type {import("./api.js").Receipt[]} */
   const receipts = [];
+  const here = place();
   /** @param {string} [cursor] */
-  async function extend(cursor) {
+  async function extend(cursor, depth = 1) {
     const page = await api.history(subject, cursor);
     receipts.push(...page.receipts);
     const older = el("button", "Older");
     older.addEventListener("click", () => {
       older.toggleAttribute("disabled", true);
-      extend(page.cursor).catch(() =>
+      extend(page.cursor, depth + 1).catch(() =>
         fill(older, "That failed. Try again").removeAttribute("disabled"),
       );
     });
@@ -307,6 +357,9 @@ async function historyOf(subject, purse) {
       `Nothing more since cut ${count(page.retainedFromHeight)}, the oldest kept here.`,
     );
     fill(holder, receipts.length > 0 && receiptTable(receipts, purse), page.more ? older : end);
+    here.pages = Math.max(here.pages, depth);
+    // If that fails, the button is still there.
+    if (page.more && depth < here.pages) await extend(page.cursor, depth + 1).catch(console.warn);
   }
   if (await ifCurrent(extend().then(() => true)))
     return { card: card("History", holder), newest: [...receipts] };

@@ -1,6 +1,7 @@
 // The pieces that show receipts and programs, wherever they appear.
 import { assetLink, isToken } from "./assets.js";
 import { card, count, cutLink, el, facts, hashLink, link, table, utc } from "./dom.js";
+import { topicOf } from "./ids.js";
 
 /** @import { Fault, Program, Receipt, Refusal } from "./api.js" */
 
@@ -185,26 +186,35 @@ export function effectCards(receipt) {
       el("span", signed(amount), " ", assetLink(asset)),
       counterparty && hashLink("purse", counterparty),
     ]);
+  const byTopic = new Map(names.map((name) => [topicOf(name), name]));
+  /** @param {string} topic */
+  function topicLink(topic) {
+    const name = byTopic.get(topic);
+    return name ? nameLink(name) : hashLink("purse", topic);
+  }
   const told = events.map(({ topic, value, emitter }) => [
     emitter ? hashLink("deployment", emitter.deployment) : "unknown",
-    hashLink("purse", topic),
+    topicLink(topic),
     el("code", value),
   ]);
   // Those under the zero address are the receipt's notes on itself.
   const called = names
     .filter(({ publisher }) => /[^0]/.test(publisher))
-    .map(({ publisher, label }) => [
-      link(["name", publisher, label], el("bdi", label)),
-      hashLink("purse", publisher),
-    ]);
+    .map(({ publisher, label }) => [nameLink({ publisher, label }), hashLink("purse", publisher)]);
   return [
     faults.length > 0 && card("Faults", ...faults.map(describeFault)),
     output.length > 0 && card("Output", ...output.map((line) => el("pre", line))),
     errorOutput.length > 0 && card("Error output", ...errorOutput.map((line) => el("pre", line))),
     told.length > 0 && card("Events", table(["From", "To", "Value"], told)),
     called.length > 0 && card("Names", table(["Label", "Publisher"], called)),
-    moves.length > 0 && card("Movements", table(["Purse", "For", "#Amount", "With"], moves)),
+    moves.length > 0 &&
+      card("Movements", el("div.amounts", table(["Purse", "For", "#Amount", "With"], moves))),
   ];
+}
+
+/** @param {import("./api.js").Name} name */
+function nameLink({ publisher, label }) {
+  return link(["name", publisher, label], el("bdi", label));
 }
 
 /** @param {string} hash all zeros for what is in no program, such as a deposit */
@@ -224,9 +234,9 @@ function describeFault({ kind, code, message, program, line, column }) {
  * @param {Program | undefined} program
  * @param {Fault[]} faults their lines are marked
  */
-export function sourceCard(program, faults = []) {
+export function sourceCard(program, faults = [], title = "Source") {
   if (!program)
-    return card("Source", el("p.note", "This validator does not have it, or is not up to date."));
+    return card(title, el("p.note", "This validator does not have it, or is not up to date."));
   const marked = new Set(
     faults.filter((fault) => fault.program === program.hash).map(({ line }) => line),
   );
@@ -235,7 +245,7 @@ export function sourceCard(program, faults = []) {
     lines.append(el(marked.has(index + 1) ? "li.marked" : "li", line));
   }
   return card(
-    "Source",
+    title,
     facts({
       Program: hashLink("program", program.hash),
       Takes: program.parameters.map(({ name, sort }) => `${name}: ${sort}`).join(", "),

@@ -1,7 +1,8 @@
 // What a service offers and keeps, and who can change it.
 import { api, ifCurrent, ifKnown } from "./api.js";
+import { assetLink, isToken } from "./assets.js";
 import { card, count, el, facts, hashLink, table, utc } from "./dom.js";
-import { hasOnlyAddresses, written } from "./terms.js";
+import { shown } from "./terms.js";
 
 /**
  * @import { Name, Published, Tokens } from "./api.js"
@@ -23,7 +24,7 @@ const when = (timeMs) => (timeMs > DATE_MS_MAX ? `${count(timeMs)} ms` : utc(Num
  * @param {Published} published
  */
 export async function serviceCard(name, published) {
-  const { address, endsAtMs, upgradable, upgradeProgram } = published;
+  const { address, endsAtMs, upgradable, upgradeProgram, stacks = [] } = published;
   const { service, hash } = upgradeProgram ?? published.program;
   if (!service) return undefined;
   const answer = await ifCurrent(ifKnown(api.cells(name)));
@@ -53,12 +54,18 @@ export async function serviceCard(name, published) {
           isView ? "View" : "Method",
           name,
           el("code", `(${parameters.map((it) => `${it.name}: ${it.type}`).join(", ")}): ${result}`),
+          el(
+            "div",
+            ...stacks
+              .filter((it) => it.method === name && !isToken(it.asset))
+              .map((it) => el("div", `${it.parameter} is in `, assetLink(it.asset))),
+          ),
         ]),
         ...service.cells.map(({ name, type }) => [
           "Cell",
           name,
           el("code", type),
-          values.has(name) && el("code", written(values.get(name), hasOnlyAddresses(type))),
+          values.has(name) && shown(values.get(name), type),
         ]),
         ...service.tables.map(({ name, key, value }) => [
           "Table",

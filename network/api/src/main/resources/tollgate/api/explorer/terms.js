@@ -1,11 +1,12 @@
 // What a running contract was deployed with.
 import { formatAddress } from "./address.js";
+import { assetLink } from "./assets.js";
 import { card, el, hashLink, link, table } from "./dom.js";
 
 /**
  * @import { Name, Program } from "./api.js"
  * @typedef {{int?: string, uri?: string, bytes?: string, tuple?: unknown[], set?: unknown[], map?: unknown[][]}} Tagged
- * @typedef {{deployment: string, program: Program, signers: string[], arguments?: unknown[], purses?: string[], imports?: {name: Name, pin: string}[], upgrade?: string}} Terms
+ * @typedef {{deployment: string, program: Program, signers: string[], arguments?: unknown[], purses?: string[], imports?: {name: Name, pin: string}[], upgrade?: string, upgradeProgram?: Program}} Terms
  */
 
 /**
@@ -14,7 +15,7 @@ import { card, el, hashLink, link, table } from "./dom.js";
  * @param {boolean} hasAddresses whether any 32 bytes in it are taken for one
  * @returns {string}
  */
-export function written(value, hasAddresses) {
+function written(value, hasAddresses) {
   /** @param {unknown[]} items */
   const all = (items, between = ", ") => items.map((it) => written(it, hasAddresses)).join(between);
   if (value === null) return "Nil";
@@ -33,7 +34,13 @@ export function written(value, hasAddresses) {
  * Whether nothing else in a value of this type can be 32 bytes.
  * @param {string} type
  */
-export const hasOnlyAddresses = (type) => !/Wide|Asset|Bytes/.test(type);
+const hasOnlyAddresses = (type) => !/Wide|Asset|Bytes/.test(type);
+
+/** @param {unknown} value */
+export function shown(value, type = "") {
+  const id = type === "Asset" && /** @type {Tagged} */ (value).bytes;
+  return id ? assetLink(id) : el("code", written(value, hasOnlyAddresses(type)));
+}
 
 /**
  * In full, since it is there to be compared.
@@ -63,7 +70,7 @@ export function termsCard(terms) {
         ...(terms.arguments ?? []).map((value, i) => [
           "Argument",
           program.parameters[i]?.name,
-          el("code", written(value, hasOnlyAddresses(program.parameters[i]?.type ?? ""))),
+          shown(value, program.parameters[i]?.type),
         ]),
         ...signers.map((signer, i) => ["Signer", i === 0 && "deployer", purseLink(signer)]),
         ...purses.map((purse, i) => ["Purse", program.purses[i], purseLink(purse)]),
