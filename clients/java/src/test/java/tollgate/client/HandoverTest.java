@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.client.MockNetwork.gives;
 import static tollgate.client.MockNetwork.says;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedCheckpoint;
@@ -123,13 +123,17 @@ class HandoverTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/retired-keys-deceive-old-clients.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/retired-keys-deceive-old-clients.md",
+      withExceptions = AssertionError.class)
   void retiredKeysCertifyNothingAfterTheirEpoch() {
     long height = MockNetwork.HEIGHT_AFTER_HANDOVER + 1;
-    byte[] forged = Encoder.bytesOf(network.certify(height, 1, Hash.ZERO, Hash.ZERO, network.quorum())::encode);
+    byte[] forged =
+        Encoder.bytesOf(network.certify(height, 1, Hash.ZERO, Hash.ZERO, network.quorum())::encode);
     network.handOverTo(4, 5, 6, 7);
     network.get(0).onRead = forged;
-    assertThat(client.validator(0).checkpoint(height).handle((_, thrown) -> thrown != null).join()).isTrue();
+    assertThat(client.validator(0).checkpoint(height).handle((_, thrown) -> thrown != null).join())
+        .isTrue();
   }
 
   /** The false receipt used to stop the client from asking for handovers for some seconds. */
