@@ -11,10 +11,10 @@
 
 **Fix.** Under rules 7 the label stays taken, for services and plain names, until the end that signers were shown. After that time, and for a plain name that retires, only a pin tells old code from new.
 
-**Cost.** One unit of the deposit is held until then, and comes back in one more follow-up. The load's audit judges such a service's deposit only once that is due.
+**Cost.** Such labels can take a 64th of the capacity with no deposit. Past that, one unit of a service's deposit is held until its declared end, and comes back in one more follow-up. At first every label took that unit, which kept an emptied purse open for years, against the promise that a service that ends keeps nothing.
 
 | Not built | Why |
 |---|---|
-| Keep the label with no deposit | Strangers could then fill the ledger for the price of fuel |
+| Keep every label with no deposit | Strangers could then fill the ledger for the price of fuel |
 | Keep it for the ten minutes in which an end is remembered | A thief would wait |
 | Have the command remember what it showed | Hidden state, which a second machine lacks |

@@ -3,7 +3,7 @@
 - Ids: `kernel/many-homes-take-quadratic-time`
 - Status: fixed
 - Found by: a model tester
-- Test: none, since the scan changed no count that a test can read
+- Test: [`HoldsTest`](../../calculus/service-runtime/src/test/java/tollgate/runtime/HoldsTest.java)
 
 **Seen.** A free dry run with 8,000 homes held the ledger for a second.
 

@@ -1,5 +1,6 @@
 package tollgate.kernel;
 
+import java.math.BigInteger;
 /**
  * A number that is worked out from a deployment's arguments when it is priced, such as {@code price
  * * tonnes}. The program gets it as one more input, so a draw or a cost that is linear in the
@@ -38,6 +39,19 @@ public sealed interface Formula
         case REMAINDER -> a % b;
         case MAX -> Math.max(a, b);
         case TURNS -> a <= 0 ? 0 : Math.ceilDiv(a, Math.max(b, 0));
+      };
+    }
+
+    /** As a service does it. */
+    public BigInteger apply(BigInteger a, BigInteger b) {
+      return switch (this) {
+        case ADD -> a.add(b);
+        case SUBTRACT -> a.subtract(b);
+        case MULTIPLY -> a.multiply(b);
+        case DIVIDE -> a.divide(b);
+        case REMAINDER -> a.remainder(b);
+        case MAX -> a.max(b);
+        case TURNS -> BigInteger.valueOf(apply(a.longValueExact(), b.longValueExact()));
       };
     }
   }

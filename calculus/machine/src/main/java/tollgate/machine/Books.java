@@ -176,7 +176,7 @@ final class Books {
       credit(payee, release(run, run.home().equals(payee) ? Fate.RETURNED : Fate.PAID));
       note(Leg.Kind.PAYMENT, run, payee);
       if (isDeposit) {
-        note(new Leg(Leg.Kind.DEPOSIT_BACK, run.home(), run.count()));
+        report().add(new Leg(Leg.Kind.DEPOSIT_BACK, run.home(), run.count()));
       }
     }
   }
@@ -277,13 +277,15 @@ final class Books {
   }
 
   private void note(Leg.Kind kind, Stack.Tokens run, Hash payee) {
-    if (!run.home().equals(payee)) {
-      note(new Leg(kind, Hash.ZERO, run.home(), payee, run.count()));
+    if (run.home().equals(payee)) {
+      return;
     }
-  }
-
-  private void note(Leg leg) {
-    report().add(leg, keepsEveryLeg());
+    Leg leg = new Leg(kind, Hash.ZERO, run.home(), payee, run.count());
+    if (keepsEveryLeg() && (kind == Leg.Kind.REHOME || run.source().equals(Stack.Tokens.REHOMED))) {
+      report().addInOrder(leg);
+    } else {
+      report().add(leg);
+    }
   }
 
   private boolean keepsEveryLeg() {
@@ -320,7 +322,7 @@ final class Books {
     meter.count(RUN_OF_TOKENS_TICKS);
     changeHeld(run.home(), -run.count());
     if (fate == Fate.SPENT) {
-      note(new Leg(Leg.Kind.FUEL, run.home(), run.count()));
+      report().add(new Leg(Leg.Kind.FUEL, run.home(), run.count()));
     }
     Account account = accountOf(run.source());
     if (account != null) {

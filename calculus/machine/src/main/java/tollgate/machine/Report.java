@@ -1,5 +1,6 @@
 package tollgate.machine;
 
+import java.util.stream.Stream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,6 +37,7 @@ final class Report {
   private final @Nullable Account account;
   private final Map<Hash, long[]> credits = new LinkedHashMap<>(4);
   private final List<Leg> legs = new ArrayList<>(4);
+  private final List<Leg> ofRehomed = new ArrayList<>(0);
   private final List<String> output = new ArrayList<>(0);
   private final List<String> errorOutput = new ArrayList<>(0);
   private final List<Progress.Event> events = new ArrayList<>(0);
@@ -67,15 +69,20 @@ final class Report {
     credits.computeIfAbsent(purse, _ -> new long[1])[0] += amount;
   }
 
-  /** Under rules 6 a sum is not exact, and may wrap. */
-  void add(Leg leg, boolean isExact) {
+  void add(Leg leg) {
     for (int i = legs.size() - 1; i >= Math.max(0, legs.size() - RECENT_LEGS); i--) {
-      if (isExact ? legs.get(i).addsUpWith(leg) : Leg.compareParties(legs.get(i), leg) == 0) {
+      if (Leg.compareParties(legs.get(i), leg) == 0) {
         legs.set(i, legs.get(i).plus(leg.amount()));
         return;
       }
     }
     legs.add(leg);
+  }
+
+  /** A rehoming, or a payment of what was rehomed. These keep their order, after all others. */
+  void addInOrder(Leg leg) {
+    boolean addsUp = !ofRehomed.isEmpty() && ofRehomed.getLast().addsUpWith(leg);
+    ofRehomed.add(addsUp ? ofRehomed.removeLast().plus(leg.amount()) : leg);
   }
 
   /** What its output, events and notices take in a receipt. */
@@ -157,7 +164,7 @@ final class Report {
         reductions,
         charge,
         credited,
-        legs,
+        ofRehomed.isEmpty() ? legs : Stream.concat(legs.stream(), ofRehomed.stream()).toList(),
         output,
         errorOutput,
         events,

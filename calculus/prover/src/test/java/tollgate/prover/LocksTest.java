@@ -406,9 +406,6 @@ class LocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/turnover-overflows.md",
-      withExceptions = AssertionError.class)
   void tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle() {
     String source =
         """
@@ -416,5 +413,26 @@ class LocksTest {
           contract trade(@m: Stack, back) = { for (@n, @pot <- state) { state!(n + count(m) - count(m) / 10, pot) | back!(m) } } |
           contract close() = { if (caller() == deployer()) { for (@n, @pot <- state) { emit(n * 3) | deposit(pot, deployer()) | retire() } } } }""";
     assertThat(verdict(source)).isNotEqualTo("deploys");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/turnover-overflows.md", withExceptions = AssertionError.class)
+  void andInOneThatOnlyAnotherWayOutLowers() {
+    String source =
+        """
+        new trade, undo, close, state in { publish trade | publish undo | publish close | state!(0, draw(payer, 9)) |
+          contract trade(@m: Stack, back) = { for (@n, @pot <- state) { state!(n + count(m), pot) | back!(m) } } |
+          contract undo(@m: Stack, back) = { for (@n, @pot <- state) { state!(n - count(m), pot) | back!(m) } } |
+          contract close() = { if (caller() == deployer()) { for (@n, @pot <- state) { emit(n * 3) | deposit(pot, deployer()) | retire() } } } }""";
+    assertThat(verdict(source)).isNotEqualTo("deploys");
+  }
+
+  @Test
+  void aTimerThatHoldsAStackIsCheckedThoughNoOneCanCallIt() {
+    String source =
+        """
+        new pay in { pay!(draw(payer, 700)) at now() + 5 |
+          contract pay(@s: Stack) = { emit(700 / (now() % 7)) | deposit(s, deployer()) } }""";
+    assertThat(verdict(source)).isEqualTo("be 0");
   }
 }

@@ -74,6 +74,10 @@ final class Effects {
     return changes.isEmpty() && aborts.isEmpty();
   }
 
+  boolean canAbort() {
+    return !aborts.isEmpty() || !tallies.isEmpty();
+  }
+
   /** A call has its method's effects. */
   void include(Node.Call call, Effects callee) {
 

@@ -40,6 +40,12 @@ final class Globals {
 
   boolean isService;
   boolean hasEnd;
+  boolean isUpgrade;
+
+  /** Where {@code <token>} means the network's own. */
+  @Nullable Position namesTokenAt;
+
+  private boolean hasSecondToken;
 
   /** What its block returns. */
   SourceType output = SourceType.UNIT;
@@ -87,12 +93,25 @@ final class Globals {
 
   /** Between {@code <} and {@code >} no variable is seen, so the name would mean two assets. */
   void refuseSecondToken(Name name, SourceType type) {
-    if (name.text().equals("token") && type.is(Kind.ASSET)) {
+    boolean isSecond = name.text().equals("token") && type.is(Kind.ASSET);
+    hasSecondToken |= isSecond;
+    if (isSecond && !isUpgrade) {
       errors.report(
           Rejected.invalid(
               name.at(),
               "`token` is the network's own asset, as in `Stack<token>`",
               "Choose another name."));
+    }
+  }
+
+  /** An upgrade must keep its names, so there it is the other meaning that goes. */
+  void refuseAmbiguousToken() {
+    if (hasSecondToken && namesTokenAt != null) {
+      errors.report(
+          Rejected.invalid(
+              namesTokenAt,
+              "this `token` is the network's own asset, and not the variable of that name",
+              "Leave out the `<token>`."));
     }
   }
 

@@ -125,7 +125,7 @@ final class Methods {
   }
 
   /** Timers that earlier code has set will run this code's methods. */
-  void checkTimersOf(Program earlier) {
+  void checkTimersOf(Program earlier, Methods ofItsSource) {
     Set<String> aborting = TimedMethods.aborting(earlier);
     for (String name : TimedMethods.in(earlier)) {
       Compiled method = compiled.get(name);
@@ -134,12 +134,18 @@ final class Methods {
       }
       String where = "a timer that earlier code has set";
       method.effects().refuseCallers(globals.errors, where, "Put that in a new method.");
-      boolean isTried =
-          timers.stream().anyMatch(it -> it.mayAbort() && it.call().name().equals(name));
-      if (!isTried && !aborting.contains(name)) {
+      if (!ofItsSource.risks(name) && !aborting.contains(name)) {
         method.effects().refuseAborts(globals, where, " Or put that in a new method.");
       }
     }
+  }
+
+  /** Whether a method can abort, and this code sets its timers knowing that. */
+  private boolean risks(String name) {
+    Compiled method = compiled.get(name);
+    return method != null
+        && method.effects().canAbort()
+        && timers.stream().anyMatch(it -> it.mayAbort() && it.call().name().equals(name));
   }
 
   /** Adds a public method that the source does not have. It gives nothing. */

@@ -24,7 +24,8 @@ final class Moves {
   record Path(
       Map<Variable.Single, Position> moved,
       Map<Variable.Single, Taking> unsettled,
-      @Nullable Position inHand) {}
+      @Nullable Position inHand,
+ boolean hasCommitted) {}
 
   /**
    * Tokens that the code has taken up.
@@ -73,6 +74,9 @@ final class Moves {
   /** Change that a {@code return} has sent home. It was no change if later code spends it. */
   private final Map<Variable.Single, Rejected> skipped = new HashMap<>();
 
+  /** The same before anything was done, which in a loop may hold only for the first turn. */
+  private final List<Map.Entry<Variable.Single, Rejected>> declined = new ArrayList<>();
+
   private final Effects effects;
 
   Moves(Effects effects) {
@@ -110,10 +114,7 @@ final class Moves {
   private void use(Variable.Single stack, Position at) {
     read(stack, at);
     used.add(stack);
-    Rejected unpaid = skipped.remove(stack);
-    if (unpaid != null) {
-      throw unpaid;
-    }
+    requireUnskipped(stack);
     if (stack.isCell()) {
       take(Origin.CELL);
     }
@@ -195,6 +196,34 @@ final class Moves {
     requireSettled(stack, exit);
     if (taking != null && matters(taking)) {
       skipped.putIfAbsent(stack, dropped(stack, taking.origin(), exit));
+    } else if (taking != null) {
+      declined.add(Map.entry(stack, dropped(stack, taking.origin(), exit)));
+    }
+  }
+
+  int declines() {
+    return declined.size();
+  }
+
+  /** After a loop's body that can run again, and began after so many declines. */
+  void repeat(int declinesBefore) {
+    if (effects.hasCommitted) {
+      declined.subList(declinesBefore, declines()).forEach(it -> skipped.putIfAbsent(it.getKey(), it.getValue()));
+    }
+  }
+
+  /** After the {@code else} of a split, which may have returned for want of the caller's payment. */
+  void requirePaid(Variable.Single stack) {
+    Taking taking = unsettled.get(stack);
+    if (taking != null && taking.origin() == Origin.CALLER) {
+      requireUnskipped(stack);
+    }
+  }
+
+  private void requireUnskipped(Variable.Single stack) {
+    Rejected unpaid = skipped.remove(stack);
+    if (unpaid != null) {
+      throw unpaid;
     }
   }
 
@@ -244,17 +273,19 @@ final class Moves {
   }
 
   Path snapshot() {
-    return new Path(new LinkedHashMap<>(moved), new LinkedHashMap<>(unsettled), inHand);
+    return new Path(new LinkedHashMap<>(moved), new LinkedHashMap<>(unsettled), inHand, effects.hasCommitted);
   }
 
   void restore(Path path) {
     moved = path.moved();
     unsettled = path.unsettled();
     inHand = path.inHand();
+    effects.hasCommitted = path.hasCommitted();
   }
 
   /** Where two paths meet, a local is moved if either moved it, and a cell if both did. */
   void meet(Path other) {
+    effects.hasCommitted |= other.hasCommitted();
     other
         .unsettled()
         .forEach((stack, it) -> unsettled.merge(stack, it, (a, b) -> a.rank() < b.rank() ? a : b));

@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import tollgate.kernel.service.TimedMethods;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,7 @@ public final class ServiceCompiler {
     this.source = source;
     this.errors = new Diagnostics(source);
     this.globals = new Globals(errors);
+    globals.isUpgrade = last != null;
     this.upgradability = new Upgradability(globals, last == null ? null : last.service());
     this.declarations = new Declarations(globals, resolver, last != null);
   }
@@ -101,7 +103,7 @@ public final class ServiceCompiler {
           Checker.price(new Program(header(), code.orElseThrow(), ""), upgradability::stated);
       String difference = last == null ? null : Succession.difference(last, priced);
       if (last != null && difference == null) {
-        difference = Succession.harm(earlier, priced);
+        difference = Succession.harm(last, earlier.stream().map(TimedMethods::waiting).toList(), priced);
       }
       if (difference != null) {
         throw Rejected.of(
@@ -178,9 +180,10 @@ public final class ServiceCompiler {
                 birth));
     lifecycle.check(service);
     globals.pools.check(errors);
-    earlier.forEach(globals.methods::checkTimersOf);
+    earlier.forEach(it -> globals.methods.checkTimersOf(it, globalsIn(it.source()).methods));
     if (last != null) {
       upgradability.requireNames(globalsIn(last.source()));
+      globals.refuseAmbiguousToken();
     }
     globals.methods.checkTimers();
     declarations.reportUnknownImports();

@@ -170,6 +170,9 @@ final class TypeNames {
       throw globals.errors.unknown(
           name.at(), "asset", name.text(), "For the network's tokens, leave out the `<...>`.");
     }
+    if (!globals.values.containsKey(name.text())) {
+      globals.namesTokenAt = name.at();
+    }
     return value;
   }
 

@@ -1,5 +1,7 @@
 package tollgate.compiler;
 
+import java.util.function.IntPredicate;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,18 +94,33 @@ public final class WayOut {
   }
 
   /** Whether code lets {@code self()} into a variable, a row, an argument or a result. */
-  private static boolean passesSelf(Term term, boolean isKept) {
+  private static boolean passesSelf(Term routine) {
+    Map<Term, Integer> otherReads = new HashMap<>();
+    for (Term term : Subterms.of(routine)) {
+      if (term instanceof Term.Local) {
+        otherReads.merge(term, 1, Integer::sum);
+      } else if (term instanceof Term.Apply it && it.op() == Primitive.TO_BYTE_ARRAY && it.operands().getFirst() instanceof Term.Local local) {
+        otherReads.merge(local, -1, Integer::sum);
+      }
+    }
+    return passesSelf(routine, true, slot -> otherReads.getOrDefault(new Term.Local(slot), 0) == 0);
+  }
+
+  private static boolean passesSelf(Term term, boolean isKept, IntPredicate isOnlyEncoded) {
+    if (term instanceof Term.Let(Binder.Bind(int slot), Term value) && isOnlyEncoded.test(slot)) {
+      return passesSelf(value, false, isOnlyEncoded);
+    }
     if (!(term instanceof Term.Apply it)) {
       boolean keeps =
           !(term instanceof Term.Lookup
               || term instanceof Term.Invoke
               || term instanceof Term.Scan);
-      return Subterms.parts(term).stream().anyMatch(part -> passesSelf(part, keeps));
+      return Subterms.parts(term).stream().anyMatch(part -> passesSelf(part, keeps, isOnlyEncoded));
     }
     boolean keeps = isKept && CARRIERS.contains(it.op());
     return (isKept && it.op() == Primitive.SELF)
-        || it.operands().stream().anyMatch(part -> passesSelf(part, keeps))
-        || (it.otherwise() != null && passesSelf(it.otherwise(), isKept));
+        || it.operands().stream().anyMatch(part -> passesSelf(part, keeps, isOnlyEncoded))
+        || (it.otherwise() != null && passesSelf(it.otherwise(), isKept, isOnlyEncoded));
   }
 
   private void requireElse(Node.Send send) {
@@ -123,9 +140,9 @@ public final class WayOut {
     }
     boolean isWhole = globals.errors.rejections() == 0;
     ownPayments.forEach(this::requireCollected);
-    if (passesSelf(start.body(), true)
+    if (passesSelf(start.body())
         || globals.methods.compiled.values().stream()
-            .anyMatch(it -> passesSelf(it.routine().body(), true))) {
+            .anyMatch(it -> passesSelf(it.routine().body()))) {
       otherPayments.forEach(this::requireCollected);
     }
     if (globals.holdsMoneyForGood() || !collected.isEmpty()) {

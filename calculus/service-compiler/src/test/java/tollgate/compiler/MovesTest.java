@@ -1,5 +1,6 @@
 package tollgate.compiler;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -62,5 +63,23 @@ class MovesTest {
       })
   void anyOtherIsNot(String code) {
     assertThat(errorsOf(code)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | each s in [1, 2, 1] { if (sold.has(s)) { return }; sold.put(s, to) }; deposit(pay, to)
+          false | each s in [1] { sold.put(s, to) }; if (now() > 5) { return }; deposit(pay, to)
+          false | sold.put(1, to); deposit(pay.split(200) else return, to)
+          true | each s in [1, 2] { if (sold.has(s)) { return } }; sold.put(1, to); deposit(pay, to)
+          true | if (now() > 9) { sold.put(1, to); deposit(pay, to); return }; if (now() > 5) { return }; deposit(pay, to)
+          true | let data = (self(), to); emit(toByteArray(data)); deposit(pay, to)
+          false | let me = self(); emit(toByteArray(me)); deposit(pay, me)
+          """)
+  void aCallersPaymentIsJudgedOnEachPathAndTurn(boolean isSound, String code) {
+    String source = "service \"s\" ends never { table sold: Nat -> Address; method buy(to: Address, pay: Stack) { %s } }".formatted(code);
+    assertThat(Sources.compile(source)).isInstanceOf(isSound ? Compilation.Compiled.class : Compilation.Failed.class);
   }
 }

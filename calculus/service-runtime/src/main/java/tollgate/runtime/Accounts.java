@@ -48,6 +48,9 @@ final class Accounts {
   private final List<Stack> loose = new ArrayList<>();
   private final List<Leg> legs = new ArrayList<>(4);
 
+  /** Those from one balance to another, which no rehoming can have touched. */
+  private final List<Leg> directPayments = new ArrayList<>(1);
+
   /** Copies of the stacks in hand at the savepoint, which go home if all since is undone. */
   private final List<Stack> refunds = new ArrayList<>(1);
 
@@ -192,7 +195,9 @@ final class Accounts {
   /** A stack is about to reach a balance. If it was rehomed to get there, that was a payment. */
   private void notePayment(Stack stack, Hash payee) {
     Hash giver = stack.giverTo(payee);
-    if (giver != null) {
+    if (giver != null && stack.isAsDrawn() && stack.count() > 0) {
+      directPayments.add(new Leg(Leg.Kind.PAYMENT, stack.asset(), giver, payee, stack.count()));
+    } else if (giver != null) {
       note(new Leg(Leg.Kind.PAYMENT, stack.asset(), giver, payee, stack.count()));
       if (stack.home().equals(payee)) {
         note(new Leg(Leg.Kind.REHOME, stack.asset(), giver, payee, -stack.count()));
@@ -208,7 +213,9 @@ final class Accounts {
   }
 
   List<Leg> legs() {
-    return legs;
+    List<Leg> all = new ArrayList<>(directPayments);
+    all.addAll(legs);
+    return all;
   }
 
   void savepoint() {
@@ -230,6 +237,7 @@ final class Accounts {
       assets.rollBack();
     }
     units = unitsAtSavepoint;
+    directPayments.clear();
     legs.subList(legsAtSavepoint, legs.size()).clear();
     loose.clear();
     loose.addAll(refunds);

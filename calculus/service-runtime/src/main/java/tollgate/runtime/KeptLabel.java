@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.kernel.Tariff;
 import java.util.Arrays;
 import java.util.Optional;
 import tollgate.codec.Decoder;
@@ -16,13 +17,35 @@ import tollgate.runtime.storage.Records;
  * The label of a service that ended early. No other code may take it before the end that its
  * signers were shown, since a caller who has read the service may look it up again by name.
  *
- * @param payer whose deposit keeps it
+ * @param payer whose deposit keeps it, or zeros if it is kept free
  */
 record KeptLabel(Hash labelKey, Hash service, Hash payer) {
   static final Gate OUTLASTS_AN_EARLY_END = Gate.since(7);
 
+
+  /** Labels are kept with no deposit while they take less than this part of the capacity. */
+  private static final int FREE_SHARE = 64;
+
+  private static final Hash FREE_COUNT = Family.KEPT_LABEL.key();
+
+  /** Keeps the label of a service that is leaving, and returns the units that its payer puts up. */
+  static long keep(Services services, Charter charter) {
+    long freeMax = Tariff.units(services.tariff.capacityBytes()) / FREE_SHARE;
+    boolean isFree = services.records.add(FREE_COUNT, 1) <= freeMax;
+    if (!isFree) {
+      services.records.add(FREE_COUNT, -1);
+    }
+    Hash key = charter.labelKey();
+    var label = new KeptLabel(key, charter.bindings().id(), isFree ? Hash.ZERO : charter.payer());
+    services.records.put(Family.KEPT_LABEL.key(key), label.toBytes());
+    services.agenda.fileLabel(key, charter.latestMs());
+    return label.units();
+  }
+
   /** What stays of the service's own deposit. */
-  static final long UNITS = 1;
+  long units() {
+    return payer.equals(Hash.ZERO) ? 0 : 1;
+  }
 
   static Optional<KeptLabel> find(Records records, Hash labelKey) {
     return Optional.ofNullable(records.get(Family.KEPT_LABEL.key(labelKey)))
@@ -36,18 +59,17 @@ record KeptLabel(Hash labelKey, Hash service, Hash payer) {
         : find(records, Hash.read(record, 0)).filter(it -> Arrays.equals(it.toBytes(), record));
   }
 
-  void keep(Services services, long untilMs) {
-    services.records.put(Family.KEPT_LABEL.key(labelKey), toBytes());
-    services.agenda.fileLabel(labelKey, untilMs);
-  }
-
-  /** Its turn frees it and sends its deposit home. */
-  Result free(ServiceCut cut) {
+  /** Its turn frees it and sends any deposit home. */
+  Optional<Result> free(ServiceCut cut) {
     cut.services.agenda.removeDueLabel();
     cut.services.records.remove(Family.KEPT_LABEL.key(labelKey));
     cut.count(Prices.rowTicks(0));
-    return Turn.prepaid(cut, service, service, payer, new Cost(0, UNITS, 0))
-        .finish(Progress.Phase.LATER);
+    if (units() == 0) {
+      cut.services.records.add(FREE_COUNT, -1);
+      return Optional.empty();
+    }
+    Transaction refund = Turn.prepaid(cut, service, service, payer, new Cost(0, units(), 0));
+    return Optional.of(refund.finish(Progress.Phase.LATER));
   }
 
   private byte[] toBytes() {

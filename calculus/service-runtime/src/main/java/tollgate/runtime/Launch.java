@@ -59,7 +59,7 @@ final class Launch {
       Hash purse = instance.purses().get(declared.get(i).purse());
       draws[i] =
           transaction.accounts.track(
-              new Stack(instance.drawAsset(i), instance.drawAmount(i), purse));
+              Stack.drawn(instance.drawAsset(i), instance.drawAmount(i), purse));
     }
     return draws;
   }

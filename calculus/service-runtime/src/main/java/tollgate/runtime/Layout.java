@@ -72,8 +72,10 @@ final class Layout {
           in.nat(), in.hash(), in.hash(), in.nat(), in.nat(), in.u8(), arguments.apply(in));
     }
 
-    byte[] key(long serial) {
-      return new Encoder(17).u8(TIMERS).fixed64(dueMs).fixed64(serial).toArray();
+    /** Those that were set for the past come first among their time's, in the order asked for. */
+    byte[] key(long askedMs, long serial) {
+      Encoder key = new Encoder(33).u8(TIMERS).fixed64(dueMs);
+      return (askedMs < dueMs ? key.fixed64(0).fixed64(askedMs) : key).fixed64(serial).toArray();
     }
 
     byte[] toBytes() {

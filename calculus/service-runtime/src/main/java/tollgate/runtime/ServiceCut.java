@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.kernel.service.TimedMethods;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -74,6 +75,7 @@ public final class ServiceCut {
   private final HashIndex loaded = new HashIndex(16);
   private final Set<Hash> programs = new HashSet<>();
   private final Map<Shape, VerifiedProgram> postmen = new HashMap<>();
+  private final Map<Hash, Map<String, Boolean>> timed = new HashMap<>();
   private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
@@ -120,7 +122,7 @@ public final class ServiceCut {
               ? KeptLabel.find(services.records, id)
               : Optional.empty();
       if (label.isPresent()) {
-        results.add(label.get().free(this));
+        label.get().free(this).ifPresent(results::add);
         continue;
       }
       Deployed service = Objects.requireNonNull(services.catalog.find(id));
@@ -263,6 +265,11 @@ public final class ServiceCut {
 
   boolean hasTouched(Hash purse) {
     return touched.has(purse);
+  }
+
+  /** It walks a program once in a cut, which has counted that program's load. */
+  Map<String, Boolean> timedIn(VerifiedProgram code) {
+    return timed.computeIfAbsent(code.hash(), _ -> TimedMethods.waiting(code.program()));
   }
 
   VerifiedProgram postman(Shape shape) {

@@ -113,8 +113,8 @@ final class ServiceState {
   }
 
   /** Its fuel and room must be held already. */
-  void add(Layout.Timer timer) {
-    map.put(timer.key(map.records().takeSerial()), timer.toBytes());
+  void add(Layout.Timer timer, long askedMs) {
+    map.put(timer.key(askedMs, map.records().takeSerial()), timer.toBytes());
     accounts.store(timer.arguments(), deployed.id());
     isToRefile = true;
   }

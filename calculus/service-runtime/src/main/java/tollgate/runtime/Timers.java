@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.edition.Gate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
@@ -12,6 +13,9 @@ import tollgate.runtime.value.Value;
 
 /** Sets timers. */
 record Timers(Transaction transaction, Scope scope) {
+  /** Before, timers for the past went ahead of all that were due, and a late one could not renew. */
+  private static final Gate GO_BY_WHEN_THEY_WERE_SET = Gate.since(7);
+
   /**
    * Stores a call, or else changes nothing and returns why not.
    *
@@ -30,8 +34,7 @@ record Timers(Transaction transaction, Scope scope) {
     Hash payer = transaction.payer;
     if (fuel == null) {
       transaction.setAside(held.steps(), held.room(), service.id());
-    } else if (transaction.cut.timeMs >= service.endMs()) {
-      // Timers due by the end come before it, so one that set itself again would hold it off.
+    } else if (hasEndedFor(dueMs)) {
       return "no stack pays for a timer once the service has ended";
     } else {
       long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(held.room());
@@ -44,18 +47,35 @@ record Timers(Transaction transaction, Scope scope) {
       transaction.accounts.holdDeposit(payer, held.room(), service.id());
       transaction.accounts.note(new Leg(Leg.Kind.DEPOSIT_BACK, payer, held.steps() - tokens));
     }
-    Hash cause = transaction.deployment;
-    scope
-        .state()
-        .add(
-            new Layout.Timer(
-                Math.max(0, dueMs),
-                cause,
-                payer,
-                held.steps(),
-                held.room(),
-                service.timerNumber(method),
-                stored));
+    long askedMs = Math.max(0, dueMs);
+    int number = service.timerNumber(method);
+    Layout.Timer timer = new Layout.Timer(filedMs(askedMs), transaction.deployment, payer, held.steps(), held.room(), number, stored);
+    scope.state().add(timer, askedMs);
     return null;
+  }
+
+  /**
+   * Timers due by the end come before it, so one that set itself again would hold it off. But one
+   * that is only late may yet move the end.
+   */
+  private boolean hasEndedFor(long dueMs) {
+    Deployed service = scope.state().deployed;
+    long nowMs = transaction.cut.timeMs;
+    long endMs = service.endMs();
+    boolean mayRenew =
+        transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)
+            && nowMs < service.charter().latestMs()
+            && (scope.state().endMs() > endMs || (transaction.dueMs < endMs && endMs < dueMs));
+    return nowMs >= endMs && !mayRenew;
+  }
+
+  /**
+   * A time that had passed when the setter fell due means the present. A later one stands, so that
+   * a late timer catches up on its periods in order.
+   */
+  private long filedMs(long askedMs) {
+    return askedMs <= transaction.dueMs && transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)
+        ? Math.max(askedMs, Math.min(transaction.cut.timeMs, scope.state().deployed.endMs()))
+        : askedMs;
   }
 }

@@ -42,6 +42,9 @@ final class Transaction {
   /** Whether it is a deployment's own, and not something that fell due. */
   boolean isSigned;
 
+  /** When it should have run, which for a timer may be before this cut. */
+  long dueMs;
+
   /** How many terms are being evaluated, in all services. A fault leaves it behind. */
   int nesting;
 
@@ -72,6 +75,7 @@ final class Transaction {
     this.deployment = deployment;
     this.payer = payer;
     this.limit = limit;
+    this.dueMs = cut.timeMs;
     this.recordTicksBefore = cut.recordTicks();
   }
 

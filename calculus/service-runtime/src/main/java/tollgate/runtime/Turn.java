@@ -87,7 +87,9 @@ final class Turn {
       cut.count(Prices.rowTicks(timer.arguments().size()));
       Routine method = service.timed(timer.method());
       Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
-      return run(method, timer.arguments(), prepaid(timer.cause(), timer.payer(), held));
+      Transaction firing = prepaid(timer.cause(), timer.payer(), held);
+      firing.dueMs = timer.dueMs();
+      return run(method, timer.arguments(), firing);
     }
     if (posted != null && upgradeMs <= untilMs) {
       return upgrade(posted);
@@ -140,7 +142,7 @@ final class Turn {
   private Result leave() {
     boolean keepsLabel =
         cut.has(KeptLabel.OUTLASTS_AN_EARLY_END) && cut.timeMs < charter.latestMs();
-    long units = charter.units() - (keepsLabel ? KeptLabel.UNITS : 0);
+    long units = charter.units() - (keepsLabel ? KeptLabel.keep(cut.services, charter) : 0);
     Transaction transaction = prepaid(service.id(), charter.payer(), new Cost(0, units, 0));
     transaction.payHeir(Stack.TOKEN, charter.address(), charter.heir());
     namedAssets().forEach(asset -> transaction.payHeir(asset, charter.address(), charter.heir()));
@@ -148,10 +150,6 @@ final class Turn {
     state.remove(Layout.END_KEY);
     state.remove(Layout.WINDING_UP_KEY);
     cut.services.catalog.remove(service, cut.timeMs);
-    if (keepsLabel) {
-      new KeptLabel(charter.labelKey(), service.id(), charter.payer())
-          .keep(cut.services, charter.latestMs());
-    }
     cut.count(Prices.rowTicks(0));
     cut.countLoad(service);
     return transaction.finish(Progress.Phase.LATER);

@@ -109,8 +109,9 @@ record Upgrades(Transaction transaction, Deployed service) {
 
   private void requireHarmless(Program next) {
     if (transaction.cut.has(SPARES_WHAT_IS_STORED)) {
-      Program first = transaction.cut.services.firstProgram(service).program();
-      String harm = Succession.harm(List.of(first, service.program().program()), next);
+      ServiceCut cut = transaction.cut;
+      var timed = List.of(cut.timedIn(cut.services.firstProgram(service)), cut.timedIn(service.program()));
+      String harm = Succession.harm(service.program().program(), timed, next);
       if (harm != null) {
         throw unfit(harm);
       }

@@ -27,6 +27,8 @@ import tollgate.protocol.Window;
 
 /** Turns a cut's entries into candidates for the merge, and drops those that are not fit for it. */
 final class Entries {
+  private static final Gate HAS_WIDE_FORMULAS = Gate.since(7);
+
   private static final Gate TAKES_OUTSIZED = Gate.since(5);
 
   /** A liar's replays and empty keys took the shares of others' payers. */
@@ -265,6 +267,9 @@ final class Entries {
       return Dropped.Reason.INVALID;
     }
     Call call = admitted.call();
+    if (call.instance().needsWideFormulas() && !books.has(HAS_WIDE_FORMULAS)) {
+      return Dropped.Reason.INVALID;
+    }
     calls[at] = call;
     purses[at] = pursesOf(call);
     published[at] = call.publishes() ? publishedBy(call) : null;

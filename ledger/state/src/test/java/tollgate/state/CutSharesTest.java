@@ -179,9 +179,6 @@ class CutSharesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/past-timers-hold-off-due-ones.md",
-      withExceptions = AssertionError.class)
   void aTimerThatRepeatsInThePastHoldsOffNoDuePayment() {
     Published club =
         story.deploy(

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -174,6 +175,38 @@ class ItemsTest {
             lines(
                 story.call(1, "deposit(rehome(draw(wallet, 9), %s), %s)".formatted(to(2), to(3)))))
         .contains("w3 payment 9 w2");
+  }
+
+  @Test
+  void norBesideAFloatThatLeavesTheLastHomeNoGain() {
+    assertThat(callOfMirror("deposit(rehome(s, owner), caller()); pot = rehome(pot, other)")).noneMatch(it -> it.contains("payment"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/money-taken-and-paid-back.md", withExceptions = AssertionError.class)
+  void norInALaterReceipt() {
+    assertThat(callOfMirror("back(rehome(s, owner), caller()) at now()")).noneMatch(it -> it.contains("payment"));
+  }
+
+  @Test
+  void aTruePaymentStandsBesideARehomingTheOtherWay() {
+    assertThat(callOfMirror("pot = rehome(pot, caller()); deposit(s, owner)")).contains("w1 payment -50 w0", "w1 rehome 50 w0");
+  }
+
+  private List<String> callOfMirror(String body) {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published mirror =
+        story.deploy(
+            "mirror",
+            """
+            ends never {
+              cell pot: Stack = draw(owner, 50)
+              method ping(s: Stack, other: Address) { %s }
+              private method back(s: Stack, to: Address) { deposit(s, to) }
+            }""".formatted(body));
+    story.call(1, "mirror.ping(draw(wallet, 50), %s)".formatted(to(2)), mirror);
+    exchange.runOut();
+    return linesOf("w1");
   }
 
   @Test

@@ -346,9 +346,6 @@ class ServiceCallsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/draw-amount-overflows.md",
-      withExceptions = AssertionError.class)
   void aDrawsAmountIsExactLikeOtherArithmetic() {
     story.name("rate", 500_000_000_000_000_000L);
     assertThatCode(

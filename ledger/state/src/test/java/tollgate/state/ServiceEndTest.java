@@ -167,6 +167,42 @@ class ServiceEndTest {
   }
 
   @Test
+  void onlySoManyLabelsAreKeptWithNoDeposit() {
+    Tariff tariff = new Tariff(1, 128 << 10);
+    Exchange small = new Exchange(Budget.DEFAULT, Exchange.FUEL, tariff);
+    ServiceStory tale = new ServiceStory(small);
+    long free = Tariff.units(tariff.capacityBytes()) / 64;
+    for (long endMs : List.of(2_000_000L, 3_000_000L)) {
+      for (int ended = 1; ended <= free + 2; ended++) {
+        tale.deploy("s" + ended, "ends by %d to owner { on start { endAt(0) } }".formatted(endMs));
+        IntStream.range(0, 3).forEach(_ -> small.cut());
+        assertThat(small.ledger.held(Exchange.main(0).address())).isEqualTo(Math.max(0, ended - free));
+      }
+      small.runOut();
+    }
+  }
+
+  @Test
+  void aLateTimerThatRenewsItsServiceSetsItselfAgain() {
+    String move = "endAt(endsAt() + 10_000)";
+    String again = "renew(t + 10_000) at t + 10_000 from fuel else ()";
+    for (String body : List.of(move + "; " + again, again + "; " + move)) {
+      Exchange own = new Exchange(Budget.DEFAULT);
+      new ServiceStory(own).deploy(
+          "lease",
+          """
+          ends by 2_000_000 to owner {
+            cell fuel: Stack = draw(owner, 900)
+            on start { endAt(1_010_000); renew(1_007_000) at 1_007_000 }
+            private method renew(t: Int) { if (t < 1_030_000) { emit(t); %s } }
+          }""".formatted(body.replace("renew(t + 10_000)", "renew(toInt(t + 10_000) else 0)")));
+      own.nowMs = 1_025_000;
+      own.runOut();
+      assertThat(own.receipts).flatMap(it -> it.effects().events()).hasSize(3);
+    }
+  }
+
+  @Test
   void anEndInThePastDropsNoTimerThatWasDue() {
     story.call(
         1,

@@ -253,21 +253,44 @@ class ServiceUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/upgrade-aborts-a-waiting-timer.md",
-      withExceptions = AssertionError.class)
   void soDoesOneThatOnlyAVersionInBetweenSetTimersFor() {
     String timed =
-        SECOND.replace("view version", "method plan() { added(admin) at 4000000 }\n view version");
-    String untimed = timed.replace(" at 4000000", "");
+        SECOND.replace("view version", "method idle(b: Address) { emit(b) }\n method plan() { added(admin) at 4000000; idle(admin) at 5000000 }\n view version");
+    String untimed = timed.replace("added(admin) at 4000000", "idle(admin) at 4000000");
+    post(0, successor(untimed).bytes());
+    pass(NOTICE_MS);
+    byte[] unfit = successor(untimed.replace("emit(a)", "emit(caller())")).bytes();
+    byte[] forgetful = successor(untimed).bytes();
     post(0, successor(timed).bytes());
     pass(NOTICE_MS);
     story.draft("s", timed);
     story.call(1, "s.plan()", service);
-    post(0, successor(untimed).bytes());
+    assertThat(post(0, forgetful).effects().faults()).singleElement().asString().contains("keep a line that sets one");
     pass(NOTICE_MS);
-    byte[] unfit = successor(untimed.replace("emit(a)", "emit(caller())")).bytes();
     assertThat(Exchange.faults(post(0, unfit))).isNotEmpty();
+  }
+
+  @Test
+  void aTryInNewCodeDoesNotCoverTimersThatOldCodeSet() {
+    String first =
+        """
+        ends never upgradable by owner after 0 {
+          cell open: Nat
+          method send() { pay() at now() + 9 }
+          private method pay() { emit(1) }
+        }""";
+    String risky = first.replace("{ pay()", "{ try pay()").replace("emit(1)", "open -= 1");
+    assertThat(story.successor(story.deploy("safe", first), risky)).asString().contains("a timer that earlier code has set");
+    story.successor(story.deploy("risky", risky), risky).orThrow();
+  }
+
+  @Test
+  void anUpgradeMayNameAnAssetTokenIfThatNameMeansNothingElse() {
+    String first = "ends never upgradable by owner after 0 { method a() { emit(1) }\n}";
+    Published old = story.deploy("old", first);
+    String next = first.replace("\n", "\nmethod b(token: Asset, s: Stack) { emit(token); refund(s) }");
+    story.successor(old, next).orThrow();
+    assertThat(story.successor(old, next.replace("Stack", "Stack<token>"))).asString().contains("Leave out the `<token>`");
   }
 
   private VerifiedProgram successor(String rest) {

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.state.Footprints.LARGE;
 import static tollgate.state.Footprints.leaf;
@@ -97,6 +98,18 @@ class ServiceWorkTest {
             200,
             i -> story.block(1, "return %s.v()".formatted("ab".charAt(i % 2)), hubs.get(i % 2)));
     assertThat(applied.receipts()).hasSize(200);
+    assertCounted(applied);
+  }
+
+  @Test
+  void postingASmallUpgradeDoesNotWalkTheLargeCodeEachTime() {
+    start(Edition.NEWEST, 1);
+    String rest = "ends never upgradable by owner after 60000 { cell c: Bool\nmethod f() { %s } }";
+    Published large = story.deploy("s", rest.formatted("if (c) { %s }\n".formatted("c=c;".repeat(200)).repeat(20)));
+    byte[] small = story.successor(large, rest.formatted("")).orThrow().program().bytes();
+    String post = "s.upgrade(\"%s\".hexToBytes())".formatted(HexFormat.of().formatHex(small));
+    Applied applied = cutOf(300, _ -> story.block(0, post, large));
+    assertThat(applied.receipts()).hasSizeGreaterThan(10).flatMap(Exchange::faults).isEmpty();
     assertCounted(applied);
   }
 

@@ -1,5 +1,6 @@
 package tollgate.kernel.check;
 
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +42,7 @@ public final class Instance implements Instantiation {
   private final List<Claim> demand;
   private List<AssetClaim> assetDemand = List.of();
   private final List<String> labels;
+  private boolean needsWideFormulas;
 
   Instance(VerifiedProgram program, List<Data> arguments, List<Hash> purses, long startMs) {
     this.program = program;
@@ -93,6 +95,11 @@ public final class Instance implements Instantiation {
   /** The arguments and then the values of the formulas, with which the root frame starts. */
   public List<Data> inputs() {
     return Collections.unmodifiableList(inputs);
+  }
+
+  /** Whether a formula passes 64 bits on its way, which rules before 7 refuse. */
+  public boolean needsWideFormulas() {
+    return needsWideFormulas;
   }
 
   public List<Hash> purses() {
@@ -177,12 +184,31 @@ public final class Instance implements Instantiation {
 
   private Data derive(Formula formula, long startMs) {
     try {
-      return new Data.Int(evaluate(formula, startMs));
+      return new Data.Int(evaluateExactly(formula, startMs));
     } catch (ArithmeticException _) {
       String written = Notation.input(program.program().header(), inputs.size());
       throw new Refused(
           Cause.ARGUMENTS, "the arguments make " + written + " overflow, divide by 0 or never end");
     }
+  }
+
+  /** Only a plain program's arithmetic ends at 64 bits. */
+  private long evaluateExactly(Formula formula, long startMs) {
+    try {
+      return evaluate(formula, startMs);
+    } catch (ArithmeticException e) {
+      if (program.program().direct() == null) {
+        throw e;
+      }
+      needsWideFormulas = true;
+      return evaluateWide(formula, startMs).longValueExact();
+    }
+  }
+
+  private BigInteger evaluateWide(Formula formula, long startMs) {
+    return formula instanceof Formula.Binary it
+        ? it.operator().apply(evaluateWide(it.left(), startMs), evaluateWide(it.right(), startMs))
+        : BigInteger.valueOf(evaluate(formula, startMs));
   }
 
   private long evaluate(Formula formula, long startMs) {

@@ -1,5 +1,6 @@
 package tollgate.kernel.service;
 
+import java.util.Map;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -51,22 +52,25 @@ public final class Succession {
    * The first way in which a program with no {@link #difference} would undo what is stored, or
    * null.
    *
-   * @param earlier programs that the service has run, the one in force last
+   * @param timed the {@link TimedMethods#waiting} of each program that is known, the first first
    */
-  public static @Nullable String harm(List<Program> earlier, Program next) {
-    int cells = Objects.requireNonNull(earlier.getLast().service()).cells().size();
+  public static @Nullable String harm(Program last, List<Map<String, Boolean>> timed, Program next) {
+    int cells = Objects.requireNonNull(last.service()).cells().size();
     if (!fillsOnly(Objects.requireNonNull(next.direct()).entry().body(), cells)) {
       return "it does more than give new cells their first values, so it was not built to follow the code in force";
     }
     Set<String> needingCaller = TimedMethods.needingCaller(next);
     Set<String> aborting = TimedMethods.aborting(next);
-    for (Program each : earlier) {
-      Set<String> tried = TimedMethods.aborting(each);
-      for (String name : TimedMethods.in(each)) {
-        if (needingCaller.contains(name) || (aborting.contains(name) && !tried.contains(name))) {
-          return "a timer may be waiting for `"
-              + name
-              + "`, which could now abort or ask for its caller";
+    Set<String> stillSet = TimedMethods.in(next);
+    for (Map<String, Boolean> each : timed) {
+      for (Map.Entry<String, Boolean> method : each.entrySet()) {
+        String name = method.getKey();
+        if (needingCaller.contains(name) || (aborting.contains(name) && !method.getValue())) {
+          return "a timer may be waiting for `" + name + "`, which could now abort or ask for its caller";
+        }
+        // Only the first program and the one in force are kept, so one of them must tell.
+        if (!stillSet.contains(name) && !timed.getFirst().containsKey(name)) {
+          return "a timer may be waiting for `" + name + "`, so keep a line that sets one, if only in a private method";
         }
       }
     }

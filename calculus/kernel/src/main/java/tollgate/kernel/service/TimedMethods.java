@@ -1,5 +1,7 @@
 package tollgate.kernel.service;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +36,14 @@ public final class TimedMethods {
       }
     }
     return names;
+  }
+
+  /** The same, each with whether it may abort. */
+  public static Map<String, Boolean> waiting(Program program) {
+    Set<String> aborting = aborting(program);
+    Map<String, Boolean> timed = new TreeMap<>();
+    in(program).forEach(name -> timed.put(name, aborting.contains(name)));
+    return timed;
   }
 
   /** The methods that may abort whatever their numbers' ranges, which only the compiler knows. */

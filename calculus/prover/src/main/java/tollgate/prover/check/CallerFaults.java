@@ -88,11 +88,22 @@ final class CallerFaults {
     if (entries.exist()
         || (routes.handleTokens() && entries.hasAnswers() && Chances.hasLaterWork(flow, routes))) {
       CallerFaults faults = new CallerFaults(flow, routes, shapes, entries, publishers);
-      flow.procs.stream()
-          .filter(it -> !flow.isTried(it) && !Terms.isUnreachable(it))
-          .forEach(faults::check);
+      exposed(flow).forEach(faults::check);
       flow.procs.forEach(faults.marks::check);
+    } else if (routes.handleTokens() && Chances.hasLaterWork(flow, routes)) {
+      exposed(flow).forEach(new CallerFaults(flow, routes, shapes, entries, publishers)::checkAlone);
     }
+  }
+
+  private static Stream<Proc> exposed(Flow flow) {
+    return flow.procs.stream().filter(it -> !flow.isTried(it) && !Terms.isUnreachable(it));
+  }
+
+  /** With no caller the time still varies. Every number has its {@link Ranges}, which judge sizes. */
+  private void checkAlone(Proc proc) {
+    stakes
+        .stakeAt(proc)
+        .ifPresent(what -> object(doubts.of(proc).filter(it -> !Doubts.isOverflow(it)), what, LOCK_ADVICE));
   }
 
   /** Checks the arithmetic and the weights in a program whose flow knows its arguments. */

@@ -37,6 +37,7 @@ import tollgate.prover.flow.Value;
  */
 final class Doubts {
   static final Set<Op> ARITHMETIC = Set.of(Op.ADD, Op.SUBTRACT, Op.MULTIPLY, Op.DIVIDE, Op.NEGATE);
+  private static final String OVERFLOWS = "may make it overflow";
   private static final Expr NIL = new Expr.Const(Data.NIL);
 
   private final Flow flow;
@@ -84,6 +85,10 @@ final class Doubts {
                         : Stream.empty()));
   }
 
+  static boolean isOverflow(Hazard doubt) {
+    return doubt.how().endsWith(OVERFLOWS);
+  }
+
   /** Only then does one operand alone decide whether it faults. */
   private static boolean divides(Expr.Apply apply) {
     return apply.op() == Op.DIVIDE || apply.op() == Op.REMAINDER;
@@ -119,7 +124,7 @@ final class Doubts {
       case DIVIDE, REMAINDER -> unless(numbers.isNotZero(last), at, last, "may be 0");
       case ADD ->
           unless(
-              !comesFrom(first, site) || !comesFrom(last, site), at, first, "may make it overflow");
+              !comesFrom(first, site) || !comesFrom(last, site), at, first, OVERFLOWS);
       case MULTIPLY ->
           unless(
               (origins.isOneOfFixed(first) || origins.isOneOfFixed(last))
@@ -127,7 +132,7 @@ final class Doubts {
                   && !comesFrom(last, site),
               at,
               first,
-              "may make it overflow");
+              OVERFLOWS);
       case SUBTRACT, NEGATE ->
           unless(
               (!(hazards.isCallers(first.expr()) || hazards.isCallers(last.expr()))
@@ -138,7 +143,7 @@ final class Doubts {
                       || numbers.isNatural(site)),
               at,
               first,
-              "may make it overflow");
+              OVERFLOWS);
       case NTH -> unless(isInRange(first, last), at, last, "may put the index out of range");
       case SLICE ->
           unless(

@@ -121,12 +121,12 @@ final class Ranges {
   }
 
   /**
-   * If nothing lowers a cycle of sums or starts it afresh, tokens that go round count each time.
+   * If no payout lowers a cycle of sums or starts it afresh, tokens that go round count each time.
    * Otherwise they are taken to lower it as they leave.
    */
   private void noteTurnover(List<Site> cycle, Set<Expr> terms) {
     boolean onlyGrows =
-        cycle.stream().allMatch(it -> ((Expr.Apply) it.expr()).op() == Op.ADD)
+        cycle.stream().allMatch(this::mayOutgrowPayouts)
             && cycle.stream()
                 .flatMap(it -> it.operands().stream())
                 .map(origins::behind)
@@ -137,6 +137,21 @@ final class Ranges {
     if (onlyGrows) {
       growing.addAll(terms);
     }
+  }
+
+  /** A sum, or a difference that takes off a constant or a fraction which no split pays out. */
+  private boolean mayOutgrowPayouts(Site term) {
+    Op op = ((Expr.Apply) term.expr()).op();
+    return op == Op.ADD || (op == Op.SUBTRACT && origins.behind(term.operand(1)).stream().allMatch(this::isUnpaidPart));
+  }
+
+  private boolean isUnpaidPart(Site amount) {
+    boolean isPart =
+        isKnown(amount.expr())
+            || (amount.expr() instanceof Expr.Apply it && (it.op() == Op.DIVIDE || it.op() == Op.REMAINDER));
+    return isPart
+        && flow.procs.stream()
+            .noneMatch(it -> it instanceof Proc.Split split && origins.behind(new Site(split.amount(), split)).stream().anyMatch(amount::isSameTerm));
   }
 
   /** Of a value where it is used, after the tests that it passed on each way there. */

@@ -17,6 +17,7 @@ public final class Stack implements Value {
   private final Hash home;
   private final @Nullable Hash giver;
   private long count;
+  private boolean isAsDrawn;
 
   public Stack(Hash asset, long count, Hash home) {
     this(asset, count, home, null);
@@ -27,6 +28,17 @@ public final class Stack implements Value {
     this.asset = asset;
     this.count = count;
     this.home = home;
+  }
+
+  public static Stack drawn(Hash asset, long count, Hash purse) {
+    Stack stack = new Stack(asset, count, purse);
+    stack.isAsDrawn = true;
+    return stack;
+  }
+
+  /** Whether this transaction took it from its home's balance, and has not rehomed it. */
+  public boolean isAsDrawn() {
+    return isAsDrawn;
   }
 
   public static Stack empty(Hash asset) {
@@ -71,7 +83,7 @@ public final class Stack implements Value {
 
   /** Moves so many to a new stack with the same home. */
   public Stack split(long some) {
-    return new Stack(asset, take(some), home, giver);
+    return isAsDrawn ? drawn(asset, take(some), home) : new Stack(asset, take(some), home, giver);
   }
 
   @Override

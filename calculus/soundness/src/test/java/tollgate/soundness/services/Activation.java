@@ -399,15 +399,18 @@ final class Activation {
     requireFit(method, arguments);
     long dueMs = Values.clamp(time, Long.MAX_VALUE);
     long price = Model.tokens(Prices.timer(method.signature()));
+    long endMs = frame.party().committedEndMs;
+    boolean mayRenew = model.timeMs < frame.party().latestMs() && (frame.party().endMs > endMs || (model.dueMs < endMs && dueMs > endMs));
     if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
-        || (timer.fuel() != null && model.timeMs >= frame.party().endMs)
+        || (timer.fuel() != null && model.timeMs >= endMs && !mayRenew)
         || (timer.fuel() != null && !fits(Type.TOKENS, eval(timer.fuel())))
         || (timer.fuel() != null && ((Coins) eval(timer.fuel())).count() < price)) {
       return Failure.FAILED;
     }
     Hash sponsor = timer.fuel() == null ? payer : take(timer.fuel(), price).home();
-    frame.party().timers.add(new Model.Timer(dueMs, method, arguments, sponsor));
+    long filedMs = dueMs > model.dueMs ? dueMs : Math.max(dueMs, Math.min(model.timeMs, endMs));
+    frame.party().timers.add(new Model.Timer(filedMs, dueMs, method, arguments, sponsor));
     return Values.UNIT;
   }
 

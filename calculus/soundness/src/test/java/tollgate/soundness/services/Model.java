@@ -37,7 +37,7 @@ final class Model {
 
   record Row(Object value, Hash depositor) {}
 
-  record Timer(long dueMs, Routine method, List<Object> arguments, Hash payer) {}
+  record Timer(long dueMs, long askedMs, Routine method, List<Object> arguments, Hash payer) {}
 
   /** A service, or a block while it runs. */
   static final class Party {
@@ -48,6 +48,7 @@ final class Model {
     final List<NavigableMap<Object, Row>> tables = new ArrayList<>();
     final List<Timer> timers = new ArrayList<>();
     long endMs;
+    long committedEndMs = Long.MAX_VALUE;
     boolean isEnding;
     boolean isGone;
 
@@ -117,6 +118,10 @@ final class Model {
   Set<Holder> frozen = Set.of();
   Set<Holder> frozenNext = new HashSet<>();
   long height;
+
+  /** When the present transaction fell due. */
+  long dueMs;
+
   long timeMs;
 
   Model() {
@@ -181,7 +186,7 @@ final class Model {
 
   private List<Object> held(Party party) {
     if (party.isGone) {
-      return List.of(Coins.tokens(labelDeposit(party), party.payer()));
+      return List.of();
     }
     List<Object> held = new ArrayList<>(party.cells);
     held.add(Coins.tokens(party.prepaid(), party.payer()));
@@ -198,11 +203,6 @@ final class Model {
     return held;
   }
 
-  /** What keeps the label of a service that has ended, until its latest end. */
-  long labelDeposit(Party gone) {
-    return timeMs < gone.latestMs() ? Market.UNIT_TOKENS : 0;
-  }
-
   static Hash address(Hash id, long birth, Hash heir) {
     return new Encoder().u8('S').hash(id).nat(birth).hash(heir).digest();
   }
@@ -213,13 +213,15 @@ final class Model {
 
   private void catchUp(Hash id) {
     for (Party party = services.get(id); !party.isGone; party = services.get(id)) {
-      Timer next = party.timers.stream().min(Comparator.comparingLong(Timer::dueMs)).orElse(null);
+      Timer next = party.timers.stream().min(Comparator.comparingLong(Timer::dueMs).thenComparingLong(Timer::askedMs)).orElse(null);
       if (next != null && next.dueMs() <= Math.min(timeMs, party.endMs)) {
         party.timers.remove(next);
+        begin(next.dueMs());
         attempt(party, next.method(), next.arguments(), next.payer());
       } else {
         if (timeMs >= party.endMs) {
           party.isEnding = true;
+          begin(timeMs);
           attempt(party, party.service.ending().onEnd(), List.of(), party.payer());
           services.get(id).isGone = true;
         }
@@ -228,7 +230,13 @@ final class Model {
     }
   }
 
+  private void begin(long sinceMs) {
+    dueMs = sinceMs;
+    services.values().forEach(it -> it.committedEndMs = it.endMs);
+  }
+
   private Effect run(DirectCall call) {
+    begin(timeMs);
     Instance instance = call.instance();
     Hash address = address(call.id(), height, heir(instance));
     Party party = new Party(call, address);

@@ -135,7 +135,7 @@ final class Story {
       if (party.isGone && market.has(party.call.id())) {
         long deposit = party.prepaid() - Model.tokens(party.service.ending().onEnd().cost());
         balances.merge(
-            Holder.ofTokens(party.payer()), deposit - model.labelDeposit(party), Long::sum);
+            Holder.ofTokens(party.payer()), deposit, Long::sum);
       }
     }
     return balances;
