@@ -1,6 +1,7 @@
 package tollgate.kernel;
 
 import java.math.BigInteger;
+
 /**
  * A number that is worked out from a deployment's arguments when it is priced, such as {@code price
  * * tonnes}. The program gets it as one more input, so a draw or a cost that is linear in the

@@ -416,7 +416,9 @@ class LocksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/turnover-overflows.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/turnover-overflows.md",
+      withExceptions = AssertionError.class)
   void andInOneThatOnlyAnotherWayOutLowers() {
     String source =
         """

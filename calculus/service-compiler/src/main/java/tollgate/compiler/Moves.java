@@ -25,7 +25,7 @@ final class Moves {
       Map<Variable.Single, Position> moved,
       Map<Variable.Single, Taking> unsettled,
       @Nullable Position inHand,
- boolean hasCommitted) {}
+      boolean hasCommitted) {}
 
   /**
    * Tokens that the code has taken up.
@@ -208,11 +208,15 @@ final class Moves {
   /** After a loop's body that can run again, and began after so many declines. */
   void repeat(int declinesBefore) {
     if (effects.hasCommitted) {
-      declined.subList(declinesBefore, declines()).forEach(it -> skipped.putIfAbsent(it.getKey(), it.getValue()));
+      declined
+          .subList(declinesBefore, declines())
+          .forEach(it -> skipped.putIfAbsent(it.getKey(), it.getValue()));
     }
   }
 
-  /** After the {@code else} of a split, which may have returned for want of the caller's payment. */
+  /**
+   * After the {@code else} of a split, which may have returned for want of the caller's payment.
+   */
   void requirePaid(Variable.Single stack) {
     Taking taking = unsettled.get(stack);
     if (taking != null && taking.origin() == Origin.CALLER) {
@@ -273,7 +277,8 @@ final class Moves {
   }
 
   Path snapshot() {
-    return new Path(new LinkedHashMap<>(moved), new LinkedHashMap<>(unsettled), inHand, effects.hasCommitted);
+    return new Path(
+        new LinkedHashMap<>(moved), new LinkedHashMap<>(unsettled), inHand, effects.hasCommitted);
   }
 
   void restore(Path path) {

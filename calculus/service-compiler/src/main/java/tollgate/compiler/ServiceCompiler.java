@@ -1,6 +1,5 @@
 package tollgate.compiler;
 
-import tollgate.kernel.service.TimedMethods;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +15,7 @@ import tollgate.kernel.service.Field;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.Succession;
+import tollgate.kernel.service.TimedMethods;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Declaration;
 import tollgate.syntax.service.Node;
@@ -103,7 +103,8 @@ public final class ServiceCompiler {
           Checker.price(new Program(header(), code.orElseThrow(), ""), upgradability::stated);
       String difference = last == null ? null : Succession.difference(last, priced);
       if (last != null && difference == null) {
-        difference = Succession.harm(last, earlier.stream().map(TimedMethods::waiting).toList(), priced);
+        difference =
+            Succession.harm(last, earlier.stream().map(TimedMethods::waiting).toList(), priced);
       }
       if (difference != null) {
         throw Rejected.of(

@@ -111,8 +111,12 @@ final class Stacks {
     Variable.Single stack = named();
     Term amount = body.expressions.matching(arguments.getLast(), SourceType.NAT).term();
     body.frame.moves.takeFrom(stack, arguments.getFirst().at());
-    Value part = fallback.required(
-        call, "the stack has too few", stack.type(), apply(Primitive.SPLIT, stack.place(), amount));
+    Value part =
+        fallback.required(
+            call,
+            "the stack has too few",
+            stack.type(),
+            apply(Primitive.SPLIT, stack.place(), amount));
     body.frame.moves.requirePaid(stack);
     return part;
   }

@@ -1,13 +1,13 @@
 package tollgate.compiler;
 
-import java.util.function.IntPredicate;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Binder;
@@ -99,7 +99,9 @@ public final class WayOut {
     for (Term term : Subterms.of(routine)) {
       if (term instanceof Term.Local) {
         otherReads.merge(term, 1, Integer::sum);
-      } else if (term instanceof Term.Apply it && it.op() == Primitive.TO_BYTE_ARRAY && it.operands().getFirst() instanceof Term.Local local) {
+      } else if (term instanceof Term.Apply it
+          && it.op() == Primitive.TO_BYTE_ARRAY
+          && it.operands().getFirst() instanceof Term.Local local) {
         otherReads.merge(local, -1, Integer::sum);
       }
     }

@@ -1,10 +1,10 @@
 package tollgate.compiler;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens that have left a row or a cell do not go home unless the code says so. */
@@ -79,7 +79,10 @@ class MovesTest {
           false | let me = self(); emit(toByteArray(me)); deposit(pay, me)
           """)
   void aCallersPaymentIsJudgedOnEachPathAndTurn(boolean isSound, String code) {
-    String source = "service \"s\" ends never { table sold: Nat -> Address; method buy(to: Address, pay: Stack) { %s } }".formatted(code);
-    assertThat(Sources.compile(source)).isInstanceOf(isSound ? Compilation.Compiled.class : Compilation.Failed.class);
+    String source =
+        "service \"s\" ends never { table sold: Nat -> Address; method buy(to: Address, pay: Stack) { %s } }"
+            .formatted(code);
+    assertThat(Sources.compile(source))
+        .isInstanceOf(isSound ? Compilation.Compiled.class : Compilation.Failed.class);
   }
 }

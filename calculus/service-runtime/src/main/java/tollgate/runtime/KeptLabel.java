@@ -1,11 +1,11 @@
 package tollgate.runtime;
 
-import tollgate.kernel.Tariff;
 import java.util.Arrays;
 import java.util.Optional;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.kernel.Tariff;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.machine.Progress;
@@ -21,7 +21,6 @@ import tollgate.runtime.storage.Records;
  */
 record KeptLabel(Hash labelKey, Hash service, Hash payer) {
   static final Gate OUTLASTS_AN_EARLY_END = Gate.since(7);
-
 
   /** Labels are kept with no deposit while they take less than this part of the capacity. */
   private static final int FREE_SHARE = 64;

@@ -34,7 +34,9 @@ final class Recount {
       if (Arrays.equals(record, services.records.get(Family.CHARTER.key(id)))) {
         count(services.find(id).orElseThrow());
       }
-      KeptLabel.in(services.records, record).filter(it -> it.units() > 0).ifPresent(it -> add(it.payer(), 0, it.units()));
+      KeptLabel.in(services.records, record)
+          .filter(it -> it.units() > 0)
+          .ifPresent(it -> add(it.payer(), 0, it.units()));
       assets.countIfAccount(record).ifPresent(it -> add(it.depositor(), 0, Prices.HOME_ROOM));
     }
     assets.check();

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.kernel.service.TimedMethods;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -22,6 +21,7 @@ import tollgate.kernel.Shape;
 import tollgate.kernel.Tariff;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Prices;
+import tollgate.kernel.service.TimedMethods;
 import tollgate.machine.Elsewhere;
 import tollgate.machine.Outcome;
 import tollgate.machine.Progress;

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Gate;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
@@ -8,12 +7,15 @@ import tollgate.kernel.Limits;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Signature;
+import tollgate.machine.edition.Gate;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
 
 /** Sets timers. */
 record Timers(Transaction transaction, Scope scope) {
-  /** Before, timers for the past went ahead of all that were due, and a late one could not renew. */
+  /**
+   * Before, timers for the past went ahead of all that were due, and a late one could not renew.
+   */
   private static final Gate GO_BY_WHEN_THEY_WERE_SET = Gate.since(7);
 
   /**
@@ -49,7 +51,15 @@ record Timers(Transaction transaction, Scope scope) {
     }
     long askedMs = Math.max(0, dueMs);
     int number = service.timerNumber(method);
-    Layout.Timer timer = new Layout.Timer(filedMs(askedMs), transaction.deployment, payer, held.steps(), held.room(), number, stored);
+    Layout.Timer timer =
+        new Layout.Timer(
+            filedMs(askedMs),
+            transaction.deployment,
+            payer,
+            held.steps(),
+            held.room(),
+            number,
+            stored);
     scope.state().add(timer, askedMs);
     return null;
   }

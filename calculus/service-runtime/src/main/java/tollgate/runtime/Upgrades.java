@@ -110,7 +110,8 @@ record Upgrades(Transaction transaction, Deployed service) {
   private void requireHarmless(Program next) {
     if (transaction.cut.has(SPARES_WHAT_IS_STORED)) {
       ServiceCut cut = transaction.cut;
-      var timed = List.of(cut.timedIn(cut.services.firstProgram(service)), cut.timedIn(service.program()));
+      var timed =
+          List.of(cut.timedIn(cut.services.firstProgram(service)), cut.timedIn(service.program()));
       String harm = Succession.harm(service.program().program(), timed, next);
       if (harm != null) {
         throw unfit(harm);

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Decoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -179,18 +179,23 @@ class ItemsTest {
 
   @Test
   void norBesideAFloatThatLeavesTheLastHomeNoGain() {
-    assertThat(callOfMirror("deposit(rehome(s, owner), caller()); pot = rehome(pot, other)")).noneMatch(it -> it.contains("payment"));
+    assertThat(callOfMirror("deposit(rehome(s, owner), caller()); pot = rehome(pot, other)"))
+        .noneMatch(it -> it.contains("payment"));
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/money-taken-and-paid-back.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/money-taken-and-paid-back.md",
+      withExceptions = AssertionError.class)
   void norInALaterReceipt() {
-    assertThat(callOfMirror("back(rehome(s, owner), caller()) at now()")).noneMatch(it -> it.contains("payment"));
+    assertThat(callOfMirror("back(rehome(s, owner), caller()) at now()"))
+        .noneMatch(it -> it.contains("payment"));
   }
 
   @Test
   void aTruePaymentStandsBesideARehomingTheOtherWay() {
-    assertThat(callOfMirror("pot = rehome(pot, caller()); deposit(s, owner)")).contains("w1 payment -50 w0", "w1 rehome 50 w0");
+    assertThat(callOfMirror("pot = rehome(pot, caller()); deposit(s, owner)"))
+        .contains("w1 payment -50 w0", "w1 rehome 50 w0");
   }
 
   private List<String> callOfMirror(String body) {
@@ -203,7 +208,8 @@ class ItemsTest {
               cell pot: Stack = draw(owner, 50)
               method ping(s: Stack, other: Address) { %s }
               private method back(s: Stack, to: Address) { deposit(s, to) }
-            }""".formatted(body));
+            }"""
+                .formatted(body));
     story.call(1, "mirror.ping(draw(wallet, 50), %s)".formatted(to(2)), mirror);
     exchange.runOut();
     return linesOf("w1");

@@ -28,6 +28,7 @@ class RandomServiceWorkTest {
   private static final int WRITTEN_PER_TICK_MAX = 2;
   private static final int ALLOCATED_PER_TICK_MAX = 40;
 
+  @SuppressWarnings("ArrayRecordComponent") // They are passed on as varargs.
   private record Service(Published published, Published[] imports) {}
 
   private final MemoryLog log = new MemoryLog();

@@ -176,7 +176,8 @@ class ServiceEndTest {
       for (int ended = 1; ended <= free + 2; ended++) {
         tale.deploy("s" + ended, "ends by %d to owner { on start { endAt(0) } }".formatted(endMs));
         IntStream.range(0, 3).forEach(_ -> small.cut());
-        assertThat(small.ledger.held(Exchange.main(0).address())).isEqualTo(Math.max(0, ended - free));
+        assertThat(small.ledger.held(Exchange.main(0).address()))
+            .isEqualTo(Math.max(0, ended - free));
       }
       small.runOut();
     }
@@ -188,14 +189,16 @@ class ServiceEndTest {
     String again = "renew(t + 10_000) at t + 10_000 from fuel else ()";
     for (String body : List.of(move + "; " + again, again + "; " + move)) {
       Exchange own = new Exchange(Budget.DEFAULT);
-      new ServiceStory(own).deploy(
-          "lease",
-          """
+      new ServiceStory(own)
+          .deploy(
+              "lease",
+              """
           ends by 2_000_000 to owner {
             cell fuel: Stack = draw(owner, 900)
             on start { endAt(1_010_000); renew(1_007_000) at 1_007_000 }
             private method renew(t: Int) { if (t < 1_030_000) { emit(t); %s } }
-          }""".formatted(body.replace("renew(t + 10_000)", "renew(toInt(t + 10_000) else 0)")));
+          }"""
+                  .formatted(body.replace("renew(t + 10_000)", "renew(toInt(t + 10_000) else 0)")));
       own.nowMs = 1_025_000;
       own.runOut();
       assertThat(own.receipts).flatMap(it -> it.effects().events()).hasSize(3);

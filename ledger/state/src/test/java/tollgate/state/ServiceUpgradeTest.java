@@ -9,7 +9,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Program;
 import tollgate.kernel.Tariff;
@@ -255,7 +254,9 @@ class ServiceUpgradeTest {
   @Test
   void soDoesOneThatOnlyAVersionInBetweenSetTimersFor() {
     String timed =
-        SECOND.replace("view version", "method idle(b: Address) { emit(b) }\n method plan() { added(admin) at 4000000; idle(admin) at 5000000 }\n view version");
+        SECOND.replace(
+            "view version",
+            "method idle(b: Address) { emit(b) }\n method plan() { added(admin) at 4000000; idle(admin) at 5000000 }\n view version");
     String untimed = timed.replace("added(admin) at 4000000", "idle(admin) at 4000000");
     post(0, successor(untimed).bytes());
     pass(NOTICE_MS);
@@ -265,7 +266,10 @@ class ServiceUpgradeTest {
     pass(NOTICE_MS);
     story.draft("s", timed);
     story.call(1, "s.plan()", service);
-    assertThat(post(0, forgetful).effects().faults()).singleElement().asString().contains("keep a line that sets one");
+    assertThat(post(0, forgetful).effects().faults())
+        .singleElement()
+        .asString()
+        .contains("keep a line that sets one");
     pass(NOTICE_MS);
     assertThat(Exchange.faults(post(0, unfit))).isNotEmpty();
   }
@@ -280,7 +284,9 @@ class ServiceUpgradeTest {
           private method pay() { emit(1) }
         }""";
     String risky = first.replace("{ pay()", "{ try pay()").replace("emit(1)", "open -= 1");
-    assertThat(story.successor(story.deploy("safe", first), risky)).asString().contains("a timer that earlier code has set");
+    assertThat(story.successor(story.deploy("safe", first), risky))
+        .asString()
+        .contains("a timer that earlier code has set");
     story.successor(story.deploy("risky", risky), risky).orThrow();
   }
 
@@ -288,9 +294,12 @@ class ServiceUpgradeTest {
   void anUpgradeMayNameAnAssetTokenIfThatNameMeansNothingElse() {
     String first = "ends never upgradable by owner after 0 { method a() { emit(1) }\n}";
     Published old = story.deploy("old", first);
-    String next = first.replace("\n", "\nmethod b(token: Asset, s: Stack) { emit(token); refund(s) }");
+    String next =
+        first.replace("\n", "\nmethod b(token: Asset, s: Stack) { emit(token); refund(s) }");
     story.successor(old, next).orThrow();
-    assertThat(story.successor(old, next.replace("Stack", "Stack<token>"))).asString().contains("Leave out the `<token>`");
+    assertThat(story.successor(old, next.replace("Stack", "Stack<token>")))
+        .asString()
+        .contains("Leave out the `<token>`");
   }
 
   private VerifiedProgram successor(String rest) {

@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.state.Footprints.LARGE;
 import static tollgate.state.Footprints.leaf;
@@ -8,6 +7,7 @@ import static tollgate.state.Footprints.numbers;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -105,7 +105,9 @@ class ServiceWorkTest {
   void postingASmallUpgradeDoesNotWalkTheLargeCodeEachTime() {
     start(Edition.NEWEST, 1);
     String rest = "ends never upgradable by owner after 60000 { cell c: Bool\nmethod f() { %s } }";
-    Published large = story.deploy("s", rest.formatted("if (c) { %s }\n".formatted("c=c;".repeat(200)).repeat(20)));
+    Published large =
+        story.deploy(
+            "s", rest.formatted("if (c) { %s }\n".formatted("c=c;".repeat(200)).repeat(20)));
     byte[] small = story.successor(large, rest.formatted("")).orThrow().program().bytes();
     String post = "s.upgrade(\"%s\".hexToBytes())".formatted(HexFormat.of().formatHex(small));
     Applied applied = cutOf(300, _ -> story.block(0, post, large));

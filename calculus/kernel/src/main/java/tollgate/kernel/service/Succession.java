@@ -1,7 +1,7 @@
 package tollgate.kernel.service;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -54,7 +54,8 @@ public final class Succession {
    *
    * @param timed the {@link TimedMethods#waiting} of each program that is known, the first first
    */
-  public static @Nullable String harm(Program last, List<Map<String, Boolean>> timed, Program next) {
+  public static @Nullable String harm(
+      Program last, List<Map<String, Boolean>> timed, Program next) {
     int cells = Objects.requireNonNull(last.service()).cells().size();
     if (!fillsOnly(Objects.requireNonNull(next.direct()).entry().body(), cells)) {
       return "it does more than give new cells their first values, so it was not built to follow the code in force";
@@ -66,11 +67,15 @@ public final class Succession {
       for (Map.Entry<String, Boolean> method : each.entrySet()) {
         String name = method.getKey();
         if (needingCaller.contains(name) || (aborting.contains(name) && !method.getValue())) {
-          return "a timer may be waiting for `" + name + "`, which could now abort or ask for its caller";
+          return "a timer may be waiting for `"
+              + name
+              + "`, which could now abort or ask for its caller";
         }
         // Only the first program and the one in force are kept, so one of them must tell.
         if (!stillSet.contains(name) && !timed.getFirst().containsKey(name)) {
-          return "a timer may be waiting for `" + name + "`, so keep a line that sets one, if only in a private method";
+          return "a timer may be waiting for `"
+              + name
+              + "`, so keep a line that sets one, if only in a private method";
         }
       }
     }

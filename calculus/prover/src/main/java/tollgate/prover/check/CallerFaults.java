@@ -91,7 +91,8 @@ final class CallerFaults {
       exposed(flow).forEach(faults::check);
       flow.procs.forEach(faults.marks::check);
     } else if (routes.handleTokens() && Chances.hasLaterWork(flow, routes)) {
-      exposed(flow).forEach(new CallerFaults(flow, routes, shapes, entries, publishers)::checkAlone);
+      exposed(flow)
+          .forEach(new CallerFaults(flow, routes, shapes, entries, publishers)::checkAlone);
     }
   }
 
@@ -99,11 +100,15 @@ final class CallerFaults {
     return flow.procs.stream().filter(it -> !flow.isTried(it) && !Terms.isUnreachable(it));
   }
 
-  /** With no caller the time still varies. Every number has its {@link Ranges}, which judge sizes. */
+  /**
+   * With no caller the time still varies. Every number has its {@link Ranges}, which judge sizes.
+   */
   private void checkAlone(Proc proc) {
     stakes
         .stakeAt(proc)
-        .ifPresent(what -> object(doubts.of(proc).filter(it -> !Doubts.isOverflow(it)), what, LOCK_ADVICE));
+        .ifPresent(
+            what ->
+                object(doubts.of(proc).filter(it -> !Doubts.isOverflow(it)), what, LOCK_ADVICE));
   }
 
   /** Checks the arithmetic and the weights in a program whose flow knows its arguments. */

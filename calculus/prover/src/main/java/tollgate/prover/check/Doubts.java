@@ -122,9 +122,7 @@ final class Doubts {
     Site last = site.operand(apply.operands().size() - 1);
     return switch (flow.op(apply)) {
       case DIVIDE, REMAINDER -> unless(numbers.isNotZero(last), at, last, "may be 0");
-      case ADD ->
-          unless(
-              !comesFrom(first, site) || !comesFrom(last, site), at, first, OVERFLOWS);
+      case ADD -> unless(!comesFrom(first, site) || !comesFrom(last, site), at, first, OVERFLOWS);
       case MULTIPLY ->
           unless(
               (origins.isOneOfFixed(first) || origins.isOneOfFixed(last))

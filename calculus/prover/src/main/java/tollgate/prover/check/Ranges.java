@@ -142,16 +142,23 @@ final class Ranges {
   /** A sum, or a difference that takes off a constant or a fraction which no split pays out. */
   private boolean mayOutgrowPayouts(Site term) {
     Op op = ((Expr.Apply) term.expr()).op();
-    return op == Op.ADD || (op == Op.SUBTRACT && origins.behind(term.operand(1)).stream().allMatch(this::isUnpaidPart));
+    return op == Op.ADD
+        || (op == Op.SUBTRACT
+            && origins.behind(term.operand(1)).stream().allMatch(this::isUnpaidPart));
   }
 
   private boolean isUnpaidPart(Site amount) {
     boolean isPart =
         isKnown(amount.expr())
-            || (amount.expr() instanceof Expr.Apply it && (it.op() == Op.DIVIDE || it.op() == Op.REMAINDER));
+            || (amount.expr() instanceof Expr.Apply it
+                && (it.op() == Op.DIVIDE || it.op() == Op.REMAINDER));
     return isPart
         && flow.procs.stream()
-            .noneMatch(it -> it instanceof Proc.Split split && origins.behind(new Site(split.amount(), split)).stream().anyMatch(amount::isSameTerm));
+            .noneMatch(
+                it ->
+                    it instanceof Proc.Split split
+                        && origins.behind(new Site(split.amount(), split)).stream()
+                            .anyMatch(amount::isSameTerm));
   }
 
   /** Of a value where it is used, after the tests that it passed on each way there. */

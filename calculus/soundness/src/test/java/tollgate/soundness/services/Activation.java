@@ -400,7 +400,9 @@ final class Activation {
     long dueMs = Values.clamp(time, Long.MAX_VALUE);
     long price = Model.tokens(Prices.timer(method.signature()));
     long endMs = frame.party().committedEndMs;
-    boolean mayRenew = model.timeMs < frame.party().latestMs() && (frame.party().endMs > endMs || (model.dueMs < endMs && dueMs > endMs));
+    boolean mayRenew =
+        model.timeMs < frame.party().latestMs()
+            && (frame.party().endMs > endMs || (model.dueMs < endMs && dueMs > endMs));
     if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
         || (timer.fuel() != null && model.timeMs >= endMs && !mayRenew)

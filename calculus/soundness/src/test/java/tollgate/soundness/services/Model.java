@@ -48,7 +48,7 @@ final class Model {
     final List<NavigableMap<Object, Row>> tables = new ArrayList<>();
     final List<Timer> timers = new ArrayList<>();
     long endMs;
-    long committedEndMs = Long.MAX_VALUE;
+    long committedEndMs;
     boolean isEnding;
     boolean isGone;
 
@@ -213,7 +213,10 @@ final class Model {
 
   private void catchUp(Hash id) {
     for (Party party = services.get(id); !party.isGone; party = services.get(id)) {
-      Timer next = party.timers.stream().min(Comparator.comparingLong(Timer::dueMs).thenComparingLong(Timer::askedMs)).orElse(null);
+      Timer next =
+          party.timers.stream()
+              .min(Comparator.comparingLong(Timer::dueMs).thenComparingLong(Timer::askedMs))
+              .orElse(null);
       if (next != null && next.dueMs() <= Math.min(timeMs, party.endMs)) {
         party.timers.remove(next);
         begin(next.dueMs());
@@ -244,6 +247,7 @@ final class Model {
       party.service.cells().forEach(cell -> party.cells.add(Values.blank(cell.type(), party)));
       party.service.tables().forEach(_ -> party.tables.add(new TreeMap<>(Values::compare)));
       party.endMs = party.latestMs();
+      party.committedEndMs = party.endMs;
     }
     List<Object> draws = new ArrayList<>();
     for (Header.Draw draw : instance.program().program().header().draws()) {

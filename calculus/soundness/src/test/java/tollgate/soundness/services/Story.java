@@ -134,8 +134,7 @@ final class Story {
     for (Model.Party party : model.services.values()) {
       if (party.isGone && market.has(party.call.id())) {
         long deposit = party.prepaid() - Model.tokens(party.service.ending().onEnd().cost());
-        balances.merge(
-            Holder.ofTokens(party.payer()), deposit, Long::sum);
+        balances.merge(Holder.ofTokens(party.payer()), deposit, Long::sum);
       }
     }
     return balances;
