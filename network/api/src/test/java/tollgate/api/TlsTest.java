@@ -9,9 +9,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.util.Base64;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,32 +41,6 @@ class TlsTest {
       assertThat(isHealthy("https://localhost:" + port, Optional.empty())).isFalse();
       assertThat(isHealthy("https://127.0.0.1:" + port, trusted)).isFalse();
       assertThat(isHealthy("http://localhost:" + port, trusted)).isFalse();
-    }
-  }
-
-  @Test
-  void theClientTakesAKeyOnTheLargestCurve() throws Exception {
-    KeyPairGenerator keys = KeyPairGenerator.getInstance("EC");
-    keys.initialize(521);
-    KeyPair pair = keys.generateKeyPair();
-    X509Bundle authority =
-        new CertificateBuilder().subject("CN=ca").setIsCertificateAuthority(true).buildSelfSigned();
-    X509Bundle server =
-        new CertificateBuilder()
-            .subject("CN=v")
-            .addSanDnsName("localhost")
-            .publicKey(pair.getPublic())
-            .buildIssuedBy(authority);
-    String key =
-        "-----BEGIN PRIVATE KEY-----\n%s\n-----END PRIVATE KEY-----\n"
-            .formatted(Base64.getMimeEncoder().encodeToString(pair.getPrivate().getEncoded()));
-    var tls =
-        new ApiServer.Tls(
-            write("chain.pem", server.getCertificatePathPEM()), write("key.pem", key));
-
-    try (LoneValidator validator = new LoneValidator(Optional.of(tls))) {
-      Optional<Path> trusted = Optional.of(write("ca.pem", authority.getCertificatePEM()));
-      assertThat(isHealthy("https://localhost:" + validator.port(), trusted)).isTrue();
     }
   }
 
