@@ -10,3 +10,5 @@
 **Fix.** A source that the config names is awaited until it answers. Gaps that were given up are noted on the disk, so that a later restart does not wait for them again.
 
 **Cost.** While a named source is down, an archive with a new gap is not ready.
+
+The script of [another find](fetched-cuts-never-written.md) relies on this bug: it waits for a new archive to be `ready` while its named source, which has the only copy, is down. It must wait for `filling` there. `LastCopyTest.cutsThatFillPartOfAGapOutliveAPowerCut` checks the same loss.
