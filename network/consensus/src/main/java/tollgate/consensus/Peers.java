@@ -14,7 +14,7 @@ final class Peers {
 
   private static final System.Logger LOG = System.getLogger(Peers.class.getName());
   private static final long IGNORE_MICROS = 10_000_000;
-  private static final int FALSE_SUMS_MAX = 8;
+  static final int FALSE_SUMS_MAX = 8;
 
   /** What all peers together may ask of us in a second, though each may have a megabyte. */
   private static final int ALL_REPLY_BYTES_PER_SECOND = 128 << 20;

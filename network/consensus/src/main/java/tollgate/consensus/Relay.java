@@ -37,6 +37,9 @@ final class Relay {
   /** How many open ballots of one kind a sender may vote on, beside those that we vote on. */
   private static final int BALLOTS_EACH_MAX = 64;
 
+  /** Well below what receivers forgive, so that no liar can have them ignore us. */
+  private static final int UNCHECKED_SUMS_MAX = Peers.FALSE_SUMS_MAX / 2;
+
   private record Slot(Ballot.Kind kind, long number) {}
 
   private static final Comparator<Slot> BY_KIND_AND_NUMBER =
@@ -52,7 +55,7 @@ final class Relay {
 
     Count(Ballot ballot) {
       tally = new Tally(context, ballot, this::onLie);
-      shortSums = new ShortSums(context, tally, Relay.this::beCareful);
+      shortSums = new ShortSums(context, tally, Relay.this::beCareful, Relay.this::checkLater);
     }
 
     /** What we have passed on may have been false, so it all goes again. */
@@ -71,6 +74,7 @@ final class Relay {
   private final NavigableMap<Slot, Map<Hash, Count>> counts = new TreeMap<>(BY_KIND_AND_NUMBER);
   private final int[][] ballotsByKindAndSender;
   private long liedMicros = Peers.LONG_AGO;
+  private int uncheckedSums;
 
   Relay(
       Context context,
@@ -137,10 +141,33 @@ final class Relay {
     if (draft.isPresent()) {
       count.isHandedOn = true;
       context.peers().sendToGroup(new Vote(draft.get()), place);
-      // In a later turn, so that the frames leave first.
-      context.loop().after(0, () -> settle(count));
+      checkLater(() -> checkSent(count, draft.get()));
     } else {
       settle(count);
+    }
+  }
+
+  /** In a later turn, so that the frames leave first. */
+  private void checkLater(Runnable check) {
+    uncheckedSums++;
+    context
+        .loop()
+        .after(
+            0,
+            () -> {
+              uncheckedSums--;
+              check.run();
+            });
+  }
+
+  /** The very sum that was sent, since a liar may have taken its part out of the tally again. */
+  private void checkSent(Count count, Votes sent) {
+    Optional<Certificate> certificate = context.committee().certify(sent);
+    if (certificate.isEmpty()) {
+      count.onLie();
+      settle(count);
+    } else if (certificates.isOpen(sent.ballot())) {
+      onQuorum(certificate.get());
     }
   }
 
@@ -214,7 +241,7 @@ final class Relay {
   }
 
   private boolean isCareful() {
-    return context.microsSince(liedMicros) < CAREFUL_MICROS;
+    return uncheckedSums >= UNCHECKED_SUMS_MAX || context.microsSince(liedMicros) < CAREFUL_MICROS;
   }
 
   private void settle(Count count) {

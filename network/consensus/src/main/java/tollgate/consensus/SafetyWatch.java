@@ -97,7 +97,7 @@ final class SafetyWatch {
       if (context.committee().certify(votes).isPresent()) {
         onFork(ballot.number(), ballot.digest(), List.of(votes));
       } else {
-        context.peers().blame(sender, "a certificate that does not verify");
+        context.peers().blameForSum(sender);
       }
     }
   }

@@ -3,6 +3,7 @@ package tollgate.consensus;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.consensus.Message.Vote;
 import tollgate.crypto.Ballot;
@@ -21,12 +22,14 @@ final class ShortSums {
   private final Context context;
   private final Tally tally;
   private final Runnable onLie;
+  private final Consumer<Runnable> checkLater;
   private final Map<Integer, Votes> bySender = new HashMap<>();
   private @Nullable Votes verified;
   private boolean isHandedOn;
 
   /** {@code onLie} hears of each sum that turns out false. */
-  ShortSums(Context context, Tally tally, Runnable onLie) {
+  ShortSums(Context context, Tally tally, Runnable onLie, Consumer<Runnable> checkLater) {
+    this.checkLater = checkLater;
     this.context = context;
     this.tally = tally;
     this.onLie = onLie;
@@ -72,8 +75,7 @@ final class ShortSums {
       context.peers().sendToGroup(new Vote(sum.get()), place);
     }
     if (!isCareful) {
-      // In a later turn, so that the frames leave first. The tally may have changed by then.
-      context.loop().after(0, () -> checkSent(sum, place));
+      checkLater.accept(() -> checkSent(sum, place));
     }
   }
 

@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.crypto.Ballot;
@@ -106,6 +109,58 @@ final class HostileTest {
     assertThat(cluster.bytesSent - before).isBetween(1L << 20, 33L << 20);
   }
 
+  /** Liars in three groups make up ballots, and may take their sums back before any is checked. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void falseSumsThatARelayPassesOnCostItNoPeer(boolean areTakenBack) {
+    cluster.get(0).loop.kill();
+    tell(proposal(1, List.of(), List.of()));
+    for (int i = 0; i < 20; i++) {
+      Ballot ballot = new Ballot(Ballot.Kind.NOTARIZE, 1, Hash.ofText("" + i));
+      List.of(0, 1, 2).forEach(it -> victim.consensus.onFrame(it, falseSum(it, ballot, 4)));
+      if (areTakenBack) {
+        victim.consensus.onFrame(0, falseSum(0, ballot, 2));
+        cluster.world.runFor(10_000);
+      }
+    }
+    cluster.world.runFor(SECOND);
+
+    assertThat(cluster.get(8).consensus.status().counters())
+        .containsKey("false_sums")
+        .doesNotContainKey("peers_ignored");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/made-up-ballots-cost-a-relay-its-peers.md",
+      withExceptions = AssertionError.class)
+  void norDoFalseVotesThatItSharesWithOtherRelays() {
+    cluster.get(0).loop.kill();
+    BitSet present = new BitSet();
+    present.set(4, 6);
+    tell(proposal(1, List.of(), List.of(), present));
+    Cluster.Member other = cluster.get(5);
+    List<Ballot> ballots =
+        IntStream.range(0, 10)
+            .mapToObj(i -> new Ballot(Ballot.Kind.NOTARIZE, 1, Hash.ofText("" + i)))
+            .toList();
+    Bytes forged = liar.vote(Ballot.checkpoint(1, Hash.ZERO).statement(domain));
+    ballots.forEach(it -> tell(new Message.Vote(Votes.single(it, 0, forged))));
+    cluster.world.runFor(SECOND / 3);
+    for (Ballot ballot : ballots) {
+      List.of(1, 2, 3).forEach(it -> other.consensus.onFrame(it, falseSum(it, ballot, 4)));
+    }
+
+    assertThat(other.consensus.status().counters()).containsEntry("peers_ignored", 3L);
+  }
+
+  private byte[] falseSum(int sender, Ballot ballot, int count) {
+    BitSet voters = new BitSet();
+    IntStream.range(0, count).forEach(i -> voters.set(sender + 4 * i));
+    Votes sum = new Votes(ballot, voters, liar.vote(ballot.statement(domain)));
+    return new Message.Vote(sum).toFrame();
+  }
+
   @Test
   void aFalseSightingFrightensNoOne() {
     Ballot ballot = new Ballot(Ballot.Kind.NOTARIZE, 99, Hash.ZERO);
@@ -148,6 +203,11 @@ final class HostileTest {
   private Message.Proposal proposal(long view, List<Block.Id> named, List<Block> attached) {
     BitSet present = new BitSet();
     present.set(victim.index);
+    return proposal(view, named, attached, present);
+  }
+
+  private Message.Proposal proposal(
+      long view, List<Block.Id> named, List<Block> attached, BitSet present) {
     Cut.Link parent = Anchor.genesis(cluster.committee).cut().link();
     Cut cut = new Cut(new Cut.Content(view, parent, 1, 1, named, Hash.ZERO, present));
     return new Message.Proposal(

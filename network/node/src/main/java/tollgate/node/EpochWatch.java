@@ -109,8 +109,10 @@ final class EpochWatch {
         : newest;
   }
 
+  /** A member has no feed that could bring it the cuts of an ended epoch. */
   private boolean wouldSkipCuts() {
-    return files.config().follow().filter(NodeConfig.Follow::everyCut).isPresent()
+    return validator.isFollower()
+        && files.config().follow().filter(NodeConfig.Follow::everyCut).isPresent()
         && !hasRunLastCut();
   }
 

@@ -109,7 +109,9 @@ final class Node {
                     .withRemoteRegions(network.remoteRegions())
                     .withOutwaitsSilence(config.outwaitsSilence() && data.copyWatch().canTell()))
             .withRetention(retention)
-            .withState(StateSizes.forHeap(Runtime.getRuntime().maxMemory()))
+            .withState(
+                StateSizes.forHeap(Runtime.getRuntime().maxMemory())
+                    .withinFiles(OpenFiles.forFiles(OpenFiles.limit(), committee.size())))
             .withRulebook(rulebook)
             .withSwitchWaitMs(
                 config

@@ -23,15 +23,17 @@ final class OpenFiles {
         .getMaxFileDescriptorCount();
   }
 
-  /**
-   * Files and closing connections get half of what the links leave, up to a ceiling, and clients
-   * the rest. Of a short supply, streams get three quarters.
-   */
+  /** Files and closing connections get half of what the links leave, up to a ceiling. */
+  static long forFiles(long limit, int members) {
+    return Math.min((limit - Mesh.socketsMax(members)) / 2, SPARE_MAX);
+  }
+
+  /** Clients get the rest. Of a short supply, streams get three quarters. */
   static Limits fit(Limits wanted, long limit, int members) {
     int forLinks = Mesh.socketsMax(members);
     int all = wanted.connectionsMax() + wanted.streamsMax();
     long left = limit - forLinks;
-    int count = Math.clamp(left - Math.min(left / 2, SPARE_MAX), CONNECTIONS_MIN, all);
+    int count = Math.clamp(left - forFiles(limit, members), CONNECTIONS_MIN, all);
     int streams =
         Math.min(wanted.streamsMax(), Math.max(count * 3 / 4, count - wanted.connectionsMax()));
     if (count < all) {

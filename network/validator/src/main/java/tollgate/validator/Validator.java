@@ -744,6 +744,11 @@ public final class Validator implements Network.Receiver {
     }
 
     @Override
+    public long stateBytes() {
+      return executor.ledger().flatMap(Ledger::storageUse).map(it -> it.usedBytes()).orElse(0L);
+    }
+
+    @Override
     public long finalHeight() {
       return executor.finalHeight();
     }

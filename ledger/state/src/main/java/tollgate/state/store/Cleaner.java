@@ -33,6 +33,10 @@ final class Cleaner extends Sweep {
     return Summary.weight(root.summary()) * 5 / 2 + storage.slackBytes();
   }
 
+  long cleanOffset() {
+    return cleanOffset;
+  }
+
   /** Does the share of the work that falls to a commit which changed so much. */
   void clean(long changedBytes) {
     stopAtChangedBytes = tree.changedBytes() + MOVED_BYTES_MIN + PACE * changedBytes;

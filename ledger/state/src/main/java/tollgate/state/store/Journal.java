@@ -80,14 +80,18 @@ final class Journal {
     }
   }
 
-  /** Does the share of the work that falls to a commit. */
-  void onCommit(Branch root) {
+  /** Does a commit's share of the work. No node of the tree lies below {@code cleanOffset}. */
+  void onCommit(Branch root, long cleanOffset) {
     if (basePlace == Node.NOWHERE) {
       return;
     }
     long evictedBytes = log.end() - countedOffset;
     spentBytes += evictedBytes;
-    if (turn == null && (spentBytes >= spentBytesMax(root) || runs.needed().size() >= RUNS_MAX)) {
+    // A state that shrinks logs few changes, and leaves much that only a new base frees.
+    boolean freesMuch =
+        cleanOffset - baseFromOffset > 2 * Summary.weight(root.summary()) + spentBytesMax(root);
+    if (turn == null
+        && (freesMuch || spentBytes >= spentBytesMax(root) || runs.needed().size() >= RUNS_MAX)) {
       beginTurn();
     }
     long bytes = log.isCramped() ? 0 : TURN_BYTES_MIN + PACE * uncountedBytes + evictedBytes;

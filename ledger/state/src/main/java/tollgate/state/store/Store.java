@@ -322,7 +322,7 @@ public final class Store {
     cleaner.clean(tree.changedBytes() - committedChangedBytes);
     committedChangedBytes = tree.changedBytes();
     cache.trim(tree.root());
-    journal.onCommit(tree.root());
+    journal.onCommit(tree.root(), cleaner.cleanOffset());
     return tree.root().hash();
   }
 

@@ -37,6 +37,25 @@ class JournalTest {
     return store;
   }
 
+  @Test
+  void theLogShrinksWithTheState() {
+    Store store = new Store(new Storage(log, 100_000_000, SLACK_BYTES, false));
+    IntStream.range(0, 300)
+        .forEach(i -> store.put(RecordKind.MACHINE, address(i), new byte[32_000]));
+    store.commit();
+    store.save();
+    store.beginHeight(1);
+    IntStream.range(0, 300).forEach(i -> store.remove(RecordKind.MACHINE, address(i)));
+    store.commit();
+    for (int height = 2; height < 10; height++) {
+      store.beginHeight(height);
+      store.commit();
+    }
+
+    SavedRoot saved = store.save();
+    assertThat(saved.endOffset() - saved.keepFromOffset()).isLessThan(2 * SLACK_BYTES);
+  }
+
   /** The state swells to several chunks and collapses again, so that turns see their path go. */
   private static void run(Store store, long seed, int height) {
     Random random = new Random(31 * seed + height);

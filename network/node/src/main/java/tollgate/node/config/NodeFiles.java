@@ -142,7 +142,8 @@ public record NodeFiles(
 
   public DataFolder openData() throws IOException {
     DataFolder data = DataFolder.open(config.data(), network.fingerprint(), key.identity());
-    if (!network.handovers().isEmpty() && DataFolder.isUnused(config.data())) {
+    if (!network.handovers().isEmpty()
+        && (DataFolder.isUnused(config.data()) || !EnteredEpoch.areAlike(config.data()))) {
       EnteredEpoch.write(config.data(), network);
     }
     return data;

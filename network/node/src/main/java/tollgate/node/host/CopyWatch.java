@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tollgate.host.Disk;
 import tollgate.schema.TextFile;
 
 /**
@@ -19,24 +20,34 @@ import tollgate.schema.TextFile;
  * which a file was <i>born</i>, and no change of owner or mode alters it. So each run leaves an
  * empty file that is named after its own birth, in place of the last run's. A copy of one has the
  * wrong name, even if it is laid over the original store.
+ *
+ * <p>Where the file system keeps no births, the last change of a file that we never touch stands
+ * in. No tool sets that either, but a change of owner or mode then looks like a copy.
  */
 public final class CopyWatch {
   private static final System.Logger LOG = System.getLogger(CopyWatch.class.getName());
   private static final String BORN = "born-";
   private static final String DRAFT = "being-born";
-  private static final String BIRTH = "creationTime";
+  private static final String UNTOUCHED = "untouched";
   private static final String WRITTEN = "lastModifiedTime";
   private static final String CHANGED = "unix:ctime";
 
   /** A vote log of no more than this has only been formatted. */
   private static final int FORMATTED_BYTES_MAX = 64;
 
+  private final String birth;
   private final Path store;
   private final FileDisk disk;
   private final FileDisk folder;
   private final Path verdict;
 
   CopyWatch(Path folder) {
+    this(folder, "creationTime");
+  }
+
+  /** {@code birth} names the attribute that the JDK gives as a file's birth. */
+  CopyWatch(Path folder, String birth) {
+    this.birth = birth;
     this.store = folder.resolve("store");
     this.disk = new FileDisk(store);
     this.folder = new FileDisk(folder);
@@ -93,10 +104,27 @@ public final class CopyWatch {
     List<String> earlier = births();
     disk.delete(DRAFT);
     disk.open(DRAFT).close();
+    if (!keepsBirthOf(DRAFT) && !hasUntouched()) {
+      try (Disk.File file = disk.open(UNTOUCHED)) {
+        file.sync();
+      }
+    }
     String name = nameFor(DRAFT);
     disk.rename(DRAFT, name);
     earlier.stream().filter(it -> !it.equals(name)).forEach(disk::delete);
     disk.syncNames();
+  }
+
+  /** Where there is none, the JDK gives the time of the last write, which any tool can set. */
+  private boolean keepsBirthOf(String file) {
+    Instant born = timeOf(file, birth);
+    return store.resolve(file).toFile().setLastModified(born.toEpochMilli() / 2)
+        && timeOf(file, birth).equals(born)
+        && born.isAfter(Instant.EPOCH);
+  }
+
+  private boolean hasUntouched() {
+    return Files.exists(store.resolve(UNTOUCHED));
   }
 
   private List<String> births() {
@@ -111,9 +139,9 @@ public final class CopyWatch {
   private boolean hasBackdatedLog(List<String> births) {
     return voteLogs()
         .max(Comparator.comparing(log -> timeOf(log, WRITTEN)))
-        .filter(log -> timeOf(log, WRITTEN).isBefore(timeOf(log, BIRTH)))
-        .filter(log -> !timeOf(log, CHANGED).isBefore(timeOf(log, BIRTH)))
-        .filter(log -> births.stream().allMatch(it -> isBornAfter(log, timeOf(it, BIRTH))))
+        .filter(log -> timeOf(log, WRITTEN).isBefore(timeOf(log, birth)))
+        .filter(log -> !timeOf(log, CHANGED).isBefore(timeOf(log, birth)))
+        .filter(log -> births.stream().allMatch(it -> isBornAfter(log, timeOf(it, birth))))
         .isPresent();
   }
 
@@ -124,11 +152,12 @@ public final class CopyWatch {
   }
 
   private boolean isBornAfter(String file, Instant time) {
-    return timeOf(file, BIRTH).isAfter(time);
+    return timeOf(file, birth).isAfter(time);
   }
 
   private String nameFor(String file) {
-    return BORN + ChronoUnit.MICROS.between(Instant.EPOCH, timeOf(file, BIRTH));
+    Instant born = hasUntouched() ? timeOf(UNTOUCHED, CHANGED) : timeOf(file, birth);
+    return BORN + ChronoUnit.MICROS.between(Instant.EPOCH, born);
   }
 
   private Instant timeOf(String file, String attribute) {

@@ -56,6 +56,7 @@ public final class Mesh implements Network {
   private static final long PARTING_MICROS = 2_000_000;
 
   private static final long SILENT_MICROS = 4_000_000;
+  private static final long BIND_AGAIN_MICROS = 500_000;
 
   private final ThreadLoop loop;
   private final ScopedLoop timers;
@@ -80,6 +81,7 @@ public final class Mesh implements Network {
   private final @Nullable Link[] awaited;
 
   private Receiver receiver = (_, _) -> {};
+  private boolean isAccepting;
   private Features features = Features.OURS;
   private Tidings tidings = Tidings.NONE;
   private List<Long> delaysMicros = List.of();
@@ -118,7 +120,7 @@ public final class Mesh implements Network {
 
   /**
    * Takes the port, unless the last epoch has left it to us, and accepts nothing until {@link
-   * #start}. On the loop it does not wait, and a failure halts the validator.
+   * #start}. On the loop it keeps trying, since a leaver on this machine may still hold it.
    */
   public void bind(InetSocketAddress address) {
     kept.mesh = this;
@@ -126,6 +128,17 @@ public final class Mesh implements Network {
       return;
     }
     kept.closePort();
+    if (loop.eventLoop().inEventLoop()) {
+      listenOnceFree(address);
+      return;
+    }
+    ChannelFuture bound = listen(address).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new SetupException("cannot-listen", complaintOf(bound, address));
+    }
+  }
+
+  private ChannelFuture listen(InetSocketAddress address) {
     KeptLinks process = kept;
     ChannelFuture bound =
         sockets.listen(
@@ -133,18 +146,26 @@ public final class Mesh implements Network {
             new Throttle(() -> process.mesh().strangers),
             it -> process.mesh().accept(it));
     kept.port = new KeptLinks.Port(address, bound.channel());
-    if (loop.eventLoop().inEventLoop()) {
-      bound.addListener(_ -> loop.guard(() -> requireBound(bound, address)));
+    return bound;
+  }
+
+  private void listenOnceFree(InetSocketAddress address) {
+    ChannelFuture bound = listen(address);
+    bound.addListener(_ -> loop.guard(() -> onTried(bound, address)));
+  }
+
+  private void onTried(ChannelFuture bound, InetSocketAddress address) {
+    if (bound.isSuccess()) {
+      bound.channel().config().setAutoRead(isAccepting);
     } else {
-      requireBound(bound.awaitUninterruptibly(), address);
+      kept.port = null;
+      report.onTrouble(complaintOf(bound, address));
+      timers.after(BIND_AGAIN_MICROS, () -> listenOnceFree(address));
     }
   }
 
-  private static void requireBound(ChannelFuture bound, InetSocketAddress address) {
-    if (!bound.isSuccess()) {
-      throw new SetupException(
-          "cannot-listen", "cannot listen for peers on " + address + ": " + bound.cause());
-    }
+  private static String complaintOf(ChannelFuture bound, InetSocketAddress address) {
+    return "cannot listen for peers on " + address + ": " + bound.cause();
   }
 
   /** For development, before the start: delays frames to each peer by its entry in the list. */
@@ -209,6 +230,7 @@ public final class Mesh implements Network {
 
   void startAccepting(Receiver frames) {
     receiver = frames;
+    isAccepting = true;
     if (kept.port != null) {
       kept.port.listener().config().setAutoRead(true);
     }

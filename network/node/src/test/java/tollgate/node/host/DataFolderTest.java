@@ -86,6 +86,20 @@ class DataFolderTest {
     assertThat(isCopyAtAStart(/* votes= */ false)).isFalse();
   }
 
+  @Test
+  void aCopyShowsWhereTheFileSystemKeepsNoBirths() throws Exception {
+    shell("mkdir -p data/store");
+    CopyWatch watch = new CopyWatch(folder.resolve("data"), "lastModifiedTime");
+    watch.onTrusted();
+    watch.onTrusted();
+    assertThat(watch.isCopy()).isFalse();
+
+    shell("sleep 0.1; mv data backup; cp -a backup data");
+    assertThat(watch.isCopy()).isTrue();
+    watch.onTrusted();
+    assertThat(watch.isCopy()).isFalse();
+  }
+
   /** A slow copy of an old backup has the very times of a folder made under a fast clock. */
   @ParameterizedTest
   @ValueSource(strings = {"mv backup data", "cp -r backup data", "cp -r backup data; " + SLOWLY})

@@ -16,6 +16,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
@@ -78,6 +79,22 @@ class MeshTest {
       Station.await(() -> station.arrivals.size() == (size - 1) * framesEach);
     }
     assertThat(log).noneMatch(line -> line.contains("lost"));
+  }
+
+  @Test
+  void aSuccessorTakesItsPortOnceTheLeaverLetsGo() throws Exception {
+    Roster roster = Station.roster(2);
+    InetSocketAddress shared = roster.addresses().get(0);
+    Station successor = station(roster, 1);
+    try (var _ = new ServerSocket(shared.getPort(), 1, shared.getAddress())) {
+      successor.loop.after(0, () -> successor.mesh.bind(shared));
+      successor.loop.after(0, () -> successor.mesh.startAccepting((_, _) -> {}));
+      Station.await(() -> successor.halt.isDone() || log.toString().contains("cannot listen"));
+      assertThat(successor.halt).isNotDone();
+    }
+
+    var swapped = new Roster(roster.committee(), Hash.ZERO, roster.addresses().reversed());
+    station(swapped, 0).start().awaitLinked(1, true);
   }
 
   @Test

@@ -22,6 +22,7 @@ import tollgate.validator.peers.Peers;
 public final class Recovery {
   private static final System.Logger LOG = System.getLogger(Recovery.class.getName());
   private static final long SCRUB_DELAY_MICROS_MAX = 600_000_000;
+  private static final long WARNING_GAP_MICROS = 60_000_000;
 
   /** The validator, as recovery sees it. */
   public interface Patient {
@@ -32,6 +33,9 @@ public final class Recovery {
     void install(Ledger ledger);
 
     void dropLedger();
+
+    /** About what the open ledger takes on a disk, or 0. */
+    long stateBytes();
 
     long finalHeight();
 
@@ -65,6 +69,7 @@ public final class Recovery {
   private @Nullable Transfer transfer;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
+  private long nextWarningMicros = Long.MIN_VALUE;
   private boolean isRepairingDrift;
   private boolean hasEpochEnded;
   private boolean prefersReplay;
@@ -293,7 +298,7 @@ public final class Recovery {
   }
 
   private void lookForSnapshot() {
-    if (!mayFetch) {
+    if (!mayFetch || !hasRoom()) {
       return;
     }
     search.askIfDue();
@@ -312,6 +317,17 @@ public final class Recovery {
         fetch(any);
       }
     }
+  }
+
+  /** A replay that can go on is left only if a second state would fit beside ours. */
+  private boolean hasRoom() {
+    boolean canReplay = state == State.RUNNING && !isHistoryGone();
+    boolean hasRoom = new FetchRoom(host.disk()).holds(canReplay ? 2 * patient.stateBytes() : 0);
+    if (!hasRoom && !canReplay && host.loop().nowMicros() >= nextWarningMicros) {
+      nextWarningMicros = host.loop().nowMicros() + WARNING_GAP_MICROS;
+      LOG.log(WARNING, "the disk has no room for the snapshot that this node needs. Make room");
+    }
+    return hasRoom;
   }
 
   private boolean areDisksUseful() {

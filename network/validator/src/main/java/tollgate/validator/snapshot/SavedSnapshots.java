@@ -43,7 +43,7 @@ public final class SavedSnapshots {
     this.disk = host.disk();
     this.rulebook = rulebook;
     this.sizes = sizes;
-    this.log = new StateLog(disk, sizes.segmentBytes());
+    this.log = new StateLog(disk, sizes);
     this.storage = new Storage(log, sizes.cacheBytes(), sizes.slackBytes(), /* isWarmed= */ true);
   }
 

@@ -63,6 +63,12 @@ final class Search {
       return hasWaitedForLive() ? drawnFrom(snapshots.newestOfEach(heightMin)) : 0;
     }
     long onDisks = snapshots.newestOffered();
+    if (onDisks == peers.committee().start().height()
+        && onDisks >= heightMin
+        && isPresent(onDisks, networkHeight)) {
+      // Little has followed the handover. If that is for want of our vote, none will be live.
+      return onDisks;
+    }
     if (hasWaitedForLive() && onDisks >= heightMin) {
       // A live one that few offer may be a lie, but with this to fall back on it is worth one try.
       return failures == 0 ? Math.max(onDisks, snapshots.mostOfferedLive()) : onDisks;
@@ -72,8 +78,7 @@ final class Search {
     }
     // With an older one, a few liars could leave us as long a replay as they liked.
     long byFew = snapshots.newestOfferedLive(fewPeers());
-    boolean isPresent = networkHeight > 0 && byFew >= networkHeight - PRESENT_HEIGHTS;
-    return failures == 0 && isPresent ? byFew : snapshots.newestOfferedLive(manyPeers());
+    return failures == 0 && isPresent(byFew, networkHeight) ? byFew : snapshots.newestOfferedLive(manyPeers());
   }
 
   /**
@@ -82,6 +87,10 @@ final class Search {
    */
   long lastResort(long heightMin) {
     return asks > ASKS_FOR_SHARED ? drawnFrom(snapshots.newestOfEach(heightMin)) : 0;
+  }
+
+  private static boolean isPresent(long height, long networkHeight) {
+    return networkHeight > 0 && height >= networkHeight - PRESENT_HEIGHTS;
   }
 
   private long drawnFrom(List<Long> heights) {

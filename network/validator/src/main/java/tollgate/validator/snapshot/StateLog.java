@@ -34,6 +34,7 @@ final class StateLog implements NodeLog {
 
   private final Disk disk;
   private final long segmentBytes;
+  private final int openMax;
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
 
   /** Closing a file waits for those who read it. */
@@ -48,9 +49,10 @@ final class StateLog implements NodeLog {
   private volatile boolean isCramped;
   private long namedEnd;
 
-  StateLog(Disk disk, long segmentBytes) {
+  StateLog(Disk disk, StateSizes sizes) {
     this.disk = disk;
-    this.segmentBytes = segmentBytes;
+    this.segmentBytes = sizes.segmentBytes();
+    this.openMax = sizes.openSegmentsMax();
   }
 
   synchronized void open() {
@@ -179,14 +181,14 @@ final class StateLog implements NodeLog {
    * Closes those that were opened first. One that has yet to be synced stays, to hear of errors.
    */
   private void closeSpare() {
-    if (opened.size() <= OPEN_SEGMENTS_MAX) {
+    if (opened.size() <= openMax) {
       return;
     }
     closing.writeLock().lock();
     try {
       opened.stream()
           .filter(it -> !it.equals(open) && it.start + it.size <= syncedEnd)
-          .limit(Math.max(0, opened.size() - OPEN_SEGMENTS_MAX))
+          .limit(Math.max(0, opened.size() - openMax))
           .toList()
           .forEach(Segment::close);
     } finally {

@@ -261,6 +261,9 @@ final class Transfer {
         request,
         piece,
         () -> {
+          if (!new FetchRoom(host.disk()).holds(bytes.length)) {
+            return this::giveUp;
+          }
           into.restorer().add(piece - 1, bytes);
           return () -> metrics.count(Count.SNAPSHOT_BYTES_FETCHED, bytes.length);
         });

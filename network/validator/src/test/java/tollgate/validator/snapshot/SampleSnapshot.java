@@ -18,7 +18,7 @@ public final class SampleSnapshot {
   private SampleSnapshot() {}
 
   public static void write(Disk disk, Committee committee, Checkpoint checkpoint, Votes votes) {
-    StateLog log = new StateLog(disk, 1 << 20);
+    StateLog log = new StateLog(disk, new StateSizes(0, 1 << 20));
     Store store = new Store(new Storage(log, 1 << 20, 1 << 20));
     store.move(Hash.ZERO, 0, 5);
     store.put(RecordKind.MACHINE, Hash.ZERO, new byte[] {1});

@@ -1,5 +1,6 @@
 package tollgate.cli.network;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
 import com.sun.net.httpserver.HttpServer;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,21 +45,70 @@ class MissedHandoverTest {
       Files.writeString(
           config, Files.readString(config).replace(NetworkFile.NAME, "walled-off.json"));
 
-      Path change = dir.resolve("change.json");
-      ok("committee", "propose", "--network", dir, "--remove", 3, "--out", change);
-      for (int peer = 1; peer < 4; peer++) {
-        Path key = devnet.validator(peer).folder().resolve("validator.key");
-        ok("committee", "approve", change, "--network", dir, "--key", key);
-      }
-      ok("committee", "submit", change, "--network", dir);
-
-      devnet.validator(3).kill();
-      Devnet next = Devnet.open(dir);
-      next.start(0);
-      next.fleet().awaitReady(Duration.ofMinutes(2), _ -> {});
+      removeTheLast(devnet);
+      bringBackTheFirst();
     } finally {
       devnet.down();
     }
+  }
+
+  @Test
+  void aMemberMovesOnThoughItWouldRunEveryCutAsAFollower() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
+    try {
+      devnet.up(_ -> {});
+      devnet.validator(0).kill();
+      Path file = devnet.validator(0).configFile();
+      String following =
+          """
+          {"follow": {"everyCut": true}, "apiListen": "%s","""
+              .formatted(devnet.validator(0).api().getAuthority());
+      Files.writeString(file, following + Files.readString(file).substring(1));
+
+      removeTheLast(devnet);
+      bringBackTheFirst();
+    } finally {
+      devnet.down();
+    }
+  }
+
+  @Test
+  void aDamagedRecordOfHandoversIsMended() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
+    try {
+      devnet.up(_ -> {});
+      devnet.validator(0).kill();
+      removeTheLast(devnet);
+      bringBackTheFirst();
+      Path file = devnet.validator(0).folder().resolve("data/handovers.json");
+      String whole = Files.readString(file);
+
+      for (String damaged : List.of(whole.replace("127.0.0.1", "127.0.0.3"), whole.substring(9))) {
+        devnet.kill(Set.of(0));
+        Files.writeString(file, damaged);
+        bringBackTheFirst();
+        assertThat(file).hasContent(whole);
+      }
+    } finally {
+      devnet.down();
+    }
+  }
+
+  private void removeTheLast(Devnet devnet) throws Exception {
+    Path change = dir.resolve("change.json");
+    ok("committee", "propose", "--network", dir, "--remove", 3, "--out", change);
+    for (int peer = 1; peer < 4; peer++) {
+      Path key = devnet.validator(peer).folder().resolve("validator.key");
+      ok("committee", "approve", change, "--network", dir, "--key", key);
+    }
+    ok("committee", "submit", change, "--network", dir);
+    devnet.validator(3).kill();
+  }
+
+  private void bringBackTheFirst() throws Exception {
+    Devnet next = Devnet.open(dir);
+    next.start(0);
+    next.fleet().awaitReady(Duration.ofMinutes(2), _ -> {});
   }
 
   /** A stand-in for the API shows the handover only once it has refused the change as too late. */

@@ -115,9 +115,23 @@ class HearsayTest {
   }
 
   @Test
+  void oneThatMissedOnlyTheLastCutsIsSoonBackForItsVote() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.cutOff.set(2);
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3)));
+    rig.await("two move on", () -> rig.at(1).epoch() == 1 && rig.at(3).epoch() == 1);
+    rig.at(0).losePower();
+    rig.cutOff.clear();
+    rig.at(2).tell();
+
+    rig.audit();
+    assertThat(rig.longestSilenceMicros).isLessThan(5 * SECOND);
+  }
+
+  @Test
   void aHeadThatNoFrameHoldsComesInSlices() {
     int pieceBytes = 200;
-    var sizes = new StateSizes(StateSizes.STANDARD.cacheBytes(), 1 << 20, pieceBytes);
+    var sizes = new StateSizes(StateSizes.STANDARD.cacheBytes(), 1 << 20, pieceBytes, 512);
     Rig rig = new Rig(1, 4, Rig.SETTINGS.withState(sizes));
     rig.payFor(10);
     List<Integer> lengths = new ArrayList<>();

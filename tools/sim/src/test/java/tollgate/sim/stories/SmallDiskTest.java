@@ -74,6 +74,20 @@ class SmallDiskTest {
   }
 
   @Test
+  void aFetchWaitsForRoom() {
+    Rig large = new Rig(1, 4, Rig.SETTINGS, Rig.genesisOf(100_000));
+    large.payFor(10);
+    large.member(0).wipe();
+    large.member(0).disk().setCapacityBytes(2 << 20);
+    large.start(0);
+    large.payFor(15);
+    assertThat(large.count(0, Count.SNAPSHOTS_FETCHED)).isZero();
+
+    large.member(0).disk().setCapacityBytes(Long.MAX_VALUE);
+    large.assertHasAllSaved(0);
+  }
+
+  @Test
   void oneRunThatTakesHalfOfTheRoomHoldsUpNoPayment() {
     rig.payFor(1);
     rig.members().forEach(this::shrinkDisk);
