@@ -31,6 +31,19 @@ These are within the fault limit, or already have the operators' word. They keep
 | A handover | The process could vote before the epoch ended | The age of the epoch alone: a move that takes over 10 s, with one of four down, then waits for ever. `PlantedBugsTest` shows it |
 | A recovery | Every named survivor has answered | The order alone, which is a file, and so comes back with a backup |
 
+## Machines that stayed up
+
+Most restarts of many are crashes and upgrades, and those need not call operators. Before a vote leaves, its place in the log is written to shared memory, which no backup holds. A log whose last vote lies there has lost none, and waits only 10 s for the silent.
+
+| Option | Outcome |
+|---|---|
+| The last view | A backup between two votes of one view would fit |
+| Any log that reaches the last vote sent | A trace that went stale, under a downgrade, would vouch for every later backup |
+| **A log whose last vote lies between the last sent and the last appended** | Chosen. It costs two writes to shared memory a vote |
+| Also an empty log of the next epoch | [Forked in the simulator](bugs/doubt-waited-twice.md) |
+
+A key that has run elsewhere meanwhile fools it. So it is not relied on for a known copy, or beside a peer that reports a lost disk, and the silent still get their 10 s.
+
 ## The operator's word
 
 `tollgate resume` renames a file whose random name the waiting process chose, so one that a backup brings back means nothing. An API route would need authentication that the API lacks.

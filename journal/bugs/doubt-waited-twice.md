@@ -21,3 +21,5 @@ Three disk images from just before the handover see exactly what these three see
 
 Changing the committee inside the process does not touch this. The two stories cannot both pass as they stand: one wants under 15 s, and the other, which looks the same from inside, wants 10 s in the old epoch and 5 s in the new.
 The wait to drop is the first. A checkpoint's vote can never conflict, so a doubted disk could sign the last one at once, and wait only in the new epoch. That needs a new rule for voting, and a new guard story.
+
+**Also failed.** Letting a [trace](../trusting-a-disk.md#machines-that-stayed-up) from the epoch before vouch for an empty vote log. This bug's test passed, and the old images forked again: by outwaiting the silent in the old epoch they write just such a trace.

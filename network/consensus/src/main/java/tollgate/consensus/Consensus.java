@@ -76,6 +76,9 @@ public final class Consensus implements Ordering {
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   @Override
   public void start(Anchor anchor) {
+    if (trace.read().isPresent()) {
+      inheritTime(trace.passedMs());
+    }
     run = new Run(host, context, application, anchor, clocks, trust);
     if (run.traceVotesIn(trace, trust.isPresumed())) {
       trust.onTraced();

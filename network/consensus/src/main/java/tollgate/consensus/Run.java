@@ -91,7 +91,7 @@ final class Run implements Recovery.Progress {
 
   /** See {@link VoteLog#traceIn}. */
   boolean traceVotesIn(VoteTrace trace, boolean isCurrent) {
-    return voteLog.traceIn(trace, isCurrent);
+    return voteLog.traceIn(trace, isCurrent, order.clocks()::passedMs);
   }
 
   void begin(long votedView, BitSet survivors, boolean isUnbroken) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
@@ -58,7 +59,7 @@ final class VoteLog {
   private long syncedMicros;
   private long highestView;
   private long reservedPosition;
-  private VoteTrace trace = VoteTrace.NONE;
+  private Consumer<VoteTrace.Span> trace = _ -> {};
 
   // See VoteTrace.Span.
   private long sentPosition;
@@ -87,10 +88,10 @@ final class VoteLog {
    *
    * @param isCurrent whether the process knows by itself that the log lacks no vote
    */
-  boolean traceIn(VoteTrace memory, boolean isCurrent) {
+  boolean traceIn(VoteTrace memory, boolean isCurrent, LongSupplier passedMs) {
     Optional<VoteTrace.Span> left = memory.read();
     if (left.filter(it -> it.epoch() > epoch()).isEmpty()) {
-      trace = memory;
+      trace = span -> memory.write(span, passedMs.getAsLong());
     }
     boolean fits = left.filter(it -> it.fits(epoch(), castPosition)).isPresent();
     if (fits || isCurrent) {
@@ -103,7 +104,7 @@ final class VoteLog {
    * Only a log that is current, or is voted from, may be noted. Else two restarts would clear any.
    */
   private void noteTrace() {
-    trace.write(new VoteTrace.Span(epoch(), sentPosition, castPosition));
+    trace.accept(new VoteTrace.Span(epoch(), sentPosition, castPosition));
   }
 
   private long epoch() {

@@ -15,7 +15,12 @@ public interface VoteTrace {
         }
 
         @Override
-        public void write(Span span) {}
+        public long passedMs() {
+          return 0;
+        }
+
+        @Override
+        public void write(Span span, long passedMs) {}
       };
 
   /**
@@ -33,6 +38,9 @@ public interface VoteTrace {
 
   Optional<Span> read();
 
+  /** The time that was last written, and what the machine's monotonic clock has added since. */
+  long passedMs();
+
   /** Once this returns, no later process may read an earlier span. */
-  void write(Span span);
+  void write(Span span, long passedMs);
 }

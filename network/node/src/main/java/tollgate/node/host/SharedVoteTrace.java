@@ -17,10 +17,12 @@ import tollgate.crypto.PublicKey;
 /** A trace in the machine's shared memory. Without it a restart only waits for more peers. */
 public final class SharedVoteTrace implements VoteTrace {
   private static final System.Logger LOG = System.getLogger(SharedVoteTrace.class.getName());
-  private static final int BYTES = 3 * Long.BYTES;
+  private static final int BYTES = 5 * Long.BYTES;
 
   private final SharedName name;
   private @Nullable Span last;
+  private long clockId;
+  private long offsetMs;
   private boolean isOurs;
   private boolean hasFailed;
 
@@ -29,8 +31,10 @@ public final class SharedVoteTrace implements VoteTrace {
     name = new SharedName("votes", network, identity);
     isOurs = name.exists();
     try {
+      clockId = clockId();
       ByteBuffer bytes = ByteBuffer.wrap(isOurs ? Files.readAllBytes(name.path()) : new byte[0]);
-      if (bytes.remaining() == BYTES) {
+      if (bytes.remaining() == BYTES && bytes.getLong() == clockId) {
+        offsetMs = bytes.getLong();
         last = new Span(bytes.getLong(), bytes.getLong(), bytes.getLong());
       }
     } catch (IOException e) {
@@ -44,11 +48,17 @@ public final class SharedVoteTrace implements VoteTrace {
   }
 
   @Override
-  public void write(Span span) {
+  public long passedMs() {
+    return offsetMs + uptimeMs();
+  }
+
+  @Override
+  public void write(Span span, long passedMs) {
     if (hasFailed) {
       return;
     }
-    ByteBuffer bytes = ByteBuffer.allocate(BYTES);
+    offsetMs = passedMs - uptimeMs();
+    ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(clockId).putLong(offsetMs);
     bytes.putLong(span.epoch()).putLong(span.sentPosition()).putLong(span.castPosition());
     try {
       Files.write(name.path(), bytes.array(), isOurs ? WRITE : CREATE_NEW, NOFOLLOW_LINKS);
@@ -63,6 +73,17 @@ public final class SharedVoteTrace implements VoteTrace {
   public void erase() {
     last = null;
     name.delete();
+  }
+
+  private static long uptimeMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  /** Processes share a monotonic clock within one boot, unless a time namespace shifts it. */
+  private static long clockId() throws IOException {
+    Path shift = Path.of("/proc/self/timens_offsets");
+    String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+    return Hash.ofText(boot + (Files.exists(shift) ? Files.readString(shift) : "")).w1();
   }
 
   private void giveUp(IOException cause) {

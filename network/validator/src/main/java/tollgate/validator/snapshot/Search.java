@@ -78,7 +78,9 @@ final class Search {
     }
     // With an older one, a few liars could leave us as long a replay as they liked.
     long byFew = snapshots.newestOfferedLive(fewPeers());
-    return failures == 0 && isPresent(byFew, networkHeight) ? byFew : snapshots.newestOfferedLive(manyPeers());
+    return failures == 0 && isPresent(byFew, networkHeight)
+        ? byFew
+        : snapshots.newestOfferedLive(manyPeers());
   }
 
   /**

@@ -32,6 +32,7 @@ public final class Member implements Machine {
 
   private final Cluster cluster;
   private final int index;
+  private final SharedMemory memory;
   private final Map<Count, Long> earlierCounts = new EnumMap<>(Count.class);
   private Predicate<byte[]> isHelpers = _ -> false;
   private MemoryDisk disk = new MemoryDisk();
@@ -46,6 +47,7 @@ public final class Member implements Machine {
   Member(Cluster cluster, int index) {
     this.cluster = cluster;
     this.index = index;
+    this.memory = new SharedMemory(cluster.world());
     this.settings = cluster.settings();
     Validator.format(disk);
     life = launch(cluster.genesis());
@@ -110,6 +112,7 @@ public final class Member implements Machine {
 
   public void losePower() {
     kill();
+    memory.clear();
     disk.losePower(cluster.world().random());
     if (!isLiar()) {
       cluster.referee().onPowerCut(index, disk);
@@ -216,6 +219,7 @@ public final class Member implements Machine {
     validator.subscribe(
         cut -> cluster.referee().onCertified(index, cut.record().checkpoint(), cluster.nowMs()));
     cluster.links().attach(index, loop, validator);
+    validator.traceVotesIn(memory);
     loop.after(0, validator::start);
     isTampered = !genesis.equals(cluster.genesis());
     return new Life(loop, validator);

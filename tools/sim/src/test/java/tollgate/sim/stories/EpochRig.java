@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -22,7 +21,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.consensus.EpochDisk;
-import tollgate.consensus.VoteTrace;
 import tollgate.crypto.Committee;
 import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.PublicKey;
@@ -49,6 +47,7 @@ import tollgate.sim.faults.Lie;
 import tollgate.sim.world.Cluster;
 import tollgate.sim.world.LinkConditions;
 import tollgate.sim.world.Referee;
+import tollgate.sim.world.SharedMemory;
 import tollgate.validator.GenesisSource;
 import tollgate.validator.Phase;
 import tollgate.validator.Post;
@@ -263,20 +262,6 @@ final class EpochRig {
     return everyone.indexOf(committee.members().get(seat).identity()).orElseThrow();
   }
 
-  private static final class SharedMemory implements VoteTrace {
-    private Optional<Span> held = Optional.empty();
-
-    @Override
-    public Optional<Span> read() {
-      return held;
-    }
-
-    @Override
-    public void write(Span span) {
-      held = Optional.of(span);
-    }
-  }
-
   final class Machine {
     final int key;
 
@@ -302,7 +287,7 @@ final class EpochRig {
     /** As a node has in shared memory, from its formatting as a follower until it joins. */
     private boolean hasLaunchToken;
 
-    private SharedMemory memory = new SharedMemory();
+    private final SharedMemory memory = new SharedMemory(world);
     private boolean isRecovering;
     private long skewMicros;
 
@@ -367,13 +352,9 @@ final class EpochRig {
       start();
     }
 
-    void forgetTrace() {
-      memory = new SharedMemory();
-    }
-
     void losePower() {
       loop.kill();
-      forgetTrace();
+      memory.clear();
       disk.losePower(world.random());
       epoch = recordedEpoch;
     }

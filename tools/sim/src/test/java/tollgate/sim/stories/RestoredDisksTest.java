@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.host.fake.MemoryDisk;
 
 /** When a restarted validator votes on its disk's word, under the default settings. */
@@ -48,7 +49,39 @@ class RestoredDisksTest {
       assertWait(range(0, back), range(back, size));
       range(0, back).forEach(it -> assertThat(rig.at(it).vouchForDisk()).isTrue());
       range(0, back).forEach(rig::assertHasAllSaved);
+      range(0, back).forEach(it -> rig.member(it).losePower());
     }
+  }
+
+  /** To pass this is to fail {@link #imagesWaitForTheOneWhoKnowsBetterHoweverLongItIsSilent}. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restart-of-many-needs-resume.md",
+      withExceptions = AssertionError.class)
+  void aQuorumComesBackFromAPowerCutWithNoOperator() {
+    blackOut(4);
+    range(0, 3).forEach(rig::start);
+    rig.world.runFor(60 * SECOND);
+    assertThat(rig.at(0).isReady()).isTrue();
+  }
+
+  /** They cannot be told from those of {@link #nineTenthsComeBackWithNoOperator}. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restored-disks-can-still-fork.md",
+      withExceptions = AssertionError.class)
+  void imagesOfEveryDiskBeginNoSecondHistory() {
+    rig = new Rig(2);
+    rig.payFor(1);
+    List<MemoryDisk> images = rig.members().mapToObj(it -> rig.member(it).disk().copy()).toList();
+    rig.payFor(2);
+    rig.cluster.expectFork();
+    rig.members().forEach(it -> rig.member(it).losePower());
+    rig.members().forEach(it -> rig.member(it).rollBack(images.get(it)));
+    rig.world.runFor(SECOND);
+    rig.members().forEach(rig::start);
+    rig.world.runFor(10 * SECOND);
+    assertThat(rig.at(0).status().consensus().votedView()).isZero();
   }
 
   @Test

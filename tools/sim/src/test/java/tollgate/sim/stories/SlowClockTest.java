@@ -94,9 +94,6 @@ class SlowClockTest {
 
   /** Their machines stay up, so their uptimes show how long the stop was. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/slow-clock-after-all-processes-stop.md",
-      withExceptions = AssertionError.class)
   void aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped() {
     Rig rig = stoppedWithASlowClock();
     rig.payFor(20);

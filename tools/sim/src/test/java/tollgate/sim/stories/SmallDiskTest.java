@@ -5,6 +5,7 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Deployment;
@@ -151,6 +152,24 @@ class SmallDiskTest {
     shareDisk(capacityBytes + ROOM_BYTES);
     rig.world.runFor(2 * SECOND);
     IntStream.range(0, 3).forEach(_ -> rig.deploy(0, rig.payment()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/nearly-full-disk-stays-slow.md",
+      withExceptions = AssertionError.class)
+  void theRateFallsByNoMoreThanHalfInASecond() {
+    long capacityBytes = usedBytes() + ROOM_BYTES;
+    for (int second = 0, rate = 0; second < 40; second++) {
+      int before = rig.admittedCount;
+      for (int i = 0; i < 100; i++) {
+        rig.pay();
+        rig.world.runFor(SECOND / 100);
+        shareDisk(capacityBytes);
+      }
+      assertThat(rig.admittedCount - before).isGreaterThanOrEqualTo(rate / 2);
+      rate = rig.admittedCount - before;
+    }
   }
 
   @Test
