@@ -29,8 +29,11 @@ public final class Succession {
   private static final System.Logger LOG = System.getLogger(Succession.class.getName());
   private static final long SIGN_AGAIN_MICROS = 1_000_000;
 
-  /** How long a validator that has missed the last cut waits for it, with nothing to run. */
+  /** How long a follower that has missed the last cut waits for it, with nothing to run. */
   private static final long STRANDED_MICROS = 3_000_000;
+
+  /** A member gets only what is on its way, since peers who have moved on serve it no more. */
+  private static final long STRANDED_MEMBER_MICROS = 1_500_000;
 
   /** After longer than this, the next epoch may have gone far without us. */
   private static final long UNBROKEN_MICROS = 5_000_000;
@@ -302,10 +305,11 @@ public final class Succession {
     if (handover == null || !incumbent.isSettled() || isStopped) {
       return false;
     }
+    long patienceMicros = incumbent.isFollower() ? STRANDED_MICROS : STRANDED_MEMBER_MICROS;
     return incumbent.holdsLastState()
         || (!incumbent.isBusy()
             && (incumbent.savedHeight() >= handover.last().height()
-                || host.loop().nowMicros() - busyMicros >= STRANDED_MICROS));
+                || host.loop().nowMicros() - busyMicros >= patienceMicros));
   }
 
   /** Whether the ledger that is open is the one that a later committee starts from. */

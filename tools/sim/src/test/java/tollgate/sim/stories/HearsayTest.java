@@ -116,10 +116,11 @@ class HearsayTest {
 
   @Test
   void oneThatMissedOnlyTheLastCutsIsSoonBackForItsVote() {
-    EpochRig rig = new EpochRig(1, 4);
+    EpochRig rig = new EpochRig(1, 4, 4, Settings.STANDARD);
     rig.cutOff.set(2);
     rig.propose(0, rig.change(List.of(0, 1, 2, 3)));
     rig.await("two move on", () -> rig.at(1).epoch() == 1 && rig.at(3).epoch() == 1);
+    rig.world.runFor(SECOND);
     rig.at(0).losePower();
     rig.cutOff.clear();
     rig.at(2).tell();
@@ -202,7 +203,7 @@ class HearsayTest {
     Rig rig = new Rig(1);
     rig.payFor(1);
     rig.kill(0);
-    rig.payFor(15);
+    rig.payFor(40);
     rig.kill(3);
     rig.kill(1);
     List.of("snapshot-", "restart-")

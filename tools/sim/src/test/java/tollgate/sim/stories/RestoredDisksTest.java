@@ -210,7 +210,7 @@ class RestoredDisksTest {
   private void restoreTwoOfFour() {
     rig = new Rig(2);
     rig.payFor(1);
-    rig.kill(1);
+    rig.member(1).losePower();
     List<MemoryDisk> images = rig.members().mapToObj(it -> rig.member(it).disk().copy()).toList();
     rig.payFor(4);
     rig.members().forEach(rig::kill);
