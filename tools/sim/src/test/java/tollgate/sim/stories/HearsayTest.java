@@ -125,8 +125,12 @@ class HearsayTest {
     rig.cutOff.clear();
     rig.at(2).tell();
 
+    // Of the promised 5 s, a node takes 2 to ask whether its epoch has ended.
+    rig.world.runFor(3 * SECOND);
+    assertThat(rig.at(2).validator().status().consensus().votedView()).isPositive();
+    assertThat(rig.at(2).validator().executedHeight())
+        .isGreaterThan(rig.handovers.getFirst().last().height());
     rig.audit();
-    assertThat(rig.longestSilenceMicros).isLessThan(5 * SECOND);
   }
 
   @Test
@@ -203,15 +207,18 @@ class HearsayTest {
     Rig rig = new Rig(1);
     rig.payFor(1);
     rig.kill(0);
-    rig.payFor(40);
+    rig.payFor(20);
     rig.kill(3);
-    rig.kill(1);
-    List.of("snapshot-", "restart-")
-        .forEach(kind -> rig.files(1, kind).forEach(rig.member(1).disk()::delete));
-    List.of(0, 1).forEach(rig::start);
-    List.of(0, 1).forEach(it -> rig.at(it).vouchForDisk());
+    // As one that is itself behind, it serves no cuts or snapshots, and says nothing of them.
+    rig.member(1).corrupt((_, frame) -> isOfHistory(frame) ? List.of() : List.of(frame));
+    rig.start(0);
 
-    List.of(0, 1).forEach(rig::assertHasAllSaved);
+    rig.assertHasAllSaved(0);
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isOne();
+  }
+
+  private static boolean isOfHistory(byte[] frame) {
+    return frame[0] >= Message.FIRST_KIND || frame[0] == new Cuts(List.of(), 0).toFrame()[0];
   }
 
   /** As a real disk does. */
