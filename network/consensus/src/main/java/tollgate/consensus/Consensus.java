@@ -111,6 +111,14 @@ public final class Consensus implements Ordering {
     trust.presumeCurrent();
   }
 
+  /**
+   * Before the start: says that this very process was ready before the last epoch ended. No earlier
+   * run can then have voted in this one, so it votes as soon as it has caught up.
+   */
+  public void enterUnvoted() {
+    trust.onUnvoted();
+  }
+
   /** Before the start: a disk that fits this trace waits only 10 s for silent peers in a stall. */
   public void traceVotesIn(VoteTrace memory) {
     trace = memory;

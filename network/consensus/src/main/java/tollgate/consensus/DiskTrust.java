@@ -41,6 +41,7 @@ final class DiskTrust {
 
   private boolean isCopy;
   private boolean isTraced;
+  private boolean isUnvoted;
   private boolean isPresumed;
   private boolean isVouchedFor;
 
@@ -61,6 +62,15 @@ final class DiskTrust {
   /** See {@link Consensus#presumeDiskCurrent}. */
   void presumeCurrent() {
     isPresumed = true;
+  }
+
+  /** See {@link Consensus#enterUnvoted}. */
+  void onUnvoted() {
+    isUnvoted = true;
+  }
+
+  boolean isUnvoted() {
+    return isUnvoted;
   }
 
   boolean isPresumed() {
@@ -85,6 +95,7 @@ final class DiskTrust {
   void onTwin() {
     List.of(answered, ready, unlost).forEach(BitSet::clear);
     isTraced = false;
+    isUnvoted = false;
     isPresumed = false;
     isVouchedFor = false;
   }

@@ -294,7 +294,7 @@ final class Recovery {
 
   /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
   private boolean isNeeded(Progress progress) {
-    if (awaitsFirstCut() && trust.needsNoWait()) {
+    if (trust.isUnvoted() || (awaitsFirstCut() && trust.needsNoWait())) {
       return hasUnlostQuorum() && progress.hasCaughtUp();
     }
     return isStalled()

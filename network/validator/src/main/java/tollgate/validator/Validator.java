@@ -293,6 +293,9 @@ public final class Validator implements Network.Receiver {
       consensus().inheritTime(before.voter().ordering().passedMs().getAsLong());
       if (before.succession.hasServed()) {
         presumeDiskCurrent();
+        if (before.ordering().isReady()) {
+          consensus().enterUnvoted();
+        }
       }
     }
     opening = () -> takeOverFrom(before, keepsLedger);
