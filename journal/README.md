@@ -83,6 +83,8 @@
 
 ## Clients
 
+- [One review, and defaults that spend nothing unnamed](one-review.md)
+- [Witnesses are drawn by lot](witnesses-by-lot.md)
 - [One round trip, and whom to ask next](client-failover.md)
 - [Pages of history from several validators](pages-from-several.md)
 - [The explorer and the TypeScript client](explorer-and-typescript.md)
@@ -90,6 +92,8 @@
 
 ## Checks and measurements
 
+- [What the fixes of 0.7.0 cost](cost-of-0.7.0.md)
+- [What testers tried on 0.7.0](trials-of-0.7.0.md)
 - [The simulator, and what it found](simulator.md)
 - [Checking the promises from outside](fault-tests.md)
 - [Faults on real processes](process-faults.md)

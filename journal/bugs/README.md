@@ -8,24 +8,12 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
-| [`--arg-file` changes a text that was saved on Windows](arg-file-drops-carriage-returns.md) | `commands/arg-file-drops-carriage-returns` | none yet |
-| [`audit` says `clean` while a validator reports a fork](audit-calls-a-fork-clean.md) | `edges/audit-calls-a-fork-clean` | none yet |
-| [Typed bindings accept a service whose columns have changed places](bindings-accept-swapped-columns.md) | `commands/K17-bindings-accept-swapped-columns`, K17 | none yet |
-| [A purse bound to a source that looks up a registered name cannot be spent](bound-purse-locked-by-a-registry-name.md) | `edges/bound-purse-locked-by-a-registry-name` | none yet |
-| [`call` signs for whichever asset the method wants](call-draws-any-asset.md) | `commands/K27-call-draws-any-asset`, K27 | none yet |
-| [A charge says that a deposit is held which its receipt gave back](charge-says-held.md) | `ledger/charge-says-held-of-what-came-back` | [`BooksAddUpTest.aChargeHoldsNoDepositThatItsReceiptGaveBack`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
-| [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none yet |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
-| [`committee submit` gives up in seconds, whatever its `--timeout`](committee-submit-ignores-timeout.md) | `commands/K26-committee-submit-ignores-timeout`, K26 | none yet |
 | [Where the file system keeps no times of birth, a folder restored with `cp -a` is not noticed](copy-unnoticed-without-birth-times.md) | `storage/copy-unnoticed-without-birth-times` | none yet |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [One flipped bit in `handovers.json` stops every start](damaged-handovers-file-stops-every-start.md) | `scale/damaged-handovers-file-stops-every-start` | none yet |
-| [When a plain run frees over 32 deposits, the rest are booked as releases](deposit-comes-back-as-release.md) | `plain/deposit-comes-back-as-release` | [`BooksAddUpTest.manyDepositsThatOneRunFreesComeBackAsDeposits`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
-| [A stop of all just after a handover can cost archives the last epoch's cuts](downtime-ages-past-epochs.md) | none | none yet |
 | [`a * b / c` overflows at 64 bits in a draw's amount](draw-amount-overflows.md) | `contracts/draw-amount-overflows` | [`ServiceCallsTest.aDrawsAmountIsExactLikeOtherArithmetic`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
-| [A dry run passes a call whose message then faults](dry-run-skips-messages.md) | `commands/K18-dry-run-skips-messages`, K18 | none yet |
-| [A reader of "all that is kept" skips payments that its named, ready archive has](events-skip-a-late-archive.md) | `followers/events-skip-a-late-archive` | none yet |
 | [A validator whose config has `everyCut` never returns after missing a handover](everycut-validator-stranded.md) | none | none yet |
 | [On a phone, the explorer cuts amounts in mid-number](explorer-cuts-amounts.md) | none | none yet |
 | [Back loses the explorer's place in a history](explorer-forgets-its-place.md) | none | none yet |
@@ -33,118 +21,60 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The explorer's search finds neither an asset's name nor `PUBLISHER@ID/label`](explorer-misses-assets.md) | none | none yet |
 | [The explorer shows an upgraded service's old source, unmarked](explorer-shows-replaced-source.md) | none | none yet |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32, K38 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [Validators halt at a change of committee if followers are reading old cuts](feed-read-halts-validators-at-handover.md) | `consensus/feed-read-halts-validators-at-handover` | none yet |
-| [One passing fault of the archive ends the feed as `pruned`](feed-says-pruned-of-busy-archive.md) | `clients/feed-says-pruned-of-busy-archive` | none yet |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
-| [`follow --source` silently turns `everyCut` off](follow-drops-every-cut.md) | `followers/follow-drops-every-cut` | none yet |
-| [Histories leave out old payments while a follower archive says `not-ready`](follower-archive-not-ready-is-skipped.md) | `clients/follower-archive-not-ready-is-skipped` | none yet |
-| [A follower answers `pending` to every resubmission of a deployment whose receipt it has](follower-says-pending-of-what-has-run.md) | `record/follower-says-pending-of-what-has-run` | none yet |
-| [After an outage, a follower admits a resent deployment but does not pass it on for up to 96 s](follower-sits-on-a-resent-deployment.md) | `record/follower-sits-on-a-resent-deployment` | none yet |
-| [With `--purse` forgotten, the first signer puts up the co-signer's bond](forgotten-purse-draws-on-the-caller.md) | `contracts/K8-forgotten-purse-draws-on-the-caller`, K8 | none yet |
-| [Liars who were a quorum of an ended epoch stop today's network for good](founder-stops-grown-network.md) | `consensus/founder-stops-grown-network` | none yet |
 | [Two one-core runs on a fresh machine had p99s of 17 and 18 s](fresh-machine-slow-runs.md) | K49 | none yet |
-| [A full ledger turns away two things that need no room](full-ledger-and-services.md) | `ledger/full-ledger-aborts-a-call-that-adds-nothing`, `ledger/full-ledger-refuses-a-purse-held-in-a-service` | [`ServiceCallsTest.aFullLedgerPaysAPurseWhoseTokensAreAllInAService`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java), for the first |
-| [A full ledger voids a timer's payment to a plain name, though it only frees room (unconfirmed)](full-ledger-voids-a-timers-send.md) | none | none yet |
 | [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none yet |
-| [TypeScript replaces the pin that it is given, and signs for other code](given-pin-is-replaced.md) | `clients/given-pin-is-replaced` | none yet |
 | [Timers and plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | none yet |
 | [A handover strands a validator that is one cut behind, so one fault stops receipts for 9 s](handover-strands-a-validator.md) | `consensus/handover-strands-a-validator` | none yet |
-| [Held money can change hands with no item in its owner's books](held-money-leaves-no-item.md) | K12, `commands/K12-held-money-leaves-no-item`, `plain/timers-deposit-only-comes-back`, `plain/long-message-keeps-its-prepaid` | [`ItemsTest.soIsItsRehoming`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), and two in [`BooksAddUpTest`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
-| [An upgradable import of an import locks a pot, and `name` shows no such risk](hidden-import-locks-payouts.md) | `contracts/K3-hidden-import-locks-payouts`, K3 | none yet |
-| [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | none | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
-| [On four validators, honest peers drop a large fetch's requests, so it fails again and again](honest-peers-drop-a-fetchs-requests.md) | `scale/honest-peers-drop-a-fetchs-requests` | none yet |
-| [After the data has moved, `host start --data` starts a follower's archive empty, at the old path](host-follower-ignores-data.md) | `operator/host-follower-ignores-data` | none yet |
-| [`host start` opens a follower on every address, though the host was narrowed with `--listen`](host-follower-ignores-listen.md) | `operator/host-follower-ignores-listen` | none yet |
-| [Once a TLS certificate is renewed on disk, `host status` calls ready validators unready, and `host start` fails](host-unready-after-certificate-renewal.md) | `operator/host-unready-after-certificate-renewal` | none yet |
-| [An incomplete audit exits with 0](incomplete-audit-exits-0.md) | `commands/K18-incomplete-audit-exits-0`, K18 | none yet |
-| [One `join()` in a callback freezes the Java client for every thread](java-callback-freezes-client.md) | `edges/java-callback-freezes-client` | none yet |
-| [Closing a Java client can leave `feed.next()` waiting for ever](java-feed-hangs-at-close.md) | `clients/java-feed-hangs-at-close` | none yet |
-| [Java's feed skips cuts, and their deposits, after a `next()` that timed out](java-feed-skips-after-timeout.md) | `clients/java-feed-skips-after-timeout` | none yet |
-| [With only followers, Java and `tollgate call` cannot call a service once its first receipt is pruned](java-only-followers-cannot-find-old-service.md) | `clients/java-only-followers-cannot-find-old-service` | none yet |
-| [Past 30 GiB of state, one returning validator halts every peer that it asks](large-state-halts-its-servers.md) | `scale/large-state-halts-its-servers` | none yet |
+| [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
+| [A validator whose disk hangs fills its heap](hung-disk-fills-the-heap.md) | K24, `api/K24-hung-disk-fills-the-heap` | none yet |
 | [Under a low limit on open files, a growing state halts the validator and blames the disk](large-state-runs-out-of-files.md) | `scale/large-state-runs-out-of-files` | none yet |
-| [A joiner that runs `follow` after the handover joins as a lost disk, and the network halts](late-follower-joins-lost.md) | none | none yet |
 | [A leader that fills its own cuts can censor a validator for its whole term](leader-censors-for-its-term.md) | K39 | none yet |
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoSevenOfThem`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 6 s. These pass: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [One validator fills a TypeScript backend's memory, by never ending its answers](liar-keeps-batches-open.md) | `clients/liar-keeps-batches-open` | none yet |
 | [One liar makes all honest validators ignore one another, and receipts stop for 11 s](liar-makes-honest-ignore-each-other.md) | `consensus/liar-makes-honest-ignore-each-other` | none yet |
-| [One validator chooses the text with which a view aborts](liar-writes-a-views-abort.md) | `clients/liar-writes-a-views-abort` | none yet |
-| [Four liars make honest validators drop their ledgers, again and again](liars-make-all-drop-their-ledgers.md) | `consensus/liars-make-all-drop-their-ledgers` | none yet |
-| [`load --history` and `bench merge --plot` overwrite a key file](load-and-bench-overwrite-a-key.md) | `commands/load-and-bench-overwrite-a-key` | none yet |
 | [When the state shrinks, its log keeps the old size](log-stays-after-state-shrinks.md) | `storage/log-stays-after-state-shrinks` | none yet |
 | [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | none yet |
-| [Two validators that are behind never fetch the one current snapshot, so a whole quorum stays stalled](lone-snapshot-never-fetched.md) | `storage/lone-snapshot-never-fetched` | none yet |
-| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes. What is left has none yet |
+| [One long head ends every stream of a shared connection](long-head-ends-shared-streams.md) | K30, `api/K30-long-head-ends-shared-streams` | none yet for what is left. [`MultiplexerTest`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) covers the mended part |
+| [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | none yet |
-| [Timers that mint over 2^63 in one cut are said to have burnt](mints-wrap-to-a-burn.md) | `kernel/receipt-calls-a-mint-a-burn` | [`BooksAddUpTest.timersThatOnlyMintBurnNothing`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
-| [`name` prints two different names alike, so a verified source pays another than it reads](name-hides-a-zero-width-character.md) | `commands/name-hides-a-zero-width-character` | none yet |
-| [`name` shows live code inside a `//` comment, and calls the source verified](name-shows-live-code-as-a-comment.md) | `commands/name-shows-live-code-as-a-comment` | none yet |
-| [`name` verifies a source whose imports are bound to other labels than it states](name-verifies-swapped-imports.md) | `commands/name-verifies-swapped-imports` | none yet |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | none yet |
-| [After a handover, clients with proxy passwords never learn that a payment has expired](no-expiry-behind-proxies-after-handover.md) | `clients/no-expiry-behind-proxies-after-handover` | none yet |
-| [With a noexec temporary folder, `transfer` pays and then says that there is no receipt yet](noexec-tmp-pays-but-says-no-receipt.md) | `outside/noexec-tmp-pays-but-says-no-receipt` | none yet |
-| [Through followers alone, `submit` never ends with `expired`](only-followers-never-say-expired.md) | `commands/K26-only-followers-never-say-expired`, K26 | none yet |
-| [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | none yet |
-| [One validator freezes either client again and again, with a padded `busy`](padded-error-freezes-client.md) | `clients/padded-error-freezes-client` | none yet |
+| [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
-| [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | none yet |
-| [`sign --key` lets a file draw on a sponsor, if another pays its fuel](plain-sign-draws-on-a-sponsor.md) | `commands/K28-plain-sign-draws-on-a-sponsor`, K28 | none yet |
+| [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | [`CutSharesTest.aTimerThatRepeatsInThePastHoldsOffNoDuePayment`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [Any program can choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | none yet |
 | [A proved plain timer divides by zero with a stack in hand (unconfirmed)](proved-timer-divides-by-zero.md) | none | none yet |
-| [A look-up by id leaves out pruned follow-ups without `moreFollowUps`](pruned-follow-ups-not-marked.md) | `record/pruned-follow-ups-not-marked` | none yet |
-| [A purse is charged for opening itself, and never gets that back](purse-keeps-its-own-deposit.md) | `plain/purse-keeps-its-own-deposit` | [`BooksAddUpTest.aPurseWhoseTokensAreAllHeldIsNotChargedForOpeningItself`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [A reader from `0.0` skips what only an archive that is down has, with no error](reader-skips-a-down-archive.md) | K14 | none yet |
 | [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | none yet |
-| [Receipts can be pruned after 20 minutes](receipts-pruned-within-the-hour.md) | K5 | none yet |
 | [A bursty run refused 10,261 of 14,067 bids, for a cause that is only likely](refused-bids-unexplained.md) | K54 | none yet |
 | [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. What is left has none |
-| [`replay` exits 0 after checking next to nothing, if its first source is not ready](replay-passes-on-a-part.md) | `followers/replay-passes-on-a-part` | none yet |
 | [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | none yet |
-| [Restarted with its source, a follower says ready and shows a balance from before payments that it confirmed](restarted-follower-shows-old-balance.md) | `record/restarted-follower-shows-old-balance` | none yet |
 | [Restored disks can fork history if over half are restored, or a third and operators `resume`](restored-disks-can-still-fork.md) | K4 | none yet |
-| [TypeScript ends a resubmission as `pruned` after one passing fault of the archive](resubmission-says-pruned-of-busy-archive.md) | `edges/resubmission-says-pruned-of-busy-archive` | none yet |
 | [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | none yet |
 | [A returning validator's fetch fills a short disk, halts it, and stalls all who share that disk](returning-validator-fills-disk.md) | `storage/returning-validator-fills-disk` | none yet |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | none yet |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
-| [`sign --network test` signs a payment for another network](sign-ignores-the-named-network.md) | `commands/sign-ignores-the-named-network` | none yet |
-| [`sign` says that a file posts the agreed upgrade, and it posts other code](sign-names-other-code-than-it-posts.md) | `commands/sign-names-other-code-than-it-posts` | none yet |
 | [After all processes have stopped, a slow clock whose vote is needed holds time back](slow-clock-after-all-processes-stop.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackIfOnlyTheProcessesHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none yet |
-| [With only followers, one that is cut off stops the feed in silence](stale-follower-stops-the-feed.md) | `edges/stale-follower-stops-the-feed` | none yet |
-| [After a restart of many, the alert that the network has stalled does not fire](stall-alert-goes-silent.md) | `operator/stall-alert-goes-silent` | none yet |
 | [TypeScript streams lagged by 123 s in a starved process](starved-typescript-streams-lag.md) | K40 | none yet |
-| [If a program imports one name twice, a statement can name a contract that only emitted](statement-also-names-an-emitter.md) | `commands/K15-statement-names-an-emitter`, K15 | [`BooksTest.aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
-| [In a container, `statement --out books.csv` destroys `books.csv.1`](statement-destroys-a-numbered-file.md) | `commands/statement-destroys-a-numbered-file` | none yet |
-| [After a change of committee, `status` counts the one that left as a ready validator](status-counts-a-leaver.md) | `operator/status-counts-a-leaver` | none yet |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [A successor that follows exits with 70 if the leaver still holds its peer port](successor-halts-on-leavers-port.md) | none | none yet |
 | [A run of CI printed seven failures that no record explains](tape-recorder-printed-failures.md) | K53 | none yet |
-| [Terms read by id hide that a service's code has been replaced](terms-by-id-hides-upgrade.md) | `clients/terms-by-id-hides-upgrade` | none yet |
-| [Three archives that name each other stall for 2 s in every 7, with no fault](three-archives-stall-in-turn.md) | `followers/three-archives-stall-in-turn` | none yet |
 | [The training network once did not start](training-network-did-not-start.md) | K52 | none yet |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), and `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle` for what is open |
-| [Near a handover, two restored disks of four fork history with no `resume`](two-restored-disks-fork-after-handover.md) | `storage/two-restored-disks-fork-after-handover` | none yet |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
-| [A plain name's `upgradable` mark can go unseen](upgradable-mark-goes-unseen.md) | `plain/upgradable-mark-goes-unseen` | [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [An upgrade makes a waiting timer abort](upgrade-aborts-a-waiting-timer.md) | `ledger/upgrade-aborts-a-waiting-timer` | [`ServiceUpgradeTest.soDoesOneThatOnlyAVersionInBetweenSetTimersFor`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
-| [`upgrade` exits with 3 after it has sent, if its answer cannot be written](upgrade-exits-3-after-sending.md) | `commands/upgrade-exits-3-after-sending` | none yet |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
-| [`verify` passes a saved balance into which another purse's assets were pasted](verify-passes-anothers-assets.md) | `commands/verify-passes-anothers-assets` | none yet |
-| [`verify` prints a forged payment as verified, and exits with 0](verify-prints-a-forged-receipt.md) | `commands/verify-prints-a-forged-receipt` | none yet |
-| [A rebuilt archive validator says ready without its receipts while the other archive is silent](voting-archive-ignores-silent-source.md) | none | none yet |
-| [An archive that votes does not fetch cuts that it lacks](voting-archive-keeps-its-gaps.md) | K10 | [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) is expected to fail: 25 s after the damage its status still shows the gap |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39, K34 | [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38 |
-| [An address that is pasted for a `Wide` amount is signed as a number of 77 digits](wide-takes-an-address.md) | `commands/wide-takes-an-address` | none yet |
 
 ## Shown to have no fix
 
 | Bug | Ids | Test |
 |---|---|---|
 | [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | K23 | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
+| [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none: the fault is in released builds |
 | [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
@@ -165,35 +95,45 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A founder's move of its API alone was undone by the first change of committee](api-move-undone.md) | none | [`RunbooksTest.soIsOneThatWouldUndoTheMoveOfAnApiAlone`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Tests of the API failed if the machine stalled for some seconds](api-tests-meet-a-stale-validator.md) | none | [`ApiTest`](../../network/api/src/test/java/tollgate/api/ApiTest.java), [`HeavyRequestsTest`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [An archive whose config is lost deletes its old receipts](archive-forgotten.md) | `ops4/host-forgets-archive` | [`RetentionMarkTest`](../../network/node/src/test/java/tollgate/node/config/RetentionMarkTest.java), [`FoundingCommandsTest.anArchiveStaysOneWithoutItsConfigUntilItIsToldToPrune`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
+| [A rebuilt archive says ready without its cuts once the other has been silent for 30 s](archive-gives-up-on-a-named-source.md) | none | [`LastCopyTest.aNamedSourceIsAwaitedUntilItHasAnsweredOnceForEachGap`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Rotating the only archive's key loses all old history](archive-key-rotation.md) | `upkeep/archive-key-rotation-strands-history`, `break-saved/leaver-that-missed-handover-strands-history` | [`BackfillTest.whatNoMemberHasComesFromALeaverWhichIsWaitedForOnceItHasServed`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Readers took an archive that said `not-ready` to have pruned](archive-not-ready-is-skipped.md) | `exchange5/archive-not-ready-is-skipped` | [`HistoryTest.anArchiveThatIsCrowdedIsAskedAgainAndIsNotTakenToHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [An archive says `ready` while it is still fetching its deployments](archive-ready-without-its-cuts.md) | `followers/archive-ready-without-its-cuts` | [`LastCopyTest.anArchiveIsReadyOnceItHasItsCutsOrTheirHolderStaysAway`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [An archive says ready without a leaver's history, after a restart or if it was once an ordinary member](archive-stops-waiting.md) | `ops/restart-forgets-leaver`, `ops/promoted-archive-gives-up` | [`BackfillTest.aLeaverThatHasServedAnArchiveIsWaitedForAfterARestart`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.oneThatHasGivenUpAndIsThenMadeAnArchiveWaitsForLeaversOnce`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [`--arg-file` changes a text that was saved on Windows](arg-file-drops-carriage-returns.md) | `commands/arg-file-drops-carriage-returns` | [`DeceptionTest.aTextFromAFileIsSignedAsItIs`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Quotes in a text argument were moved before it was signed](arg-quotes-moved.md) | `users/arg-quotes-moved` | [`SignedAsShownTest.quotesStayWhereTheyWereTyped`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [Arguments make a body fault on every call, and tokens stay locked or go to the wrong party](arguments-always-fault.md) | `programs/known-N6-piece-goes-home`, `programs/known-N8-faulting-body-keeps-tokens`, `programs/known-N55-loop-faults-past-equality`, N6, N8, N55 | [`MeaningTest.argumentsThatMakeCodeAlwaysFaultAreRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The command signed other arguments than were typed](arguments-not-as-typed.md) | `commands/date-as-subtraction`, `commands/commas-split-amounts`, `commands/repeats-dropped`, `commands/java-surrogate`, `clients/arguments-rewritten` | [`LiteralsTest`](../../calculus/prover/src/test/java/tollgate/prover/LiteralsTest.java), [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`OneValidatorsWordTest.halfASurrogatePairIsNotSigned`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [A nearly full ledger refuses payments by `atomic` blocks](atomic-payments-need-room.md) | none | [`ServiceCallsTest.aBlockThatOnlyPaysMayUseTheRoomThatIsKeptForCalls`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
+| [`audit` says `clean` while a validator reports a fork](audit-calls-a-fork-clean.md) | `edges/audit-calls-a-fork-clean` | [`LoadCommandTest.aValidatorThatReportsAForkIsAViolation`](../../tools/cli/src/test/java/tollgate/cli/load/LoadCommandTest.java) |
 | [While cuts were full, the audit doubted the winners and refusals of plain auctions](audit-doubts-late-closes.md) | none | [`LateClosesTest`](../../tools/load/src/test/java/tollgate/load/audit/LateClosesTest.java) |
 | [The audit called no run with other shapes clean](audit-refuses-other-shapes.md) | none | [`ShapesTest`](../../tools/load/src/test/java/tollgate/load/audit/ShapesTest.java) |
 | [One bad sector, found at a start, makes an archive drop every later receipt in that file](bad-sector-drops-later-receipts.md) | `storage/bad-sector-drops-later-receipts` | [`ShelfTest.aZeroedSectorThatIsFoundAtAStartCostsOnlyTheHeightsInIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
+| [Typed bindings accept a service whose columns have changed places](bindings-accept-swapped-columns.md) | `commands/K17-bindings-accept-swapped-columns`, K17 | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [The freight board pays twice on a double click or a reload](board-pays-twice.md) | none | [`client.test.ts`](../../network/api/src/test/browser/client.test.ts) |
 | [A pool's map passed for its books, whatever it held](books-that-are-no-balances.md) | `contracts/dated-balances-lose-principal`, `break-prover/kept-rest-refunds-wrong-party` | [`SaversTest`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [A purse bound to a source that looks up a registered name cannot be spent](bound-purse-locked-by-a-registry-name.md) | `edges/bound-purse-locked-by-a-registry-name` | [`DeceptionTest.aPurseIsNotBoundToAProgramThatLacksARegisteredToll`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [A browser keeps `pruned` after the history is back](browser-keeps-pruned.md) | `browser-keeps-pruned` | [`ApiTest.noAnswerMayBeCached`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [`deploy` refused a built program that peeks at its state, though its source proved](built-peeker-refused.md) | none | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aBundlerPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A TypeScript stream of one busy purse fell behind without bound](busy-purse-outruns-typescript.md) | `exchange4/busy-purse-outruns-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [A buyer voided a timer that collects](buyer-voids-a-collecting-timer.md) | `buyer-voids-a-collecting-timer` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
+| [A stranger halted a validator by sending bytes after closing TLS](bytes-after-tls-close-kill-validators.md) | `outside/bytes-after-tls-close-kill-validators` | [`StrangersTest.theEndOfTlsIsTheEndOfItsSocket`](../../network/api/src/test/java/tollgate/api/StrangersTest.java) |
+| [One connection to a peer port halted a validator](bytes-after-tls-close-on-the-peer-port.md) | `outside/bytes-after-tls-close-on-the-peer-port` | [`MeshTest.theEndOfTlsIsTheEndOfItsSocket`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
+| [`call` signs for whichever asset the method wants](call-draws-any-asset.md) | `commands/K27-call-draws-any-asset`, K27 | [`DeceptionTest.noAssetIsDrawnUnlessItIsNamed`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [`call` exited with 0 although a message that its method sent then faulted](call-ignored-its-messages.md) | `call-ignored-its-messages` | [`BooksTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [A stranger voids a proved contract with an ordinary value](caller-can-fault-missed.md) | `programs/escrow-voided-by-a-stranger`, `programs/caller-can-fault-missed`, `programs/long-text-voids-state`, `programs/sort-in-let-is-not-tested` | [`RewritesTest.noCallerVoidsAnEscrowThatProves`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Service calls that draw nothing passed the capacity](calls-pass-capacity.md) | `calls-pass-capacity` | [`ServiceCallsTest.callsThatDrawNothingCannotPassTheCapacity`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
 | [Dismissing a censor gave the next leader more time](censor-stretches-timeouts.md) | F | [`BoundsUnderFaultsTest.aCensorBuysTheNextLeaderNoTime`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [An archive that was away for seconds at a change of committee lost those cuts for good](change-deletes-cuts-that-archives-need.md) | none | [`QuickChangesTest.anArchiveThatIsAwayForSecondsMissesNoCut`](../../tools/sim/src/test/java/tollgate/sim/stories/QuickChangesTest.java) |
 | [A change of committee could give two validators one peer address](change-repeats-an-address.md) | none | [`SharedAddressTest`](../../tools/cli/src/test/java/tollgate/cli/user/SharedAddressTest.java) |
+| [A charge says that a deposit is held which its receipt gave back](charge-says-held.md) | `ledger/charge-says-held-of-what-came-back` | [`BooksAddUpTest.aChargeHoldsNoDepositThatItsReceiptGaveBack`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [A cheap read waits behind a whole crowd of dear ones](cheap-reads-wait-behind-dear.md) | none | [`FloodTest.aCheapReadOvertakesACrowdOfDearOnesThatCameTogether`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [The prover finds a proof that the checker refuses](checker-refuses-and.md) | N56 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The witness and the audit called runs clean that they had not checked](checkers-say-clean.md) | `checkers-say-clean` | [`AuditTest.aRefusalOnAPurseThatIsNotFollowedIsJudgedFromALaterBalance`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java), [`GapsTest`](../../tools/witness/tests/test_progress.py) |
+| [A node could not reach an https source whose key is P-521 or Ed25519](client-refuses-larger-curves.md) | none | [`TlsTest`](../../network/api/src/test/java/tollgate/api/TlsTest.java) |
 | [Tests of the Java client failed now and then on a busy machine](client-tests-need-quick-mocks.md) | none | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`SubmitTest`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java) |
 | [Clients failed at a handover, called honest validators liars, and never moved to the new committee](clients-at-a-handover.md) | `clients/reads-die-at-handover`, `clients/slow-link-cannot-follow-handover`, `clients/java-follow-committee-freezes`, D | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A clock that was 40 s ahead stopped histories, names and dry runs](clock-ahead-stops-reads.md) | none | [`HistoryTest.aClockThatIsAheadStopsNoRead`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.anOldCheckpointNeedsAQuorumsWord`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
@@ -204,6 +144,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Keys that collide stop a contract from finding an entry](colliding-keys.md) | `programs/lane-blocked-by-colliding-keys` | [`RightPartyTest.messagesUnderAnotherKeyCrowdNoOneOut`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.whatRules4FiledIsFoundAndRemovedAfterTheSwitch`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Events to chosen addresses freeze the API of every validator that has a follower](colliding-topics.md) | `guards/colliding-topics-stall-api` | [`SubjectTest`](../../network/validator/src/test/java/tollgate/validator/history/SubjectTest.java) |
 | [The names of columns are ignored at four boundaries](column-names-ignored.md) | `contracts/upgrade-swaps-columns`, `contracts/under-ignores-column-names`, `contracts/from-file-swaps-arguments`, `contracts/scenario-ignores-column-names` | [`NamedColumnsTest`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java), and [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "names count in a prefix and in a pattern" |
+| [`committee submit` gives up in seconds, whatever its `--timeout`](committee-submit-ignores-timeout.md) | `commands/K26-committee-submit-ignores-timeout`, K26 | [`RunbooksTest.aChangeIsTriedForAsLongAsItsTimeoutWhileAllAreDown`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A constant aborts `on end`](const-aborts-on-end.md) | `contracts/const-aborts-on-end` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a constant aborts where it is used" |
 | [A power cut brought back the mark of a copied folder](copied-returns-after-power-cut.md) | `record4/copied-returns-after-power-cut` | none: the suite cannot cut a real folder's power, so only the tester's script shows it |
 | [Two tests of copied folders could fail on a busy machine](copy-tests-need-a-quick-disk.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
@@ -223,9 +164,11 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [An escrow whose deadline was in seconds was returned at once](deadline-in-seconds.md) | `deadline-in-seconds` | [`TimeArgumentsTest.java`](../../tools/cli/src/test/java/tollgate/cli/user/TimeArgumentsTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts) |
 | [Dear cuts pile up until nothing gets in](dear-cuts-pile-up.md) | none | [`DearCutsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DearCutsTest.java) |
 | [Dear timers starved cheap ones](dear-timers-starve-cheap-ones.md) | `dear-timers-starve-cheap-ones` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
+| [A hundred readers of one dear view hold up all reads](dear-views-hold-up-all-reads.md) | `api/dear-views-hold-up-all-reads` | [`FloodTest.readsThatOverrunArePaidForByTheirOwnConnections`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [A declined direct debit still writes the "paid" state](declined-debit-erases-debt.md) | `break-programs/declined-debit-erases-debt`, `break-heap/declined-debit-still-erases-debt`, `break-heap/declined-debit-drops-earlier-payment` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [Heavy calls that had waited shut everyone else out](delayed-calls-fill-every-cut.md) | `ledger/waiting-heavy-calls-stall-everyone` | [`CutSharesTest.heavyCallsThatHaveWaitedLeaveRoomForNewOnesAndOthersThatWaited`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
 | [When a validator died, two fast clocks of four made time jump](denied-time-comes-back.md) | `core/two-fast-clocks-jump-time`, `break-core/slow-clocks-in-turn-stop-time` | [`ClockTest.norIsOneThatMoreThanMayBeFaultyHaveDeniedWhenOneOfThoseDies`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java), [`SlowClockTest.norDoTwoThatAreSlowInTurn`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
+| [When a plain run frees over 32 deposits, the rest are booked as releases](deposit-comes-back-as-release.md) | `plain/deposit-comes-back-as-release` | [`BooksAddUpTest.manyDepositsThatOneRunFreesComeBackAsDeposits`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [Adding two validators to a devnet, as documented, stops it for good](devnet-growth-stalls.md) | `record/devnet-growth-stalls` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Two development networks that started together could be given one port](devnets-share-a-port.md) | none | [`LoopbackPortsTest`](../../tools/launch/src/test/java/tollgate/launch/LoopbackPortsTest.java) |
 | [A direct debit that is used up duplicates the state, or drops it](direct-debit-state.md) | `programs/allowance-duplicates-state`, `programs/allowance-loses-state`, `programs/long-text-voids-state` | [`RewritesTest.stateBesideDirectDebitsIsNeverLostAndNeverDoubled`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `direct-debits.txt`](../../calculus/machine/src/test/resources/scenarios/direct-debits.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
@@ -233,6 +176,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The door calls a deployment `invalid` that runs after a switch of rules](door-calls-invalid-what-can-run.md) | `commands/x1-invalid-then-runs`, X1 | [`SwitchingRulesTest.aProgramThatOnlyTheNewCheckerReadsIsTurnedAwayUntilTheSwitch`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java), [`AdmittedTest.aProgramOfAVersionThatNoReleaseKnowsYetIsNotCalledInvalid`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [`a.f(b)` skips the service's own `f`](dot-call-skips-own-method.md) | `contracts/dot-call-skips-own-method` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a dot calls the service's own method too" |
 | [A stranger voids an escrow by a fixed key, a choice of literals, a sum or a set of Ints](doubts-too-trusting.md) | `break-programs/missing-value-voids-escrow`, `break-programs/sum-overflow-voids-state`, `break-programs/text-or-int-set-voids-escrow`, `break-heap/sentinel-or-minus-voids-escrow`, `break-heap/timer-contract-voids-escrow` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [A stop of all just after a handover can cost archives the last epoch's cuts](downtime-ages-past-epochs.md) | none | [`VotingArchiveTest.aStopOfAllJustAfterAHandoverDoesNotAgeTheEndedEpochsCuts`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [The random programs were too tame to catch the halts, or a drift by identity hashes](drift-tests-too-small.md) | N64 | [`RandomProgramsTest`](../../ledger/state/src/test/java/tollgate/state/RandomProgramsTest.java) |
 | [The rest of a split item went home, while the map still listed it](dropped-rest-empties-item.md) | `programs4/dropped-rest-empties-item` | [`AdviceTest.theRestOfAnItemGoesBackUnderItsKey`](../../calculus/machine/src/test/java/tollgate/machine/AdviceTest.java) |
 | [A dry run kept the deposit of an empty purse](dry-run-keeps-an-empty-purse.md) | `dry-run-keeps-an-empty-purse` | [`ServiceEndTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
@@ -241,6 +185,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A dry run of a payment that was made says that it never ran](dry-run-says-never-ran.md) | `clients6/dry-run-says-never-ran` | [`DryRunRouteTest`](../../network/api/src/test/java/tollgate/api/DryRunRouteTest.java), [`UserCommandsTest.aDryRunOfAFileNeverSaysThatItHasNotRun`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [A dry run shows tokens as held that the real run returns](dry-run-shows-false-hold.md) | `ledger/dry-run-shows-false-hold`, `ledger/N17-dry-run-opened-and-closed-purse`, N17 | [`DryRunTest`](../../ledger/state/src/test/java/tollgate/state/DryRunTest.java) |
 | [`deploy --dry-run` passed what `deploy` refused, and `--out` asked a validator without saying why](dry-run-skips-checks.md) | none | [`UserCommandsTest.aDryRunIsRefusedWhatItsDeploymentWouldBe`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`OfflineCommandsTest.aProductThatTheSupplyDecidesIsWrittenOnceItsAdviceIsFollowed`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
+| [A dry run passes a call whose message then faults](dry-run-skips-messages.md) | `commands/K18-dry-run-skips-messages`, K18 | [`DeceptionTest.aDryRunDoesNotVouchForMessagesThatItHasNotRun`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [A stranger's bad call retires a program, if the program's own timer wakes it](early-call-retires-program.md) | `contracts/early-call-retires-program`, `break-machine/second-wait-retires-program` | [`RightPartyTest.aBadCallThatTheProgramsOwnTimerWakesDoesNotRetireIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A service that ends early frees its label for other code](early-end-frees-the-label.md) | `commands/K1-early-end-frees-the-label`, K1 | [`ServiceEndTest.noOtherCodeTakesALabelBeforeItsDeclaredEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [`host start` makes no archive of a successor that joins before the old one leaves](early-successor-prunes.md) | `ops5/early-successor-prunes` | [`FoundingCommandsTest.aSuccessorThatJoinsBeforeTheArchiveLeavesIsOneToo`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
@@ -256,6 +201,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [An escaped quote means two things](escaped-quote-makes-another-key.md) | `commands/escaped-quote-makes-another-key` | [`NamedColumnsTest.anArgumentsTextHasTheEscapesOfTheSource`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java) |
 | [`events --after 0` failed once anything had been pruned](events-after-0-pruned.md) | `clients/events-after-0-pruned` | [`EventsFromZeroTest`](../../tools/cli/src/test/java/tollgate/cli/user/EventsFromZeroTest.java) |
 | [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
+| [A reader of "all that is kept" skips payments that its named, ready archive has](events-skip-a-late-archive.md) | `followers/events-skip-a-late-archive` | [`FollowersTest`](../../clients/java/src/test/java/tollgate/client/FollowersTest.java), [`witnesses.test.ts`](../../clients/typescript/test/witnesses.test.ts) |
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
 | [The explorer named false counterparties, and stated what it did not know](explorer-false-statements.md) | the explorer's faults 1 to 6 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A split that found too few tokens still emptied the item of a collection](failed-split-empties-item.md) | `contracts/failed-split-empties-item`, `break-prover/second-split-empties-item`, `break-prover3/split-pieces-empty-item` | [`RightPartyTest.aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`ThirdPartiesTest.noClaimForTooMuchEmptiesAnItem`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java) |
@@ -268,6 +214,8 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The witness's default run left out the rounds that failed, and some checks became looser after 0.3.0](fault-tests-loosened.md) | T1, T7, T8, T11 | [`LateDepositsTest`](../../tools/load/src/test/java/tollgate/load/audit/LateDepositsTest.java), [`AuditTest.anAcceptedRunFaultsForRoom`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java) |
 | [A caller faulted one activation of its call, and kept what the others had done](fault-undoes-half-a-call.md) | `programs4/buyer-voids-auto-release`, `programs4/paid-before-marked`, `break-prover4/imported-gift-paid-twice`, `break-prover4/tuple-voids-release` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aCallToAnImportWithTokensMayPay`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aPaymentIsAtStakeInsideATupleToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A run that prints much loses faults from its receipts](faults-lost-from-receipts.md) | `ledger/faults-lost-from-receipts`, X16 | [`ToldFaultsTest`](../../ledger/state/src/test/java/tollgate/state/ToldFaultsTest.java) |
+| [Validators halt at a change of committee if followers are reading old cuts](feed-read-halts-validators-at-handover.md) | `consensus/feed-read-halts-validators-at-handover` | [`HearsayTest.readsOfOldCutsOutlastAHandover`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
+| [One passing fault of the archive ends the feed as `pruned`](feed-says-pruned-of-busy-archive.md) | `clients/feed-says-pruned-of-busy-archive` | [`inquiries.txt`](../../vectors/inquiries.txt), [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts), [`FollowersTest`](../../clients/java/src/test/java/tollgate/client/FollowersTest.java) |
 | [A fetch from several damaged copies could fail in the same way for ever](fetch-repeats-its-failure.md) | `store/fetch-repeats-its-failure` | [`StateOnDiskTest.damageThatOnlyAPeersFetchMeetsIsMendedAfterThatFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [Cuts that fill only part of a gap are never written, so a restart loses them](fetched-cuts-never-written.md) | `followers/fetched-cuts-never-written` | [`LastCopyTest.cutsThatFillPartOfAGapOutliveAPowerCut`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Sound keyed escrows were refused, with advice that locked their tokens](filed-entry-taken-for-empty.md) | `break-prover4/turn-advice-locks-escrow` | [`AbsencesTest.anEntryIsAskedForWithNoOtherInHandOrWithATurn`](../../calculus/prover/src/test/java/tollgate/prover/AbsencesTest.java) |
@@ -278,22 +226,32 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A cell's first value read a later cell through a method](first-value-through-a-method.md) | none | a story in the compiler's [`sources.txt`](../../calculus/service-compiler/src/test/resources/sources.txt) |
 | [After an upgrade, any fault in the first version destroys the state](first-version-loses-upgrades-state.md) | `contracts/first-version-loses-upgrades-state` | [`RightPartyTest.andOneInTheFirstVersionPutsBackWhatAnUpgradeLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A paid flood fills every validator's disk with receipts](flood-fills-disks.md) | N45 | [`SmallDiskTest`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java), [`ShelfTest.aFullDiskPrunesNothingInsideTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
+| [`follow --source` silently turns `everyCut` off](follow-drops-every-cut.md) | `followers/follow-drops-every-cut` | [`FollowCommandTest.aNewSourceLeavesEveryCutOn`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [`receipt` exited 0 for a refused payment of which only a follow-up was kept](follow-up-taken-for-outcome.md) | `core/pruned-refusal-exits-0` | [`UserCommandsTest.aFollowUpIsNotTakenForTheOutcome`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
+| [Histories leave out old payments while a follower archive says `not-ready`](follower-archive-not-ready-is-skipped.md) | `clients/follower-archive-not-ready-is-skipped` | [`inquiries.txt`](../../vectors/inquiries.txt), [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
+| [A follower answers `pending` to every resubmission of a deployment whose receipt it has](follower-says-pending-of-what-has-run.md) | `record/follower-says-pending-of-what-has-run` | [`FollowersTest.aCopyThatRunsWhileItsDoorChecksItStillGetsItsReceipt`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
+| [After an outage, a follower admits a resent deployment but does not pass it on for up to 96 s](follower-sits-on-a-resent-deployment.md) | `record/follower-sits-on-a-resent-deployment` | [`FollowersTest.whatIsSentAgainAfterAnOutageIsPassedOnAtOnce`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [A follower from 0 skipped, in silence, what only one validator kept](follower-skips-what-one-keeps.md) | `apps/cut-off-archive-skipped`, `apps/liar-hides-longest-keeper`, `break-clients/false-pruned-notice` | [`HistoryTest.anArchiveThatIsCutOffStillGivesWhatItHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.norWhatOnlyOneOfThemKeeps`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A follower's explorer says 4 of 4 with two validators dead](followers-explorer-counts-the-dead.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A lying leader could have honest relays ignored, and stretch its own timeout](forged-mandate-blames-relays.md) | `tester/forged-mandate-blames-relays` | [`StandInTest.aLeaderCannotHaveHonestRelaysBlamedForAMandate`](../../tools/sim/src/test/java/tollgate/sim/stories/StandInTest.java), and `aLeaderThatMakesNoCutsGainsNoTimeByHandingItsTermToItself` |
+| [With `--purse` forgotten, the first signer puts up the co-signer's bond](forgotten-purse-draws-on-the-caller.md) | `contracts/K8-forgotten-purse-draws-on-the-caller`, K8 | [`SponsoringTest.aPurseThatMayHaveBeenForgottenIsNotTheCallers`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [A party whose purse was forgotten silently became the caller](forgotten-purse-is-the-callers.md) | none | [`DraftTest`](../../tools/cli/src/test/java/tollgate/cli/user/DraftTest.java), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`ScenarioTest`](../../tools/cli/src/test/java/tollgate/cli/language/ScenarioTest.java) |
 | [After a fork, the chosen branch cannot go on if the other reached higher views](fork-runbook-never-resumes.md) | `operator/fork-runbook-never-resumes` | [`ForkTest.theBranchThatOperatorsChooseGoesOnThoughTheOtherWentFurther`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A branch that is over 100 heights shorter never sees the fork](fork-unseen-by-the-shorter.md) | `operator/fork-unseen-runbook-halts` | [`ForkTest.oneThatHearsOfAFarLongerBranchKeepsComparingCertificates`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [Formatting keys that have voted starts a second history](format-starts-second-history.md) | `upkeep/format-starts-second-history` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.aVoteInAnyEpochOfThisNetworkShows`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
 | [`format` passed without the list of balances](format-without-balances.md) | none | [`FoundingCommandsTest.genesisNeedsOnlyCardsAndEachOperatorFormatsOnce`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Validators that had left were witnesses again once one said `pruned`](former-validators-bear-out.md) | none | [`HandoverTest.norCanTheyBearOutAnAnswerOnceALiarCallsItPruned`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "those who have left bear out nothing" |
+| [Liars who were a quorum of an ended epoch stop today's network for good](founder-stops-grown-network.md) | `consensus/founder-stops-grown-network` | [`HearsayTest.aSoleFoundersFalseCheckpointStopsOnlyThoseWhoHearItFromMoreThanCanLie`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [A stack goes back to its payer in a frozen payment's `else`](frozen-else-loses-the-piece.md) | `contracts/frozen-else-loses-the-piece`, `contracts/manuals-else-overwrites-a-debt` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "the else of a frozen payment says what becomes of the stack" |
 | [Frozen money could be pledged to another service](frozen-stack-pledged.md) | none | [`AssetsTest`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) |
+| [A full ledger turns away two things that need no room](full-ledger-and-services.md) | `ledger/full-ledger-aborts-a-call-that-adds-nothing`, `ledger/full-ledger-refuses-a-purse-held-in-a-service` | [`ServiceCallsTest.aFullLedgerPaysAPurseWhoseTokensAreAllInAService`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java), and `AssetsTest.aFullLedgerRunsACallThatEmptiesAsManyAccountsAsItOpens` |
 | [A full ledger refuses a payment to a purse whose tokens are all held](full-ledger-refuses-open-purse.md) | `ledger/full-ledger-refuses-existing-purse` | [`DepositTest.aFullLedgerPaysAPurseWhoseTokensAreAllHeld`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
+| [A full ledger voided a timer's payment to a plain name](full-ledger-voids-a-timers-send.md) | `full-ledger-voids-a-timers-payment` | [`CutSharesTest.aFullLedgerVoidsNoTimersSend`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
 | [Validators give up a gap while its only holder is away, and certified receipts are then lost](gap-given-up.md) | `operator/gap-given-up-receipts-lost`, `record/gap-given-up-while-holder-is-down` | [`BackfillTest.peersThatAreFillingOrReplayingDoNotSpeakForOneThatIsAway`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.whatAQuorumHasPrunedIsGivenUpAndAskedForAgainWhenAPeerReturns`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Generated contracts showed faults that the prover's checks did not know](generated-hostile-callers.md) | `generated/hostile-callers` | [`HostileCallersTest`](../../calculus/machine/src/test/java/tollgate/machine/HostileCallersTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [TypeScript replaces the pin that it is given, and signs for other code](given-pin-is-replaced.md) | `clients/given-pin-is-replaced` | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts), [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Callers could still grow a value until the close faulted](growth-behind-a-delete.md) | `prover/growth-behind-a-delete`, `break-prover/small-set-twice`, `contracts/name-opened-as-a-box`, `break-prover3/argument-in-items-voids-close` | [`ThirdPartiesTest.noCallerGrowsAValueUntilTheCloseCannotReportIt`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anArgumentInEachItemIsWeighed`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [A query with half a character reads another key's row](half-a-character-reads-another-row.md) | `api/half-a-character-reads-another-row` | [`JsonTest.halfACharacterIsNotTakenForAnother`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
 | [A crash as an epoch ends leaves the next committee with no state, for good](handover-crash-loses-state.md) | `record/handover-crash-loses-state`, `operator/damage-at-handover-strands-validator` | [`HandoverCrashTest.thoseWhoStayHaveTheLastStateThoughAllCrashAndTheLeaverNeverReturns`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A validator that leaves never answers those who wait for what it had admitted](handover-drops-waiters.md) | none | [`ChangingCommitteeTest.aLeaverTellsAllWhoWaitForWhatNoCutHasTaken`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [Each handover leaves the state's files open](handover-leaks-files.md) | `operator/handover-leaks-state-files` | [`DataFolderTest.closingItClosesTheStoresFiles`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
@@ -305,33 +263,49 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A join that is turned away for its weight halts every validator](heavy-join-halts.md) | none | [`HeavyTermsTest.aJoinThatIsTooHeavyForItsMessagesIsDroppedIfItComesLast`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Heavy receives on open names faulted whoever sent there](heavy-squatter-voids-close.md) | `break-machine/heavy-squatter-voids-close` | [`HeavyTermsTest.heavyReceivesOnOpenNamesFaultNoOneWhoSendsThere`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [Reading stored terms back runs a validator out of heap, or stops it for seconds](heavy-terms-fill-heap.md) | `ledger/nested-quotes-kill-network`, `proofs/nested-quotes-fill-heap`, `proofs/open-names-fill-heap`, `proofs/state-page-fills-heap`, `programs/state-query-kills-a-validator`, `proofs/quote-reload-stalls` | [`HeavyTermsTest`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`MergeLoadsTest`](../../ledger/state/src/test/java/tollgate/state/MergeLoadsTest.java) |
+| [Held money can change hands with no item in its owner's books](held-money-leaves-no-item.md) | K12, `commands/K12-held-money-leaves-no-item`, `plain/timers-deposit-only-comes-back`, `plain/long-message-keeps-its-prepaid` | [`ItemsTest.soIsItsRehoming`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), and two in [`BooksAddUpTest`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [One read's timer ends the wait of later reads for a full certificate](held-reads-released-early.md) | a lead on promise H17 | [`ShortReceiptsTest.eachReadWaitsItsOwnSecondForTheFullCertificate`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
+| [An upgradable import of an import locks a pot, and `name` shows no such risk](hidden-import-locks-payouts.md) | `contracts/K3-hidden-import-locks-payouts`, K3 | [`DeceptionTest.anUpgradableImportOfAnImportIsShown`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Rot in old receipts stays hidden, and a bad sector ends the validator](history-never-scrubbed.md) | none | [`DamagedHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java), [`ShelfTest.aScrubFindsAFlippedBitAnywhereAndLeavesAWholeShelfAlone`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java), [`BackfillTest.whatRotsAfterAScrubIsMendedByTheNext`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [One lying or stale validator could repeat or hide receipts in a history or stream](history-on-one-word.md) | `clients/events-replayed`, `clients/cursor-poisoned`, `clients/events-stuck-on-stale`, `clients/events-hang-on-paused`, `clients/ts-stream-stuck-on-large-receipt`, `clients/history-hole-on-stale`, `clients/events-replays-from-stale`, `operator/left-validator-hides-history` | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A purse's list of holdings could leave places out in silence](holdings-incomplete.md) | N18 | [`HoldingsTest`](../../clients/java/src/test/java/tollgate/client/HoldingsTest.java) |
 | [One missing height in an archive makes its successor give up all that is older](hole-hides-older-history.md) | `ops/hole-hides-older-history` | [`BackfillTest.anArchiveIsNotDoneUntilItHasWhatLiesUnderTheHoldersHoles`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`LeaverApiTest.itGivesTheHighestThatALeaverCanProveInAGap`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
 | [A validator that had not heard of a handover accused honest peers of a bad snapshot](honest-peer-blamed.md) | `record6/honest-peer-blamed` | [`HandoverCrashTest.aWipedValidatorThatHasNotHeardOfAHandoverBlamesNoOneForTheLastState`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [On four validators, honest peers drop a large fetch's requests, so it fails again and again](honest-peers-drop-a-fetchs-requests.md) | `scale/honest-peers-drop-a-fetchs-requests` | [`HearsayTest.aPeersOtherRequestsTakeNoPlaceOfItsFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [`host start --archive` does nothing for validators that run, or for an archive's successor](host-archive-ignored.md) | `ops4/host-archive-ignored` | [`FoundingCommandsTest.aHostRefusesNewSettingsForThoseThatRunAndMakesAnArchivesSuccessorOne`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
+| [After the data has moved, `host start --data` starts a follower's archive empty, at the old path](host-follower-ignores-data.md) | `operator/host-follower-ignores-data` | [`FollowCommandTest.aHostsFollowersTakeItsAddressAndMoveWithItsData`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
+| [`host start` opens a follower on every address, though the host was narrowed with `--listen`](host-follower-ignores-listen.md) | `operator/host-follower-ignores-listen` | [`FollowCommandTest.aHostsFollowersTakeItsAddressAndMoveWithItsData`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [`host start` drops an operator's settings, pins old ports, and reports a dead validator as started](host-start-settings.md) | `upkeep/host-start-discards-settings`, `operator/host-keeps-old-ports`, `operator/host-start-false-success`, `break-saved/host-start-drops-edited-listen` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`FoundingCommandsTest.aHostDoesNotTakeAnotherProcessAtItsPortForItsValidator`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [`host stop` lists validators as stopped while they run](host-stop-says-stopped.md) | `ops6/host-stop-says-stopped` | [`FoundingCommandsTest.aHostFindsItsValidatorWhateverBecameOfItsLogs`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), and `aHostDoesNotStopAnotherKeysValidatorThatHasItsDataFolder` beside it |
+| [Once a TLS certificate is renewed on disk, `host status` calls ready validators unready, and `host start` fails](host-unready-after-certificate-renewal.md) | `operator/host-unready-after-certificate-renewal` | [`NodeCommandTest.oneIsStillSeenToBeReadyOnceItsCertificateIsRenewedOnDisk`](../../tools/cli/src/test/java/tollgate/cli/network/NodeCommandTest.java) |
+| [A follower never drops a slow or idle HTTP/2 connection](http2-slow-sender-never-dropped.md) | `api/http2-slow-sender-never-dropped` | [`MultiplexerTest.aSocketWithNoStreamIsDropped`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [A validator whose disk hangs says that it is ready, and does not vote](hung-disk-says-ready.md) | `operator/hung-disk-says-ready` | [`StateOnDiskTest.oneWhoseDiskHangsIsNotReadyUntilItAnswers`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [A stranger's bid spent the seller's coins](import-speaks-for-deployer.md) | `inputs/import-speaks-for-deployer` | [`DeputiesTest.aSendThatStrangersSetOffDoesNotSpeakForTheDeployer`](../../calculus/prover/src/test/java/tollgate/prover/DeputiesTest.java) |
 | [A service that never ends lost its import, and locked its money](import-that-ends-locks-money.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
+| [An incomplete audit exits with 0](incomplete-audit-exits-0.md) | `commands/K18-incomplete-audit-exits-0`, K18 | [`LoadCommandTest.anAuditThatLeavesSomethingOutFails`](../../tools/cli/src/test/java/tollgate/cli/load/LoadCommandTest.java) |
+| [The Java client took a 1xx response for the answer](interim-response.md) | `clients/interim-response` | [`EndpointTest.anInterimResponseIsNotTheAnswer`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java) |
+| [One `join()` in a callback freezes the Java client for every thread](java-callback-freezes-client.md) | `edges/java-callback-freezes-client` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
 | [A Java follower that caught up kept every page, and ran out of heap](java-catch-up-fills-heap.md) | `exchange4/java-catch-up-fills-heap` | [`HistoryTest.aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
+| [Closing a Java client can leave `feed.next()` waiting for ever](java-feed-hangs-at-close.md) | `clients/java-feed-hangs-at-close` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
+| [Java's feed skips cuts, and their deposits, after a `next()` that timed out](java-feed-skips-after-timeout.md) | `clients/java-feed-skips-after-timeout` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
+| [With only followers, Java and `tollgate call` cannot call a service once its first receipt is pruned](java-only-followers-cannot-find-old-service.md) | `clients/java-only-followers-cannot-find-old-service` | [`OneValidatorsWordTest`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java) |
 | [In a private join, `caller()` is whoever called first](join-names-earlier-caller.md) | `programs/join-names-an-earlier-caller` | [`RewritesTest.whoeverCalledIsTheCallerAtTheEndOfAnyChain`](../../calculus/machine/src/test/java/tollgate/machine/RewritesTest.java), [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [With pruned history and one member down, new validators never become ready](joiners-never-ready.md) | `operator/joiners-never-ready` | [`DenialsTest`](../../network/validator/src/test/java/tollgate/validator/history/DenialsTest.java) |
 | [An archive that joined the committee stopped keeping deployments](joining-archive-drops-cuts.md) | none | [`VotingArchiveTest`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [Followers that join a committee which needs their votes stop the network](joining-followers-stall.md) | `followers/joining-followers-stall` | [`PromotionTest.twoJoinAtOnceThoughThoseWhoStayAreNoQuorum`](../../tools/sim/src/test/java/tollgate/sim/stories/PromotionTest.java) |
 | [A joint purse's call to a contract that checks its caller and emits halts every validator](joint-caller-halts.md) | `proofs/caller-check-halts`, `ledger/joint-caller-halts-network` | [`PublishingTest`](../../calculus/machine/src/test/java/tollgate/machine/PublishingTest.java) |
 | [Batches of empty entries stall a validator, and then end it](junk-batches.md) | `guards/junk-batches-out-of-memory` | [`ReservationTest.leavingBuysNoMoreOfTheDoorsTime`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`CrossingTest`](../../network/api/src/test/java/tollgate/api/CrossingTest.java) |
+| [A junk committee change stops all of a validator's reads for 2 s](junk-changes-stop-all-reads.md) | `api/junk-changes-stop-all-reads` | [`ApiTest.junkIsNotChargedAsAChangeOfCommittee`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [A pool paid one party twice when a share was kept and the rest dropped](kept-share-refunds-wrong-party.md) | `contracts/kept-share-refunds-wrong-party` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A large answer ends a validator, freezes its API, or is never sent](large-answers.md) | `guards/batch-answer-out-of-memory`, `guards/large-json-answer-dropped`, `guards/large-receipt-reads-freeze-api`, the lead on JSON `/v1/cuts` | [`HeavyRequestsTest.aBatchOfCopiesOfALargeReceiptGetsAnAnswerForEach`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`HeavyRequestsTest.receiptsWhoseJsonExceedsEveryBufferComeInAPageInAStreamAndWithTheirCuts`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`ReservationTest.answersAreMadeInTurnAndNotForThoseWhoHaveLeft`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
 | [A call with over 768 KiB of imports is never judged beside other traffic](large-imports-starved.md) | `core/large-imports-starved` | [`IntakeTest.aCallWhoseImportsOutweighACutStillRunsBesideOthers`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) |
 | [One large mint is booked as a release](large-mint-is-no-mint.md) | `ledger/large-mint-leaves-no-mint-item` | [`ItemsTest.aMintOfMostOfASupplyIsAMint`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [Two large programs fill a contract's list of names](large-programs-fill-a-list.md) | `programs/known-N15-large-programs-fill-a-list`, N15 | [`LimitsTest.aListHoldsTheNamesOfAnyProgramsAndACallLoadsFewOfThem`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java) |
+| [Past 30 GiB of state, one returning validator halts every peer that it asks](large-state-halts-its-servers.md) | `scale/large-state-halts-its-servers` | [`HearsayTest.aHeadThatNoFrameHoldsComesInSlices`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java), [`PeersTest.aReplyThatNoFrameHoldsFailsOnlyItself`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
 | [A lost disk never comes back once the state is over 1 GiB for each peer](large-state-never-fetched.md) | `storage/large-state-never-fetched` | [`PeersTest.aPeerIsServedHoweverMuchItHasHad`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java), [`SlowFetchTest.aFetchThatEveryServerInterruptsKeepsWhatItHasGot`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java), [`DiskTest.aLoaderGoesOnFromTheChunksOfUnfinishedOnes`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [A validator that had crashed at a handover fed a false page](last-cut-fed-without-its-handover.md) | none | [`QuickChangesTest.aSourceThatCrashedJustBeforeItsMoveFeedsNoFalsePage`](../../tools/sim/src/test/java/tollgate/sim/stories/QuickChangesTest.java) |
 | [A validator that comes late to the epoch after a recovery may wait for its operator](late-after-a-recovery-waits.md) | none | [`HandoverCrashTest.soDoesOneThatHearsOfTheEndLate`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [A joiner that runs `follow` after the handover joins as a lost disk, and the network halts](late-follower-joins-lost.md) | none | [`RunbooksTest.aJoinerThatFirstFollowsAfterItsHandoverVotes`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A leader that was 1 s late in everything was not replaced](late-leader-kept.md) | N63 | [`BoundsUnderFaultsTest.aLeaderThatIsLateInEverythingIsReplaced`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [An upgrade that was built during an earlier one's notice resets live cells](late-upgrade-resets-cells.md) | `contracts/late-upgrade-resets-cells` | [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [An archive that was removed two changes after its own epoch serves nothing](later-leaver-serves-nothing.md) | `ops5/archive-away-two-changes-serves-nothing` | [`ChangingCommitteeTest.oneThatWasRemovedTwoChangesLaterServesItsHeightsAndDeniesNoReceipt`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
@@ -340,6 +314,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [An archive's successor takes a leaver's read error for a denial, and a denial for silence](leaver-misread.md) | `break-saved/leavers-read-error-is-final`, `break-saved/late-leaver-never-read` | [`ChangingCommitteeTest.aLeaverDeniesNothingThatItsDiskMayYetGiveBack`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), [`LeaverApiTest.itGivesTheHighestThatALeaverCanProveInAGap`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
 | [An archive gave up on a running leaver whose certificate it did not trust](leaver-with-bad-certificate.md) | none | [`BackfillTest.aLeaverWhoseHandshakeFailsIsWaitedForUntilTheOperatorForgoesTheGap`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`LeaverApiTest.aFailedHandshakeIsToldFromAnAddressWhereNothingRuns`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
 | [After a reboot, `host start` leaves out an archive that its successor still needs](left-archive-stays-down.md) | `break-saved/host-skips-moved-leaver` | [`FoundingCommandsTest.aHostStartsAnArchiveThatHasLeft`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
+| [Look-ups whose clients hung up ran a validator out of heap](left-requests-fill-the-heap.md) | `api/left-requests-fill-the-heap` | [`HttpServerTest.aRequestThatHasEndedKeepsNothingOfItsHead`](../../network/api/src/test/java/tollgate/api/http/HttpServerTest.java) |
 | [One liar and two slow validators make a history seem empty, or replay an old payment](liar-and-slow-link-empty-history.md) | `break-clients/liar-and-slow-link-empty-history` | [`HistoryTest.oneLiarAndTwoSlowValidatorsDoNotEndAHistory`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A liar could choose the height of an agreed page of state](liar-chooses-height-of-state.md) | none | [`OneValidatorsWordTest.aLiarDoesNotRaiseTheHeightOfAPageOfState`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "nor is a contract's state" |
 | [A liar could hold one batch of old receipts for two minutes](liar-drips-a-batch.md) | none | [`BackfillTest.aLiarThatDripsAnEndlessBatchGivesWayToTheOthers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.aLargeRecordStillComesFromASlowSoleHolderThatHasGivenWay`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.soDoesOneThatIsAskedLastBecauseTheOthersWereSilent`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
@@ -349,19 +324,25 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One liar removed the notice that `events --after 0` had passed over pruned heights](liar-hides-pruned-notice.md) | `exchange5/liar-hides-pruned-notice` | [`HistoryTest.thePageOfAllThatIsKeptSaysWhereItBeganWhateverValidatorsClaim`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [One liar made a follower of a quiet purse miss a payment](liar-holds-quiet-stream-until-pruned.md) | `users/liar-holds-quiet-stream-until-pruned` | [`HistoryTest.oneLiarDoesNotKeepAQuietFollowerInThePast`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveSkipsNothingThatOthersKeep`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who plays the archive" |
 | [One liar writes fields of `name --json`, and makes `balance` count tokens twice](liar-in-name-and-balance.md) | `clients6/liar-in-name-and-balance` | [`UserCommandsTest.noFieldOfANameIsOneValidatorsToWrite`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`ReadTest.aLiarDoesNotPairWhatIsHeldWithAnOlderBalance`](../../clients/java/src/test/java/tollgate/client/ReadTest.java) |
+| [One validator fills a TypeScript backend's memory, by never ending its answers](liar-keeps-batches-open.md) | `clients/liar-keeps-batches-open` | [`bounds.test.ts`](../../clients/typescript/test/bounds.test.ts) |
 | [One liar set the height of a page of state below the least that was asked for](liar-lowers-state-height.md) | `apps/liar-sets-state-height` | [`OneValidatorsWordTest.norLowerItPastTheLeastThatWasAskedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar could make a reader miss receipts that few validators keep](liar-passes-a-crowded-archive.md) | none | [`HistoryTest.aLiarLeadsNoReaderPastAnArchiveThatIsCrowded`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`HistoryTest.aLiarWhoPlaysTheArchiveDoesNotHideThatReceiptsArePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar made TypeScript say that a payment would not run, and it then ran](liar-says-it-will-not-run.md) | `exchange4/liar-says-it-will-not-run` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "no reason lets one validator say that a payment will not run" |
 | [One liar could keep a run from seeming to end](liar-shows-old-running.md) | none | [`HistoryTest.oneLiarDoesNotKeepARunFromEnding`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "one liar does not keep a run" |
 | [A liar leads a reader past an archive whose page is empty](liar-skips-paused-archive.md) | `apps/lead-empty-page` | [`HistoryTest.norWhatFollowsAnArchivesEmptyPage`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`PageTallyTest`](../../clients/java/src/test/java/tollgate/client/PageTallyTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One liar's repeated receipts held up every deposit of a TypeScript backend](liar-stops-followers-clocks.md) | `exchange4/liar-stops-followers-clocks` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
+| [One validator chooses the text with which a view aborts](liar-writes-a-views-abort.md) | `clients/liar-writes-a-views-abort` | [`inquiries.txt`](../../vectors/inquiries.txt), [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
 | [One liar's answer froze or ended a TypeScript process](liars-answer-is-built-before-it-is-proved.md) | `exchange4/wide-receipt-freezes-typescript`, `exchange4/deep-state-kills-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
+| [Four liars make honest validators drop their ledgers, again and again](liars-make-all-drop-their-ledgers.md) | `consensus/liars-make-all-drop-their-ledgers` | [`HearsayTest.fourLiarsOfThirteenCostNoOneItsLedger`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [A liar's `pruned` with the reason `pending` hides an archive's `gap`](liars-reason-hides-a-gap.md) | none | [`DenialsTest`](../../clients/java/src/test/java/tollgate/client/DenialsTest.java), and its like in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [One lying source kept a follower stale](liars-slow-answer-stops-a-follower.md) | `outside/liars-slow-answer-stops-a-follower` | [`HandoverQueryTest.anAnswerOfEndlessPaddingIsCutOff`](../../network/node/src/test/java/tollgate/node/HandoverQueryTest.java), [`ArchitectureTest.aNodeAsksOnlyThroughTheClientsTransport`](../../tools/architecture/src/test/java/tollgate/architecture/ArchitectureTest.java) |
+| [One liar's HTTP trailers ran followers and validators out of heap](liars-trailers-exhaust-the-heap.md) | `outside/liars-trailers-exhaust-the-heap` | [`HandoverQueryTest.anAnswerOfEndlessPaddingIsCutOff`](../../network/node/src/test/java/tollgate/node/HandoverQueryTest.java), [`ArchitectureTest.aNodeAsksOnlyThroughTheClientsTransport`](../../tools/architecture/src/test/java/tollgate/architecture/ArchitectureTest.java) |
 | [Two tests of a node's links could fail now and then](link-tests-race.md) | none | [`MeshTest`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java), `aLinkOutlivesAHandoverAndNoFrameCrosses` |
 | [A stranger's listener still held a call that began before rationing, and a retiring program's refunds](listener-holds-call-or-refunds.md) | `break-machine/listener-at-the-threshold-holds-call`, `break-machine/listener-holds-refunds` | [`HeldUpTest.notEvenIfThatCodeIsWhatStartsTheRationing`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItHoldWhatTheCallSendsHome`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
 | [Followers of `/v1/live` take the API's whole thread](live-streams.md) | `guards/live-streams-saturate-api` | [`HeavyRequestsTest.followersOfCutsShareEachEvent`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
+| [`load --history` and `bench merge --plot` overwrite a key file](load-and-bench-overwrite-a-key.md) | `commands/load-and-bench-overwrite-a-key` | [`DeceptionTest.noRecordOrPlotReplacesAKey`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`load` fails if no validator answers in its first three seconds](load-gives-up-at-start.md) | none; seen once in CI | [`OpeningsTest`](../../tools/load/src/test/java/tollgate/load/drive/OpeningsTest.java) |
-| [One long head ended every stream of a shared connection](long-head-ends-shared-streams.md) | none | [`MultiplexerTest`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
+| [Two validators that are behind never fetch the one current snapshot, so a whole quorum stays stalled](lone-snapshot-never-fetched.md) | `storage/lone-snapshot-never-fetched` | [`HearsayTest.onePeersSnapshotIsFetchedIfNoOneServesTheCuts`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [A stranger's long keys block everyone's short ones](long-keys-block-short-ones.md) | `contracts/long-keys-block-confirmations` | [`RightPartyTest.norDoReceivesThatAskForWhatHasNoKey`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [On a slow link, TypeScript never finished a long page](long-page-on-a-slow-link.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "a page whose cursors take long to check on a slow link is cut short, and not lost" |
 | [In a long pool, interest is paid from another saver's tokens](long-pool-pays-from-savers.md) | `money/long-pool-pays-interest-from-savers` | [`PoolTest.interestComesOnlyFromWhatALongPoolOwesToNoOne`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
@@ -369,6 +350,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Long searches let several calls find one entry missing](long-searches-pay-twice.md) | `break-machine3/old-searches-cut-in`, `break-machine3/upgrade-search-pays-twice` | [`LongSearchTest.aBurstOfLongSearchesAddsAMissingEntryOnce`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`LongSearchTest.aSearchThatOutlastsItsProgramFindsNothingMissing`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
 | [One payment of many pieces stops a join for good](long-stack-voids-a-join.md) | `plain/long-stack-voids-a-join` | [`HeavyTermsTest.aStackOfManyPiecesStopsNoJoin`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A call that pins an ended deployment with a long window waits 30 s, and gets the wrong refusal](long-window-pin-never-ends.md) | `ledger/long-window-pin-never-ends` | [`LongWindowTest.aCallThatPinsOneWhichHasEndedIsRefusedAtOnce`](../../ledger/state/src/test/java/tollgate/state/LongWindowTest.java) |
+| [Looking up a service's id reads every cut in which its timers fired](look-up-reads-every-follow-up.md) | `api/look-up-reads-every-follow-up` | [`ShelfTest.aLookUpReadsNoFollowUpsThatItDoesNotShow`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One height's lost receipts stop `replay` and other archives for ever, though every cut is there](lost-receipt-blocks-all-later-cuts.md) | `followers/lost-receipt-blocks-all-later-cuts` | [`LastCopyTest.theCutsAboveManyLostReceiptsAreStillFetched`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Calls wait for lost state untold, if a contract passed it on from an inner body](lost-state-goes-unnoticed.md) | none | [`CollectorTest.soTheyAreIfItWasPassedOnFromAnInnerBody`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`CollectorTest.butOnlyOnceAnAnswerThatItWaitedForHasLostIt`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [One failed status request makes a follower from `0.0` skip what a live validator keeps](lost-status-skips-archive.md) | `break-clients6/lost-status-skips-archive` | [`HistoryTest.oneThatFailsToSayWhereItsHistoryBeginsIsAskedAgain`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and its like in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -378,6 +360,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
 | [The receipt of a service's message passed for the tail of a longer run](message-taken-for-a-tail.md) | none | [`MixedTrafficTest`](../../ledger/state/src/test/java/tollgate/state/MixedTrafficTest.java) |
 | [A timer's message counted against a purse that had not chosen it](messages-count-against-a-stranger.md) | `kernel/stranger-blocks-a-purse`, `plain/buyer-voids-a-timers-send` | [`CutSharesTest.aTimersMessageDoesNotCountAgainstTheHomeOfItsFuel`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.aBuyerWhoIsBehindVoidsNoSend`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
+| [Timers that mint over 2^63 in one cut are said to have burnt](mints-wrap-to-a-burn.md) | `kernel/receipt-calls-a-mint-a-burn` | [`BooksAddUpTest.timersThatOnlyMintBurnNothing`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [A line that starts with a minus is subtracted from the one before](minus-joins-the-line-before.md) | `contracts/minus-joins-the-line-before` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a minus that starts a line" |
 | [A number that did not fit undid a timer or a service's end](misfit-undoes-a-timer.md) | none | [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and stories in the compiler's `sources.txt` |
 | [A validator that misses a handover hangs unless it can reach its peers' APIs](missed-handover-needs-api.md) | N54 | [`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
@@ -388,11 +371,17 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A liar with two addresses made readers skip a ready archive](moved-liar-cancels-its-lack.md) | `exchange5/moved-liar-cancels-its-lack` | [`HistoryTest.aLiarWhoGivesAPageAtOneAddressDoesNotCallItPrunedAtAnother`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A liar with two addresses was both the archive and those who had pruned](moved-liar-counts-twice.md) | `users/moved-liar-counts-twice` | [`HistoryTest.aLiarWithTwoAddressesIsNotBothTheArchiveAndOneOfThoseWhoHavePruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar with two addresses" |
 | [A change of committee undoes a move, or an old move undoes a change](moves-against-changes.md) | `ops/handover-undoes-move`, `ops/move-back-ignored` | [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`MovedValidatorsTest.anEditEndsWithTheFirstChangeThatListsItsValidatorOtherwise`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
+| [`name` prints two different names alike, so a verified source pays another than it reads](name-hides-a-zero-width-character.md) | `commands/name-hides-a-zero-width-character` | [`DeceptionTest.aSourceShowsWhatHasNoWidth`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [`name` shows live code inside a `//` comment, and calls the source verified](name-shows-live-code-as-a-comment.md) | `commands/name-shows-live-code-as-a-comment` | [`DeceptionTest.aCarriageReturnHidesNoCodeInAComment`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [`name` verifies a source whose imports are bound to other labels than it states](name-verifies-swapped-imports.md) | `commands/name-verifies-swapped-imports` | [`DeceptionTest.aSourceWhoseImportsAreBoundElsewhereIsNotVerified`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [A follower gave the passwords in its network file to anyone](network-route-shows-password.md) | `operator/network-route-shows-password` | [`StrangersTest.theNetworkIsDescribedWithoutItsPasswords`](../../network/api/src/test/java/tollgate/api/StrangersTest.java) |
 | [`format` says that a new key has voted](new-key-has-voted.md) | `ops6/new-key-has-voted` | [`FoundingCommandsTest.aNewKeyIsFormattedAtThePathOfOneThatHasLeft`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.onlyAWholeMarkOfAnEpochWithoutTheKeyIsAnothers`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
 | [One liar put a hole in the newest page of a history](newest-page-has-a-hole.md) | `users/newest-page-has-a-hole` | [`HistoryTest.aLiarWhoIsAheadPutsNoHoleInTheNewestPage`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead" |
 | [A fault in a body that ends in `Nil` can retire the program](nil-retires-a-program.md) | the lead on `Proc.NIL` | [`CollectorTest.aFaultInABodyThatEndsInNilRetiresNothing`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
+| [After a handover, clients with proxy passwords never learn that a payment has expired](no-expiry-behind-proxies-after-handover.md) | `clients/no-expiry-behind-proxies-after-handover` | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`testimony.test.ts`](../../clients/typescript/test/testimony.test.ts) |
 | [The advised look-up denied a payment that had run or would run](no-receipt-advice.md) | `clients/no-receipt-advice`, `clients/receipt-denied-by-cut-off`, `commands/wait-exits-0-running` | [`UserCommandsTest.aPaymentWithNoReceiptIsNotDeniedAndCanBeSettled`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`HistoryTest.staleValidatorsDoNotDenyAReceipt`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`OneValidatorsWordTest.aLedgerWhoseTimeLagsIsWaitedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java) |
 | [On a nearly full disk, a gap of one height is never mended](no-spare-never-ready.md) | `break-core/no-spare-never-ready` | [`SmallDiskTest.aSmallGapIsMendedWithNoSpaceToSpare`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
+| [With a noexec temporary folder, `transfer` pays and then says that there is no receipt yet](noexec-tmp-pays-but-says-no-receipt.md) | `outside/noexec-tmp-pays-but-says-no-receipt` | [`DeceptionTest.nothingIsSentIfNoReceiptCouldBeVerified`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [A follower from now was given old payments](now-replays-old-payments.md) | `users/now-replays-old-payments` | [`HistoryTest.nowIsNotWhereALiarsOldReceiptsEnd`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [In a backlog of long calls, an entry seemed missing while a call that had it waited for other state](old-calls-cut-in.md) | none | [`LongSearchTest.soItDoesIfACallWaitsForOtherStateWhileItHasTheEntry`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`PassedCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [A long run acts at the time when it began, on what it learnt later](old-now.md) | `programs/sealed-auction-late-bid`, `programs/known-N58-countdown-runs-out`, N58 | [`RightPartyTest.aRunThatIsCarriedIsToldThePresent`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -404,20 +393,24 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One long run shuts out all payments on small disks, though its receipts fit](one-run-halts-small-disks.md) | `break-core/one-run-halts-small-disks` | [`SmallDiskTest.oneRunThatTakesHalfOfTheRoomHoldsUpNoPayment`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [With `--validator`, a contract cannot be called once its first receipt is pruned](one-validator-old-name.md) | `break-clients/one-validator-old-name` | [`OldNameTest`](../../tools/cli/src/test/java/tollgate/cli/user/OldNameTest.java) |
 | [One validator, or many reads, could freeze a client or fill its heap](one-validator-stops-a-client.md) | `clients/admitted-flood`, `clients/java-large-frame-exhausts-heap`, `clients/java-dns-freezes-client`, `clients/java-reads-starve-payments`, `clients/java-close-hangs`, N52 | [`EndpointTest`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`OneValidatorsWordTest.aFloodOfAnswersIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`SubmitTest.readsThatWaitLeaveRoomForPayments`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`SubmitTest.whatIsAskedOfAClosingClientEndsToo`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`PeerTest`](../../clients/java/src/test/java/tollgate/client/PeerTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [Through followers alone, `submit` never ends with `expired`](only-followers-never-say-expired.md) | `commands/K26-only-followers-never-say-expired`, K26 | [`FollowersTest`](../../clients/java/src/test/java/tollgate/client/FollowersTest.java), [`testimony.test.ts`](../../clients/typescript/test/testimony.test.ts) |
 | [A stranger could lock an `--only-program` purse for 2 tokens](only-program-locked.md) | `commands/only-program-locked` | [`SignedAsShownTest.aPurseIsNotBoundToAProgramThatAStrangerCanStop`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [A stranger who waited on an open name faulted every body that used it](open-name-squatter.md) | `contracts/open-name-squatter-voids-close` | [`RightPartyTest.aSquatterOnAnOpenNameFaultsNoBodyThatUsesItLater`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [Empty programs that declare a few open names hold up everyone who declares one](open-names-queue-stalls.md) | `break-heap/open-names-queue-stalls` | [`MergeLoadsTest`](../../ledger/state/src/test/java/tollgate/state/MergeLoadsTest.java) |
 | [A fifth of the open runs that are allowed fill the heap](open-runs-fill-heap.md) | `ledger/open-runs-fill-heap` | [`OpenRunsTest`](../../calculus/machine/src/test/java/tollgate/machine/state/OpenRunsTest.java), for the deposits. The receipts have only the find's script |
+| [The OpenAPI document rejects every short receipt](openapi-forbids-short-receipts.md) | `api/openapi-forbids-short-receipts` | [`ApiTest.aShortReceiptIsDescribed`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [The clients failed in ordinary set-ups](ordinary-set-ups.md) | `url-password-not-sent`, `replace-drops-owner`, `node-timer-overflow`, `underscore-host`, `first-address-only`, `expired-certificate-unsaid`, `start-cache-machine-code`, `proxy-holds-events`, `proxy-breaks-names` | [`EndpointTest.java`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`TextFileTest.java`](../../network/schema/src/test/java/tollgate/schema/TextFileTest.java), [`AddressComplaintsTest.java`](../../network/node/src/test/java/tollgate/node/config/AddressComplaintsTest.java), [`ApiExceptionTest.java`](../../clients/java/src/test/java/tollgate/client/ApiExceptionTest.java), [`peer.test.ts`](../../clients/typescript/test/peer.test.ts), [`signing.test.ts`](../../clients/typescript/test/signing.test.ts), [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A stranger's loop with its own row in hand kept another's deadline open](other-row-holds-deadline.md) | `break-machine4/other-row-holds-deadline` | [`PassedCallsTest.norIfItHasAnotherRowOfThatNameInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [The followers of devnet and host were strangers to their own validators](own-followers-are-strangers.md) | none | [`FollowCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [A contract shows a purse its own money as a payment](own-money-as-a-payment.md) | `commands/K11-own-money-shows-as-a-payment`, K11 | [`ItemsTest.norByWayOfOtherHomes`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [A stranger passes `caller() == deployer()` through a send on the program's own name](own-name-speaks-for-deployer.md) | `programs/own-published-name-speaks-for-deployer` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anUpgradeDoesNotCallItsOwnProgramAsTheDeployerForAStranger`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A change that was proposed from a file with its own routes halted every validator](own-route-halts-all.md) | `ops4/own-route-halts-all`, `ops4/recover-says-propose-again` | [`RunbooksTest.aChangeIsNotProposedWithTheProposersOwnRouteToAValidator`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [One validator freezes either client again and again, with a padded `busy`](padded-error-freezes-client.md) | `clients/padded-error-freezes-client` | [`bounds.test.ts`](../../clients/typescript/test/bounds.test.ts), [`OneValidatorsWordTest`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java) |
 | [A parameter named `token` mixes two assets](parameter-named-token-mixes-assets.md) | `contracts/parameter-named-token-mixes-assets` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "no other asset is called token" |
 | [A look-up leaves out follow-ups in silence, or calls a part of a run whole](partial-look-ups.md) | `storage/filling-hides-follow-ups`, `clients/verify-part-of-run` (the API) | [`WholeHistoryTest.aLookUpSaysWhenFollowUpsMayBeMissing`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`HeavyRequestsTest.aRunThatGoesOnIsNotShownAsWhole`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [The queue of delayed deployments could outgrow its limit](passed-over-waiters-free-their-room.md) | `passed-over-waiters-free-their-room` | [`LongWaitsTest.java`](../../ledger/state/src/test/java/tollgate/state/LongWaitsTest.java) |
 | [A read error that passes makes an archive drop whole files of receipts](passing-read-error-loses-history.md) | `break-core/passing-read-error-loses-history` | [`DamagedHistoryTest.readErrorsThatPassLoseNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
+| [After a pause inside a read, a node says `ready` but answers no read](pause-in-a-read-stops-reads.md) | `api/pause-in-a-read-stops-reads` | [`PaceTest.aPauseInsideAnErrandIsNotChargedAsWork`](../../network/validator/src/test/java/tollgate/validator/pace/PaceTest.java) |
 | [An archive that was paused skipped cuts that another archive had](paused-archive-skips-cuts.md) | `tester/paused-archive-skips-cuts` | [`FollowersTest.anArchiveThatWasCutOffLooksForItsCutsBeforeItSkipsThem`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [The status shows a paused validator as up](paused-peer-shown-as-up.md) | N53 | [`MeshTest.aPausedPeerIsFoundSilentThoughItsLinkStays`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
 | [A paused validator was not counted as out](paused-validator-not-counted.md) | `promises/paused-not-out` | [`WhoIsOutTest.atWhateverMomentItIsPaused`](../../tools/sim/src/test/java/tollgate/sim/stories/WhoIsOutTest.java) |
@@ -429,12 +422,16 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A deployment that has run is `pending` for days once its receipt is pruned](pending-after-pruning.md) | `storage/pruned-long-window-pending` | [`AdmittedTest.aJudgedIdThatHasOutlivedItsReceiptIsNotCalledPending`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [A change that was pending at a disaster wins over the recovery, which then shows nowhere](pending-change-hides-recovery.md) | `upkeep/pending-change-hides-recovery` | [`HandoverCrashTest.aChangeThatWasOnlyProposedAtTheDisasterGivesWayToTheRecovery`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java), [`HandoverCrashTest.afterAChangeThatWasFinalAtTheDisasterTheNextEpochIsRecovered`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A piece of a pool went home in ways that the prover did not list](pieces-go-home-unseen.md) | `break-prover/piece-dropped-in-else`, `break-prover/piece-goes-home-unseen`, `money/piece-sent-away-refunds-others`, `money/last-stage-drops-the-rest`, `break-prover3/pool-and-reserve-cannot-upgrade` | [`SaversTest.aPoolWithNoBooksIsPaidOutWholeOrStaysHeld`](../../calculus/machine/src/test/java/tollgate/machine/SaversTest.java), [`MeaningTest.theFirstVersionSettlesWhetherKeptStateIsAPool`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
+| [A stranger with 900 HTTP connections halted a validator](pipelined-requests-pin-all-buffers.md) | `outside/pipelined-requests-pin-all-buffers` | [`StrangersTest.aPipelinedRequestPinsOnlyItsOwnBuffer`](../../network/api/src/test/java/tollgate/api/StrangersTest.java) |
+| [`sign --key` lets a file draw on a sponsor, if another pays its fuel](plain-sign-draws-on-a-sponsor.md) | `commands/K28-plain-sign-draws-on-a-sponsor`, K28 | [`SponsoringTest.norIsItDrawnOnInAnotherRole`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [A pool whose home is `let me = self()` goes to the publisher](pool-homed-by-a-local.md) | `contracts/pool-homed-by-a-local-goes-to-publisher` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "self() is a home by any way" |
 | [A pool pays one saver in another's tokens, and then refunds him too](pool-refunds-wrong-saver.md) | `programs/pool-refunds-wrong-saver`, `programs/known-N7-pool-passed-whole`, N7 | [the story `pool-interest.txt`](../../calculus/machine/src/test/resources/scenarios/pool-interest.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aPoolGoesWholeOnlyToAProgramThatCannotSplitIt`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.anUpgradeDoesNotLeaveAPieceOfAKeptPoolToGoHome`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [Past column 4,095, a direct debit takes from another party's purse](positions-as-identities.md) | `programs/long-line-draws-wrong-purse` | [`MeaningTest.aSourceOnOneLongLineIsTheSameProgram`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The commands did not show the code of an upgrade until it was too late](posted-code-unreadable.md) | none | [`TermsTest.postedCodeCanBeReadByItsSignersAndDuringItsNotice`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [A payment ran after its client had said that it would not](pruned-by-wrong-clock.md) | `users/pruned-by-wrong-clock` | [`SubmitTest.norThatItWillNotRunNow`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
+| [A look-up by id leaves out pruned follow-ups without `moreFollowUps`](pruned-follow-ups-not-marked.md) | `record/pruned-follow-ups-not-marked` | [`ShelfTest`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [The publisher of a shared treasury could take what was donated to it](publisher-takes-stray-assets.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java), [`BooksTest`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
+| [A purse is charged for opening itself, and never gets that back](purse-keeps-its-own-deposit.md) | `plain/purse-keeps-its-own-deposit` | [`BooksAddUpTest.aPurseWhoseTokensAreAllHeldIsNotChargedForOpeningItself`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
 | [A power cut after two quick changes of committee stopped the network for good](quick-changes-lose-the-state.md) | none | [`QuickChangesTest.aPowerCutEverywhereAsTheSecondChangeIsCertifiedLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/QuickChangesTest.java) |
 | [Calls that waited for funds were rationed as if they lacked an import](rationed-waiters-for-funds.md) | `rationed-waiters-for-funds` | [`LongWaitsTest.java`](../../ledger/state/src/test/java/tollgate/state/LongWaitsTest.java) |
 | [A client's read that throws, or that meets a damaged page, ends the validator](read-ends-process.md) | A | [`FailingReadsTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FailingReadsTest.java) |
@@ -447,6 +444,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A validator says `ready` with damaged state, and after a fetch never looks](ready-with-damaged-state.md) | `storage/scrub-abandoned-after-fetch`, B, N25 | [`StateOnDiskTest.aSlowDiskIsNotCalledReadyWithDamageInItWhetherItReplaysOrFetches`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [One validator's error could pass for `pruned` by its reason](reason-passes-for-pruned.md) | none | [`HistoryTest.noReasonMakesOneLiarsErrorSayThatTheNewsIsPruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [Long output filled the history for a few tokens](receipt-bytes-unmetered.md) | `receipt-bytes-unmetered` | [`ServiceAbuseTest.longOutputIsPaidForAndACutHoldsLittleOfIt`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
+| [Receipts can be pruned after 20 minutes](receipts-pruned-within-the-hour.md) | K5 | [`ShelfTest.noAmountOfNewerReceiptsShortensTheHour`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [`committee recover` takes a survivor whose log of cuts is damaged, and the recovery hangs](recover-accepts-damaged-cuts.md) | `break-ops6/recover-accepts-damaged-cuts` | [`RecoveryTest.aDiskWithADamagedCutDoesNotPassForWhole`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java) |
 | [`committee recover` takes a wiped or restored disk for a survivor, and the recovery hangs](recover-accepts-lost-disk.md) | `upkeep/recover-accepts-wiped-survivor`, `break-saved/recover-accepts-restarted-wiped-survivor` | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [`committee recover` takes a restored backup of 0.4.0 for a survivor, and a certified receipt is lost](recover-accepts-old-backup.md) | `break-ops6/recover-accepts-backup-of-0.4.0` | [`RecoveryRefusalsTest.aBackupOfAnEarlierReleaseIsNoSurvivorEither`](../../tools/cli/src/test/java/tollgate/cli/user/RecoveryRefusalsTest.java) |
@@ -456,17 +454,21 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
 | [A start that refuses an old network still marks its data, so the old release refuses it too](refused-upgrade-locks-the-data.md) | `operator/refused-upgrade-locks-the-data` | [`NodeCommandTest.aRefusedStartLeavesAnEarlierReleasesFolderAsItWas`](../../tools/cli/src/test/java/tollgate/cli/network/NodeCommandTest.java) |
 | [In 1 GiB, a start at full size after a heavy load nearly fills the heap](replay-fills-a-small-heap.md) | none | [`JournalTest.whatALargeCacheLeftIsReplayedInASmallOne`](../../ledger/state/src/test/java/tollgate/state/store/JournalTest.java) |
+| [`replay` exits 0 after checking next to nothing, if its first source is not ready](replay-passes-on-a-part.md) | `followers/replay-passes-on-a-part` | [`FollowCommandTest.aReplayTakesNoHeightFromASourceThatIsBehind`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [A liar's replays took other payers' shares of a cut](replays-take-a-payers-share.md) | `consensus/liar-replays-shut-payers-out` | [`CutSharesTest.aLaneOfReplaysAndEmptyKeysCrowdsNoOtherLaneOut`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
+| [After a refused stream, the next request's body was read as a request](request-after-refused-stream-misread.md) | `record/request-after-refused-stream-misread` | [`HttpServerTest.aBodyAfterARefusedStreamIsStillABody`](../../network/api/src/test/java/tollgate/api/http/HttpServerTest.java) |
 | [A clean restart of everything makes both archives lose deployments that they had shown](restart-of-all-loses-archived-cuts.md) | `followers/restart-of-all-loses-archived-cuts` | [`LastCopyTest.aStopSavesEveryCutThatWasShown`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
+| [Restarted with its source, a follower says ready and shows a balance from before payments that it confirmed](restarted-follower-shows-old-balance.md) | `record/restarted-follower-shows-old-balance` | [`FollowersTest.oneThatRestartsWithItsSourceIsNeverReadyBelowWhatItHasShown`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [An archive that has left serves no history after a restart unless it is fed, and its successor gives the receipts up](restarted-leaver-serves-no-history.md) | `operator/restarted-leaver-serves-no-history` | [`VotingArchiveTest.oneThatHasLeftShowsItsHistoryAfterARestartThoughNoOneFeedsIt`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [A restored archive overwrites a whole file of cuts with its older copy](restored-archive-overwrites-its-cuts.md) | `followers/restored-archive-overwrites-its-cuts` | [`LastCopyTest.anOlderCopyOfAFileOfCutsDoesNotReplaceIt`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [TypeScript ends a resubmission as `pruned` after one passing fault of the archive](resubmission-says-pruned-of-busy-archive.md) | `edges/resubmission-says-pruned-of-busy-archive` | [`testimony.test.ts`](../../clients/typescript/test/testimony.test.ts) |
 | [A retired name locks what a service collects](retired-name-locks-collected-money.md) | `plain/retired-name-locks-collected-money` | [`PlainAndServicesTest.whatIsCollectedNeedsAWayOutThatCannotRetire`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
-| [Near the limit, a deployment that had been turned away twice waited 9 s](retries-follow-one-route.md) | none | [`SubmitTest.whatWasRefusedRoomThriceGoesToAnyValidator`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), and its like in [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
+| [Near the limit, a deployment that had been turned away twice waited 9 s](retries-follow-one-route.md) |  | [`SubmitTest.whatWasRefusedRoomThriceGoesToAnyValidator`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), and its like in [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
 | [A `return` still sent a row's stack to the wrong party](return-drops-a-taken-stack.md) | `contracts/K7-return-refunds-a-split-stack`, K7 | [`MovesTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [`run` failed on any call that sent on a plain name](run-fails-on-a-sent-message.md) | none | [`SentMessagesTest`](../../tools/cli/src/test/java/tollgate/cli/language/SentMessagesTest.java) |
@@ -486,7 +488,9 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`genesis` reads `1000,000` as 1,000 tokens, against `--decimal-mark .`](sheet-ignores-decimal-mark.md) | `operator/sheet-ignores-decimal-mark` | [`BalanceSheetTest.aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused`](../../network/node/src/test/java/tollgate/node/genesis/BalanceSheetTest.java) |
 | [A third of the validators' keys could forge the receipt that clients took by default](short-receipt-by-default.md) | N11, N12 | [`OneValidatorsWordTest.theFullFormIsTheDefault`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [A look-up with a timeout misses an entry that a long call has in hand, and can pay twice](short-timeout-pays-twice.md) | `final4/short-timeout-pays-twice` | [`GapsTest.aTimeoutShowsNothingIfACallMayKeepTheEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`PassedCallsTest.noNewContractHasThoseFlaws`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
+| [`sign --network test` signs a payment for another network](sign-ignores-the-named-network.md) | `commands/sign-ignores-the-named-network` | [`DeceptionTest.aFileIsSignedOnlyForTheNamedNetwork`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`sign` showed different payments alike, vouched for false signatures, and lost true ones](sign-misleads.md) | `clients/sign-hides`, `commands/sign-unchecked`, `commands/sign-race` | [`SignedAsShownTest`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [`sign` says that a file posts the agreed upgrade, and it posts other code](sign-names-other-code-than-it-posts.md) | `commands/sign-names-other-code-than-it-posts` | [`DeceptionTest.signNamesTheCodeThatTheUpgradeIsGiven`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`DeceptionTest.noByteOfADeploymentChangesUnseen`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`sign` says `expired` of a payment that ran](sign-says-expired-of-paid.md) | `clients6/sign-says-expired-of-paid` | [`OfflineCommandsTest.whatHasExpiredIsShownButNotSigned`](../../tools/cli/src/test/java/tollgate/cli/user/OfflineCommandsTest.java) |
 | [A wiped validator pays a round trip for each 440 KiB of old receipts](slow-backfill.md) | N26 | [`BackfillTest.aLongGapTakesFewerRoundTripsThanAQuarterOfItsBatches`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [While a slow clock's vote was needed, time that a restart had lost was not made up](slow-clock-after-a-stop.md) | N42, `core/slow-clock-loses-time-in-a-stall` | [`SlowClockTest.norDoesOneWhoseLinksStall`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoesOneThatRestartsMeanwhile`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoHandovers`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`ClockTest.onSlowLinksOnlyAClockThatIsSlowIsNamed`](../../network/consensus/src/test/java/tollgate/consensus/ClockTest.java) |
@@ -512,17 +516,23 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The prover missed places where a fault loses something](stakes-missed.md) | `contracts/close-in-a-contract-voided`, `contracts/item-payment-half-commits`, `contracts/private-join-bounces-entry`, `contracts/empty-entry-hides-custody`, `contracts/poisoned-state-locks-pot`, `break-prover/second-key-hides-custody`, `break-prover/full-log-locks-pot` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A validator that lacks the newest heights answers as if nothing were missing](stale-answers-pass-for-whole.md) | `operator/left-validator-hides-history`, `core/stale-page-skips-receipts`, `clients/history-hole-on-stale`, `clients/receipt-denied-by-cut-off`, `clients/events-replays-from-stale` | [`WholeHistoryTest`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`ApiTest.aStaleValidatorDoesNotSayWhatHeightIsNow`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
 | [A validator that restarts across a handover says that it has caught up while it replays](stale-before-caught-up.md) | `record4/stale-before-caught-up` | [`ChangingCommitteeTest.oneThatRestartsAsItsEpochEndsHasNotCaughtUpWhileItReplays`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
+| [With only followers, one that is cut off stops the feed in silence](stale-follower-stops-the-feed.md) | `edges/stale-follower-stops-the-feed` | [`inquiries.txt`](../../vectors/inquiries.txt), [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
+| [After a restart of many, the alert that the network has stalled does not fire](stall-alert-goes-silent.md) | `operator/stall-alert-goes-silent` | [`FreshnessTest.oneThatHasSeenNoCertifiedCutDoesNotPassForFresh`](../../network/validator/src/test/java/tollgate/validator/FreshnessTest.java) |
 | [A channel that holds messages is listed as empty](state-channel-empty.md) | `commands/state-channel-empty`, `clients/state-channel-late-name` | [`ContentsTest`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [`state` did not say which asset a stack holds](state-hides-the-asset.md) | none | [`ManualTest`](../../tools/cli/src/test/java/tollgate/cli/user/ManualTest.java) |
 | [A large state uses up the process's file descriptors](state-log-uses-up-descriptors.md) | none; a lead from reading | [`StateLogTest`](../../network/validator/src/test/java/tollgate/validator/snapshot/StateLogTest.java) |
 | [A kept name that is made late is listed as empty if only an upgrade sends on it](state-misses-late-kept-name.md) | `web/state-misses-late-kept-name` | [`ContentsTest.soIsOneThatIsMadeAfterAReceive`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
 | [A kept name is listed as empty if only an upgrade sends on it](state-misses-upgrades-channel.md) | `clients6/state-misses-upgrades-channel` | [`ContentsTest.aKeptNameIsKnownThoughOnlyAnUpgradeSendsOnIt`](../../ledger/state/src/test/java/tollgate/state/ContentsTest.java) |
+| [If a program imports one name twice, a statement can name a contract that only emitted](statement-also-names-an-emitter.md) | `commands/K15-statement-names-an-emitter`, K15 | [`BooksTest.aCallThatImportsOneNameTwiceIsNotBookedToAnEmitter`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
+| [In a container, `statement --out books.csv` destroys `books.csv.1`](statement-destroys-a-numbered-file.md) | `commands/statement-destroys-a-numbered-file` | [`DeceptionTest.aStatementLeavesOtherFilesAlone`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [A statement's running balance went negative within a receipt](statement-dips-below-nothing.md) | none | [`BooksTest.aBalanceDoesNotGoBelowNothingWithinAReceipt`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [A statement booked a deployment to the service that it imported](statement-names-the-import.md) | none | [`BooksTest`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java), [`ReceiptTextTest`](../../tools/cli/src/test/java/tollgate/cli/ReceiptTextTest.java) |
 | [A statement left out contracts and mints, and lumped fuel with money](statement-omits-the-contract.md) | none | [`BooksTest`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java), [`ItemsTest`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
+| [After a change of committee, `status` counts the one that left as a ready validator](status-counts-a-leaver.md) | `operator/status-counts-a-leaver` | [`RunbooksTest.aFileFromBeforeAChangeStillShowsWhoIsMissing`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [`devnet down` and `host stop` can return while the data folder is still locked](stop-returns-too-soon.md) | none; a test that failed once | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A follower's cursor jumps over the receipts just under a damaged file](stranded-heights-skipped.md) | `core/damaged-file-stream-skips-receipts` | [`ShelfTest.heightsWhoseCertificateLiesInAGapArePartOfIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [A stranger kept the heir waiting](stranger-keeps-the-heir-waiting.md) | `stranger-keeps-the-heir-waiting` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
+| [Anyone can stop a validator from ever freeing its cuts and its state's log](stranger-pins-old-snapshot.md) | `storage/stranger-pins-old-snapshot` | [`HearsayTest.aStrangerKeepsASnapshotForTenMinutesAndNoLonger`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [Strangers make an accepted run fault as `no-room`](strangers-cause-no-room.md) | `ledger/N1-strangers-cause-no-room`, N1 | [`CreditTest.howeverManyRunsWaitForRoomNoneFaultsAndOthersAreServed`](../../ledger/state/src/test/java/tollgate/state/CreditTest.java), [`RationedHistoriesTest`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [A stranger's code that a call wakes can make that call wait for room](strangers-code-stops-a-run.md) | E | [`HeldUpTest.aStrangersCodeThatACallWakesDoesNotStopIt`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesItUseUpTheDepositFirstOrGetLost`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`RationedHistoriesTest.soItIsWhileStrangersListenAndTheirCodeAllRuns`](../../calculus/machine/src/test/java/tollgate/machine/RationedHistoriesTest.java) |
 | [`committee submit` reports a failure for a change that has just taken effect](submit-denies-its-own-change.md) | none; seen while rerunning `record/handover-crash-loses-state` | [`MissedHandoverTest.aChangeThatTakesEffectWhileItIsBeingSubmittedHasNotFailed`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
@@ -530,11 +540,13 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [An archive's successor that caught up as a follower does not wait for the leaver, and is ready without the old receipts](successor-that-followed-does-not-wait.md) | `operator/successor-that-followed-does-not-wait` | [`BackfillTest.whatAFollowerGaveUpIsAwaitedFromLeaversOnceItJoins`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [The switch to rules 5 locks a purse that is bound to some built programs](switch-locks-bound-purse.md) | `machine/bound-purse-locked` | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) |
 | [A pool that is fed through a teller pays one saver twice](teller-pool-refunds-wrong-saver.md) | `plain/teller-pool-refunds-wrong-saver` | [`PlainAndServicesTest.aTellerGivesAPoolOneHome`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), and [`PoolTest.aTellersClientIsPaidInItsOwnTokens`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
+| [Terms read by id hide that a service's code has been replaced](terms-by-id-hides-upgrade.md) | `clients/terms-by-id-hides-upgrade` | [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
+| [Three archives that name each other stall for 2 s in every 7, with no fault](three-archives-stall-in-turn.md) | `followers/three-archives-stall-in-turn` | [`FollowersTest.threeThatNameEachOtherStallOnlyOnce`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [Exit 0 with the answer lost, a true proof called damaged, and another network called ready](three-small-falsehoods.md) | `clients6/three-small-falsehoods` | [`MainTest.anAnswerThatCannotBeWrittenIsAnErrorUnlessItsReaderHasLeft`](../../tools/cli/src/test/java/tollgate/cli/MainTest.java), [`UserCommandsTest.aSavedListOfBalancesVerifiesUntilItIsEdited`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.theStatusOfAnotherNetworkAtTheSameAddressesIsNotThisOnes`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [An index that grew with the time faulted every call before it took the pot](time-index-bars-the-way.md) | `break-prover5/time-index-bars-the-way` | [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [An amount times the time that had passed overflowed, and locked the pot](time-overflows-a-product.md) | `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product`, `programs4/split-part-hides-product`, `programs4/timer-count-product-voids` | [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aProductOfAPaymentIsSparedOnlyIfLessWouldDo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.aCountOfItsOwnTokensGoesUpToWhatItDraws`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
@@ -552,6 +564,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Two direct debits beside state were refused](two-debits-refused.md) | `money/two-debits-refused` | [`BusinessTest`, "so do a price and a fee"](../../tools/cli/src/test/resources/business.txt) |
 | [A call that has two entries, or sends an empty one with no state in hand, can make an entry seem missing](two-lookups-pay-twice.md) | `programs4/two-lookups-pay-twice`, `break-prover5/lookup-waits-the-prover-trusts` | [`GapsTest.norDoesAnElseWaitForStateThatAMatchByShapeMayDrop`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`GapsTest.norForStateThatGoesBackOnASignalWhichMayNotBeSent`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`GapsTest.aTurnIsOneMessage`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`PassedCallsTest.noNewContractHasThoseFlaws`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [Two payers' stacks in one join pass for one party's](two-payers-are-a-pool.md) | `break-heap/join-of-two-payers-is-no-pool` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
+| [Near a handover, two restored disks of four fork history with no `resume`](two-restored-disks-fork-after-handover.md) | `storage/two-restored-disks-fork-after-handover` | [`RestoredDisksTest.imagesFromJustAfterAHandoverWaitAsAnyOthers`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.soDoImagesWhoseOnlyWitnessHasJustJoined`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Two reads of a view fault past `try`](two-views-fault-past-try.md) | `ledger/two-views-fault-past-try` | [`PlainAndServicesTest.tryCatchesASecondViewForWhichNoWorkIsLeft`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [TypeScript gave up honest pages while it verified them](typescript-gives-up-pages.md) | `break-clients/full-page-never-verifies`, `break-clients/busy-follower-skips-archive` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's large answers could fill a TypeScript process](typescript-holds-large-answers.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "only a few of one validator's large answers are held at a time" |
@@ -562,8 +575,10 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Some nodes of a program cost no ticks, or far too few, so one run makes everyone wait](unmetered-nodes.md) | `proofs/empty-new-is-free`, `proofs/overweight-quote-undercharged` | [`TicksTest`](../../calculus/machine/src/test/java/tollgate/machine/TicksTest.java) |
 | [A left archive that restarted on an empty folder made its successor say ready](unmounted-leaver-denies.md) | `ops4/unmounted-leaver-denies` | [`ChangingCommitteeTest.norDoesOneThatStartsOnAnEmptyFolder`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
 | [While all reads of history failed, its files piled up without end](unread-files-pile-up.md) | none | [`DamagedHistoryTest.aDiskThatGoesOnFailingReadsHaltsItsValidatorAndLosesNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
+| [A plain name's `upgradable` mark can go unseen](upgradable-mark-goes-unseen.md) | `plain/upgradable-mark-goes-unseen` | [`PlainAndServicesTest.aCallerThatTakesAnUpgradableNameForFinalIsRefused`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), [`DeceptionTest.soIsAnUpgradablePlainNameThatAServiceSendsOn`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An upgrade whose imports named no source let a stranger pass as the deployer](upgrade-calls-as-deployer.md) | `contracts/upgrade-calls-first-version-as-deployer`, `break-prover/built-upgrade-speaks-as-deployer` | [`MeaningTest.anImportIsTheFirstVersionsUnlessItsSourceIsAnother`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.andUnlessItIsPinnedToAnotherDeployment`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [An upgrade with one more field silenced its contract](upgrade-changes-arity.md) | `inputs/upgrade-changes-arity` | [`HandoversTest.anUpgradeThatWouldLeaveCallsUnansweredIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/HandoversTest.java) |
+| [`upgrade` exits with 3 after it has sent, if its answer cannot be written](upgrade-exits-3-after-sending.md) | `commands/upgrade-exits-3-after-sending` | [`MainTest.norIsItForACommandThatPays`](../../tools/cli/src/test/java/tollgate/cli/MainTest.java) |
 | [An upgrade that imports another service still calls the old one](upgrade-ignores-a-changed-import.md) | `contracts/upgrade-ignores-a-changed-import` | [`NamedColumnsTest.anUpgradeKeepsNamesAndLabels`](../../tools/cli/src/test/java/tollgate/cli/language/NamedColumnsTest.java) |
 | [An upgrade's own tokens could be locked for good](upgrade-locks-its-own-state.md) | `checker/upgrade-locks-own-state` | [`MeaningTest.anUpgradeMayLockOnlyWhatTheNextOneGets`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [After an upgrade, one bad call empties the contract](upgrade-loses-the-pot.md) | `programs/upgrade-loses-the-pot` | [`RightPartyTest.aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`MeaningTest.anUpgradeIsCheckedForFaultsWithTheSortsOfTheFirstVersion`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
@@ -574,10 +589,14 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Once a contract is upgraded, its deadline beats a long call again](upgrades-deadline-beats-call.md) | `break-machine/upgrades-deadline-beats-call` | [`DeadlineTest.andOneThatImportsWhatHasBeenUpgraded`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [A used-up direct debit handed back a claim that had been paid](used-up-allowance-pays-twice.md) | `contracts/used-up-allowance-pays-twice`, `break-prover/declined-draw-pays-again` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The prover missed values that a stranger can choose, and operations that they can break](values-missed.md) | `contracts/answer-voids-escrow`, `contracts/upgrade-state-unchecked`, `contracts/wrapped-text-voids-close`, `contracts/map-to-list-voids-close`, `contracts/interpolation-voids-close`, `contracts/event-with-a-stack-voids-close`, `contracts/large-bid-overflows-fee`, `break-prover/tuple-hides-growth`, `break-prover/literal-in-a-tuple-voids`, `break-prover/prover-takes-minutes` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.whatAnImportAnswersOrAnotherVersionKeptMayBeAStrangers`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.aFeeThatARichBidderCouldOverflowIsRefused`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`WorkTest.theChecksOfContractsOnOneStateTakeAtMostCubicWork`](../../calculus/prover/src/test/java/tollgate/prover/check/WorkTest.java) |
+| [`verify` passes a saved balance into which another purse's assets were pasted](verify-passes-anothers-assets.md) | `commands/verify-passes-anothers-assets` | [`DeceptionTest.anothersAssetsDoNotVerify`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [`verify` prints a forged payment as verified, and exits with 0](verify-prints-a-forged-receipt.md) | `commands/verify-prints-a-forged-receipt` | [`DeceptionTest.aFieldsNameDoesNotPassForAVerdict`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`verify` passed fields that it had not checked, and a part of a run as the whole](verify-vouches-for-more.md) | `commands/verify-exact-forged`, `clients/verify-part-of-run` | [`UserCommandsTest.noFieldThatAReaderPrefersCanBeAddedToASavedReceipt`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [A plain read of a view did not pay for loading imports that had been upgraded](view-loads-unpaid.md) | none | [`PlainAndServicesTest.aReadPaysForLoadingImportsThatHaveGrown`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [The prover takes a view for a constant](view-taken-for-a-constant.md) | `plain/view-taken-for-a-constant` | [`PlainAndServicesTest.aViewsAnswerIsAsSuspectAsACallersValue`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [Plain code read large cells through a view, for no ticks](views-read-cells-for-nothing.md) | `plain/view-reads-of-a-big-cell-stall-all` | [`ServiceWorkTest.plainCodeIsChargedForTheCellsThatAViewReads`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
+| [A rebuilt archive validator says ready without its receipts while the other archive is silent](voting-archive-ignores-silent-source.md) | none | [`BackfillTest.aNamedSourceIsWaitedForUntilItAnswers`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [An archive that votes does not fetch cuts that it lacks](voting-archive-keeps-its-gaps.md) | K10 | [`VotingArchiveTest.soDoesOneThatVotes`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [A wait for room lets several calls find one entry missing](wait-for-room-splits-a-call.md) | `money/missing-entry-pays-twice`, `break-machine3/late-confirmation-beats-refund`, `break-machine3/timer-finds-entry-missing-twice` | [`WholeCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [Reads that wait fill the heap, and shut out other readers](waiting-reads.md) | `guards/waiting-reads-out-of-memory`, `guards/abandoned-min-height-blocks-reads` | [`ReservationTest.aBodyCountsForAsLongAsItsRequestWaits`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`HeavyRequestsTest.readsThatWaitForAFarHeightShutNoOneOut`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [A test of the TypeScript client failed now and then on a busy machine](web-test-needs-a-quick-liar.md) | none | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a liar who is ahead puts no hole in the newest page" |
@@ -585,6 +604,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One liar's answers to polls stopped a Java client's payments](wide-answers-stop-java.md) | `exchange4/wide-answers-stop-java` | [`ReadTest.whatOneValidatorsAnswerTakesHoldsUpNoOther`](../../clients/java/src/test/java/tollgate/client/ReadTest.java), and the two after it |
 | [A wide cut checked the same programs for every call](wide-cuts-thrash-programs.md) | `kernel/wide-cuts-thrash-programs` | [`ServiceWorkTest.aWideCutChecksEachProgramOnce`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [A payout from 100 homes is booked as a release](wide-payout-is-no-payment.md) | `commands/K13-wide-payout-is-no-payment`, K13 | [`ItemsTest.aPayoutFromManyHomesIsAPayment`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
+| [An address that is pasted for a `Wide` amount is signed as a number of 77 digits](wide-takes-an-address.md) | `commands/wide-takes-an-address` | [`DeceptionTest.anAddressIsNeitherANumberNorAnAsset`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [Fixes that were meant to tighten the prover let it accept programs that it had refused](wider-trust-in-the-prover.md) | `break-prover6/dropped-second-entry-pays-twice`, `break-prover6/join-of-one-entry-pays-twice`, `break-prover6/negative-argument-index`, `break-prover7/negative-index-from-a-map` | [`GapsTest.anElseDoesNotWaitUnderAnotherKeyThatTheCallBrings`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`LocksTest.aLiteralBoundsNoIndexThatAnArgumentMayMakeNegative`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A wiped folder that restarts before its first vote can be taken for a copy](wiped-folder-seems-copied.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [The witness took a dropped connection for a handover](witness-blackout-came-early.md) | `promises/early-blackout` | [`test_closing.py`](../../tools/witness/tests/test_closing.py) |

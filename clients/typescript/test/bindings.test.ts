@@ -180,6 +180,7 @@ test("a live service must have all that the bindings have, and may have more", a
 });
 
 test("neither calls nor reads go to a later holder of the name", async () => {
+  await valueOf(methods.close({}, asBob));
   // Only its declared end frees a label. A busy machine may miss a short life.
   const signers = [SigningKey.development(77)] as const;
   const label = { publisher: Purse.of(signers[0]).address, label: "kinds" };
