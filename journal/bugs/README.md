@@ -8,6 +8,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
+| [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.aVolumeReadsItsDirectoryAgainOnceTheCacheHasDroppedIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [Where the file system keeps no times of birth, a folder restored with `cp -a` is not noticed](copy-unnoticed-without-birth-times.md) | `storage/copy-unnoticed-without-birth-times` | none yet |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
@@ -15,11 +16,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [`a * b / c` overflows at 64 bits in a draw's amount](draw-amount-overflows.md) | `contracts/draw-amount-overflows` | [`ServiceCallsTest.aDrawsAmountIsExactLikeOtherArithmetic`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
 | [A validator whose config has `everyCut` never returns after missing a handover](everycut-validator-stranded.md) | none | none yet |
-| [On a phone, the explorer cuts amounts in mid-number](explorer-cuts-amounts.md) | none | none yet |
-| [Back loses the explorer's place in a history](explorer-forgets-its-place.md) | none | none yet |
-| [The explorer links an upgrade to no one's purse, and leaves an asset in terms unnamed](explorer-misnames-upgrades.md) | none | none yet |
-| [The explorer's search finds neither an asset's name nor `PUBLISHER@ID/label`](explorer-misses-assets.md) | none | none yet |
-| [The explorer shows an upgraded service's old source, unmarked](explorer-shows-replaced-source.md) | none | none yet |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32, K38 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
@@ -34,7 +30,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoSevenOfThem`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 6 s. These pass: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [One liar makes all honest validators ignore one another, and receipts stop for 11 s](liar-makes-honest-ignore-each-other.md) | `consensus/liar-makes-honest-ignore-each-other` | none yet |
 | [When the state shrinks, its log keeps the old size](log-stays-after-state-shrinks.md) | `storage/log-stays-after-state-shrinks` | none yet |
-| [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | none yet |
+| [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | [`LastCopyTest.soDoesOneThatNoValidatorLists`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) is expected to fail |
 | [One long head ends every stream of a shared connection](long-head-ends-shared-streams.md) | K30, `api/K30-long-head-ends-shared-streams` | none yet for what is left. [`MultiplexerTest`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) covers the mended part |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | none yet |
@@ -46,12 +42,11 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Any program can choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | none yet |
 | [A proved plain timer divides by zero with a stack in hand (unconfirmed)](proved-timer-divides-by-zero.md) | none | none yet |
 | [A reader from `0.0` skips what only an archive that is down has, with no error](reader-skips-a-down-archive.md) | K14 | none yet |
-| [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | none yet |
+| [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | [`StateOnDiskTest.oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) is expected to fail |
 | [A bursty run refused 10,261 of 14,067 bids, for a cause that is only likely](refused-bids-unexplained.md) | K54 | none yet |
 | [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. What is left has none |
 | [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | none yet |
 | [Restored disks can fork history if over half are restored, or a third and operators `resume`](restored-disks-can-still-fork.md) | K4 | none yet |
-| [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | none yet |
 | [A returning validator's fetch fills a short disk, halts it, and stalls all who share that disk](returning-validator-fills-disk.md) | `storage/returning-validator-fills-disk` | none yet |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | none yet |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
@@ -79,6 +74,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
+| [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java) |
 | [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34, K20 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [The tools of release 0.3.0 give wrong verdicts on later data](tools-of-0.3.0.md) | N19, K16 | none: the fault is in released builds |
@@ -108,6 +104,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`audit` says `clean` while a validator reports a fork](audit-calls-a-fork-clean.md) | `edges/audit-calls-a-fork-clean` | [`LoadCommandTest.aValidatorThatReportsAForkIsAViolation`](../../tools/cli/src/test/java/tollgate/cli/load/LoadCommandTest.java) |
 | [While cuts were full, the audit doubted the winners and refusals of plain auctions](audit-doubts-late-closes.md) | none | [`LateClosesTest`](../../tools/load/src/test/java/tollgate/load/audit/LateClosesTest.java) |
 | [The audit called no run with other shapes clean](audit-refuses-other-shapes.md) | none | [`ShapesTest`](../../tools/load/src/test/java/tollgate/load/audit/ShapesTest.java) |
+| [Lost receipts at an epoch's end stop `replay`, though every cut is there](bad-sector-at-a-handover-blocks-replay.md) | none | [`VotingArchiveTest.anEpochsLastCutIsServedThoughItsReceiptsAreLost`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [One bad sector, found at a start, makes an archive drop every later receipt in that file](bad-sector-drops-later-receipts.md) | `storage/bad-sector-drops-later-receipts` | [`ShelfTest.aZeroedSectorThatIsFoundAtAStartCostsOnlyTheHeightsInIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
 | [Typed bindings accept a service whose columns have changed places](bindings-accept-swapped-columns.md) | `commands/K17-bindings-accept-swapped-columns`, K17 | [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
@@ -203,7 +200,12 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A follower of all that is kept skipped payments](events-from-0-skip-the-middle.md) | `users/events-from-0-skip-the-middle` | [`HistoryTest.allThatIsKeptBeginsWithTheOldestAnywhereAndHasNoGap`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "all that is kept begins" |
 | [A reader of "all that is kept" skips payments that its named, ready archive has](events-skip-a-late-archive.md) | `followers/events-skip-a-late-archive` | [`FollowersTest`](../../clients/java/src/test/java/tollgate/client/FollowersTest.java), [`witnesses.test.ts`](../../clients/typescript/test/witnesses.test.ts) |
 | [After a change of committee, the explorer counts the founders](explorer-counts-founders.md) | `clients6/explorer-counts-founders` | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts), "the count follows a change of committee, in an open page too" |
+| [On a phone, the explorer cuts amounts in mid-number](explorer-cuts-amounts.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [The explorer named false counterparties, and stated what it did not know](explorer-false-statements.md) | the explorer's faults 1 to 6 | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [Back loses the explorer's place in a history](explorer-forgets-its-place.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [The explorer links an upgrade to no one's purse, and leaves an asset in terms unnamed](explorer-misnames-upgrades.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [The explorer's search finds neither an asset's name nor `PUBLISHER@ID/label`](explorer-misses-assets.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
+| [The explorer shows an upgraded service's old source, unmarked](explorer-shows-replaced-source.md) | none | [`explorer.test.ts`](../../network/api/src/test/browser/explorer.test.ts) |
 | [A split that found too few tokens still emptied the item of a collection](failed-split-empties-item.md) | `contracts/failed-split-empties-item`, `break-prover/second-split-empties-item`, `break-prover3/split-pieces-empty-item` | [`RightPartyTest.aSplitThatFindsTooFewTokensLeavesAnItemInItsCollection`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`ThirdPartiesTest.noClaimForTooMuchEmptiesAnItem`](../../calculus/machine/src/test/java/tollgate/machine/ThirdPartiesTest.java) |
 | [After a failed sync, a restart trusts votes that never reached the disk](failed-sync-trusted.md) | N49, H | [`LogTest.whatAFailedSyncLeftInTheCacheIsNotTakenForDurable`](../../foundation/host/src/test/java/tollgate/host/LogTest.java), [`ThreadLoopTest.aDiskThatFailsAJobWhileTheLoopClosesIsReported`](../../network/node/src/test/java/tollgate/node/host/ThreadLoopTest.java) |
 | [A payment that ran, or could still run, was said never to have run](false-never-ran.md) | `clients/n21-false-expired`, `commands/x1-invalid-then-runs`, N21, X1 | [`HandoverTest.thoseWhoHaveLeftCannotCallAPaymentExpired`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`OneValidatorsWordTest.whatLaterRulesMayTakeIsNotInvalid`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -387,6 +389,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A long run acts at the time when it began, on what it learnt later](old-now.md) | `programs/sealed-auction-late-bid`, `programs/known-N58-countdown-runs-out`, N58 | [`RightPartyTest.aRunThatIsCarriedIsToldThePresent`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
 | [A run that began to wait for room under rules 4 passed long calls after the switch](old-waiters-pass-calls.md) | none | [`WholeCallsTest.aRunThatHasWaitedForRoomPassesNoCallThoughItBeganUnderRules4`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [One bad bit makes an archive delete the rest of its newest file of cuts](one-bad-bit-deletes-later-cuts.md) | `followers/one-bad-bit-deletes-later-cuts` | [`LastCopyTest.aLostLengthCostsOnlyItsOwnCuts`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
+| [One bad bit costs an archive that fetched its history up to 32 heights](one-bit-costs-a-rebuilt-archive-32-heights.md) | none | [`ShelfTest.aLoneLostHeightTakesNoneBelowWithItsCertificate`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One bad bit makes an archive delete 16 MiB of whole receipts](one-bit-deletes-a-volume.md) | `operator/one-bit-deletes-archived-receipts` | [`ShelfTest.aFlippedBitCostsAtMostItsOwnHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java), [`ShelfTest.anArchiveKeepsWhatLiesBeyondDamageThatItFindsAsItOpens`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One validator's `unknown` skips the trial of a deployment's tolls](one-denial-skips-toll-check.md) | `apps/lead-toll-probe` | [`TollsTest.oneValidatorsDenialDoesNotPassForATrial`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [One validator chose the error of a read, such as "it never ran"](one-error-is-the-verdict.md) | `apps/liars-error-is-the-verdict`, `apps/liar-blocks-events-from-0`, `break-clients/liars-unknown-is-the-verdict` | [`OneValidatorsWordTest.oneValidatorDoesNotChooseTheErrorOfARead`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -455,6 +458,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A start that refuses an old network still marks its data, so the old release refuses it too](refused-upgrade-locks-the-data.md) | `operator/refused-upgrade-locks-the-data` | [`NodeCommandTest.aRefusedStartLeavesAnEarlierReleasesFolderAsItWas`](../../tools/cli/src/test/java/tollgate/cli/network/NodeCommandTest.java) |
 | [In 1 GiB, a start at full size after a heavy load nearly fills the heap](replay-fills-a-small-heap.md) | none | [`JournalTest.whatALargeCacheLeftIsReplayedInASmallOne`](../../ledger/state/src/test/java/tollgate/state/store/JournalTest.java) |
 | [`replay` exits 0 after checking next to nothing, if its first source is not ready](replay-passes-on-a-part.md) | `followers/replay-passes-on-a-part` | [`FollowCommandTest.aReplayTakesNoHeightFromASourceThatIsBehind`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
+| [`replay` overwrites the config of any follower that has `everyCut`](replay-takes-an-archives-folder.md) | none | [`FollowCommandTest.aReplayLeavesAnAuditingArchivesFolderAlone`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [A liar's replays took other payers' shares of a cut](replays-take-a-payers-share.md) | `consensus/liar-replays-shut-payers-out` | [`CutSharesTest.aLaneOfReplaysAndEmptyKeysCrowdsNoOtherLaneOut`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
 | [After a refused stream, the next request's body was read as a request](request-after-refused-stream-misread.md) | `record/request-after-refused-stream-misread` | [`HttpServerTest.aBodyAfterARefusedStreamIsStillABody`](../../network/api/src/test/java/tollgate/api/http/HttpServerTest.java) |
 | [A clean restart of everything makes both archives lose deployments that they had shown](restart-of-all-loses-archived-cuts.md) | `followers/restart-of-all-loses-archived-cuts` | [`LastCopyTest.aStopSavesEveryCutThatWasShown`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
@@ -584,6 +588,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [After an upgrade, one bad call empties the contract](upgrade-loses-the-pot.md) | `programs/upgrade-loses-the-pot` | [`RightPartyTest.aFaultInAnUpgradePutsBackWhatAnEarlierVersionLeft`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`MeaningTest.anUpgradeIsCheckedForFaultsWithTheSortsOfTheFirstVersion`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [An upgrade could not do without an import](upgrade-needs-its-imports.md) | none | [`ServiceUpgradeTest.newCodeMayStopUsingItsImportsThoughTheyHaveGone`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [After an upgrade, calls to two contracts of one program cut into each other](upgrade-splits-calls.md) | `programs4/upgrade-splits-calls` | [`PassedCallsTest.anUpgradeToTheSameBodyKeepsShortCallsWhole`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.anEntryIsMissingOnlyOnce`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
+| [The documented upgrade stops every archive, and loses the cuts after the switch](upgrade-stops-every-archive.md) | none | [`LastCopyTest.anArchiveThatStopsAtASwitchOfRulesStillGetsEveryCut`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [In an upgrade, anyone passes a test of the caller](upgrade-wrong-caller.md) | `programs/upgrade-wrong-caller` | [the story `stated-callers.txt`](../../calculus/machine/src/test/resources/scenarios/stated-callers.txt) |
 | [Upgrades and births checked every import's program, for no ticks](upgrades-check-their-imports.md) | `kernel/upgrading-timers-stall-for-good`, `kernel/grown-imports-stall-cuts` | [`ServiceWorkTest.anUpgradeChecksNoProgramOfItsImports`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java), [`ServiceWorkTest.norDoesABirthWhoseImportsHaveGrown`](../../ledger/state/src/test/java/tollgate/state/ServiceWorkTest.java) |
 | [Once a contract is upgraded, its deadline beats a long call again](upgrades-deadline-beats-call.md) | `break-machine/upgrades-deadline-beats-call` | [`DeadlineTest.andOneThatImportsWhatHasBeenUpgraded`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
