@@ -3,7 +3,7 @@
 - Ids: K30, `api/K30-long-head-ends-shared-streams`
 - Status: open
 - Found by: a model tester
-- Test: none yet for what is left. [`MultiplexerTest`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) covers the mended part
+- Test: [`MultiplexerTest.aHeadOfSeveralFramesEndsNoOtherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java)
 
 **Seen.** A request with a cookie of 15 KB closed another stream on the same HTTP/2 connection. Behind a proxy that passes such a head on, one user could end 1,023 others' streams at will.
 

@@ -84,6 +84,10 @@ final class Readiness {
     return phase == Phase.READY && freshness.isOldByClock() ? Phase.STALE : phase;
   }
 
+  boolean isDiskStuck() {
+    return diskWatches.stream().anyMatch(DiskWatch::isStuck);
+  }
+
   void tick() {
     diskWatches.forEach(DiskWatch::tick);
     if (phase() != logged) {
@@ -95,7 +99,7 @@ final class Readiness {
   private Phase phaseInEpoch() {
     if (executor.ledger().isPresent()) {
       return (epoch.get().ordering().isReady() || freshness.isAtHandover())
-              && diskWatches.stream().noneMatch(DiskWatch::isStuck)
+              && !isDiskStuck()
           ? keeper.qualify(freshness.phase(), executor.startHeight() + 1)
           : Phase.CATCHING_UP;
     }

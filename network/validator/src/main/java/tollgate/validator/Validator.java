@@ -334,7 +334,7 @@ public final class Validator implements Network.Receiver {
         || Byte.toUnsignedInt(frame[0]) < Message.FIRST_KIND
         || (isFollower() && FeedPage.isFrame(frame))) {
       // One whose disk cannot keep up is as if cut off, and catches up in the same way.
-      if (keeper.history.ration().takesCuts()) {
+      if (keeper.history.ration().takesCuts() && !readiness.isDiskStuck()) {
         ordering().onFrame(peer, frame);
       }
     } else if (Announcement.isFrame(frame)) {

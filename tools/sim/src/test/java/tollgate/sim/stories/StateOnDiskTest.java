@@ -93,7 +93,11 @@ class StateOnDiskTest {
     rig.payFor(seconds);
     assertThat(rig.at(1).isReady()).isFalse();
 
-    rig.payFor(41 - seconds);
+    long height = rig.at(1).status().executedHeight();
+    rig.payFor(5);
+    assertThat(rig.at(1).status().executedHeight()).as("it queues no more").isEqualTo(height);
+
+    rig.payFor(36 - seconds);
     rig.assertHasAllSaved(1);
   }
 
