@@ -296,6 +296,8 @@ class ServiceEndTest {
           .isInstanceOf(Refusal.ImportRetired.class);
     }
 
+    assertThat(exchange.ledger.checkpoint().supply().held()).isZero();
+    assertThat(exchange.ledger.holdings(main(1).address(), 1)).isEmpty();
     exchange.runOut();
     assertNothingIsLeft();
     story.deploy("clock", ENDS + CLOCK);
