@@ -1,6 +1,5 @@
 package tollgate.api;
 
-import tollgate.api.http.Limits;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.api.http.Limits;
 import tollgate.codec.Hash;
 import tollgate.schema.JsonValue;
 

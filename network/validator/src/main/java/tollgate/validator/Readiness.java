@@ -98,8 +98,7 @@ final class Readiness {
 
   private Phase phaseInEpoch() {
     if (executor.ledger().isPresent()) {
-      return (epoch.get().ordering().isReady() || freshness.isAtHandover())
-              && !isDiskStuck()
+      return (epoch.get().ordering().isReady() || freshness.isAtHandover()) && !isDiskStuck()
           ? keeper.qualify(freshness.phase(), executor.startHeight() + 1)
           : Phase.CATCHING_UP;
     }

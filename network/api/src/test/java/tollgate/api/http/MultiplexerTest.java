@@ -1,6 +1,5 @@
 package tollgate.api.http;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.api.http.Bench.Socket;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.schema.MediaType;
@@ -131,13 +131,18 @@ class MultiplexerTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/long-head-ends-shared-streams.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/long-head-ends-shared-streams.md",
+      withExceptions = AssertionError.class)
   void aHeadOfSeveralFramesEndsNoOtherStream() {
     int staying = proxy.ask("GET", "/stream");
-    String head = Proxy.head("GET", "/echo/a") + Proxy.field("cookie", "x".repeat(15_000)).repeat(3);
-    proxy.send(Http2FrameTypes.HEADERS, Http2Flags.END_STREAM, staying + 2, head.substring(0, 16_000));
+    String head =
+        Proxy.head("GET", "/echo/a") + Proxy.field("cookie", "x".repeat(15_000)).repeat(3);
+    proxy.send(
+        Http2FrameTypes.HEADERS, Http2Flags.END_STREAM, staying + 2, head.substring(0, 16_000));
     proxy.send(Http2FrameTypes.CONTINUATION, 0, staying + 2, head.substring(16_000, 32_000));
-    proxy.send(Http2FrameTypes.CONTINUATION, Http2Flags.END_HEADERS, staying + 2, head.substring(32_000));
+    proxy.send(
+        Http2FrameTypes.CONTINUATION, Http2Flags.END_HEADERS, staying + 2, head.substring(32_000));
     assertThat(proxy.socket.channel.isOpen()).isTrue();
   }
 

@@ -297,7 +297,8 @@ class ShelfTest {
       assertThat(kept).allMatch(it -> reopened.read(it.height(), true).equals(it));
       List<CutRecord> shown = new Lookups(reopened).cuts(0, TOP);
       assertThat(shown).isEqualTo(all.subList(0, shown.size()));
-      assertThat(shown).containsAll(all.stream().limit(synced).filter(it -> it.votes() != null).toList());
+      assertThat(shown)
+          .containsAll(all.stream().limit(synced).filter(it -> it.votes() != null).toList());
       all.forEach(reopened::add);
       assertThat(new Lookups(reopened).cuts(0, TOP + 1)).isEqualTo(all);
     }
