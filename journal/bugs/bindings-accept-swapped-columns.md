@@ -17,3 +17,5 @@
 Refusing all other code would have broken every client at each upgrade. Having validators give the names would have them compile strangers' text.
 
 **Cost.** Such bindings no longer fit other code that was deployed with no source. The source is its author's word, which `tollgate name` checks.
+
+**The first fix fell short.** It looked for equal types only within one tuple, and a model tester swapped columns between two. All of a member's columns now count.

@@ -16,3 +16,5 @@
 **Fix.** The command and both libraries refuse a declared purse that is left out while another signer owns none. The rule that two parties are one purse only if both are given now holds for plain programs too.
 
 **Cost.** Such a call must name the purse, even if it is the caller's. With one signer and one purse there is no sign of a slip, and the default stands.
+
+**The first fix fell short.** A model tester named only a joint payer, and the first signer's own purse gave the money. A purse that is shared with the first signer no longer counts as another's.

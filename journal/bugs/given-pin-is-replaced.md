@@ -16,3 +16,5 @@
 **Fix.** Every method of the client that takes a name compares a pin that comes with it, after the validators have agreed, so that none is blamed. Java's `ServiceMethod.find` takes an `Import` too.
 
 **Cost.** None.
+
+**The find's script** can no longer run: its service ends early, and under rules 7 [keeps its label](early-end-frees-the-label.md) until its declared end, in 2096. With that end 30 s away, and a wait for it, the script gives its label to other code, and the client refuses.

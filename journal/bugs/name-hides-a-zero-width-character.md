@@ -24,3 +24,5 @@ A user forwards 5,000.
 **Fix.** `Console`, through which every command prints, escapes each format character and all else that Unicode calls default ignorable.
 
 **Cost.** An emoji with a joiner or a variation selector is printed with an escape in it.
+
+**The first fix fell short.** A model tester did the same with a Cyrillic letter, a no-break space, a combining mark and two controls. A source is now printed in ASCII, with all else escaped, which makes comments in other scripts hard to read.

@@ -17,3 +17,5 @@
 The blocks of `call`, `upgrade` and `transfer --asset` are recognized by their hashes, so an imitation no longer looks the same. The nonce and the epoch, which no row showed, have one.
 
 **Cost.** None.
+
+**Recognizing the block vouched for too much.** A model tester built it from a signature with its names permuted, so an invoice's number was paid as the amount. With a network, `sign` now makes `deploy`'s check of those names, and refuses. With none it says that they are unchecked.

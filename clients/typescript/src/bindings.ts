@@ -70,7 +70,7 @@ export function demandFit(bindings: Bindings, offer: Offer): void {
 type Member = readonly [member: string, type: string, names: string[] | undefined];
 
 function unsettled(parts: Columns): string[] | undefined {
-  return parts.some(([, shape]) => canSwap(shape)) ? namesIn(parts) : undefined;
+  return canSwap(parts.map(([, shape]) => shape)) ? namesIn(parts) : undefined;
 }
 
 function routine(kind: string, name: string, parameters: Columns, result: Shape): Member {

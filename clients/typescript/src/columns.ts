@@ -13,15 +13,16 @@ export function namesIn(shape: Shape): string[] {
   return shape.flatMap(([name, part]) => [name, ...namesIn(part)]).filter((name) => name !== "");
 }
 
-/** Whether two named columns could change places and leave the type as it is. */
-export function canSwap(shape: Shape): boolean {
-  if (typeof shape === "string") return false;
-  if ("list" in shape) return canSwap(shape.list);
-  const types = new Set(shape.map(([, part]) => spell(part)));
-  return (
-    (types.size < shape.length && namesIn(shape).length > 0) ||
-    shape.some(([, part]) => canSwap(part))
-  );
+function columnsIn(shape: Shape): Shape[] {
+  if (typeof shape === "string") return [];
+  if ("list" in shape) return columnsIn(shape.list);
+  return shape.flatMap(([, part]) => [part, ...columnsIn(part)]);
+}
+
+/** Whether two named columns, at any depth, could change places and leave these types as they are. */
+export function canSwap(shapes: readonly Shape[]): boolean {
+  const types = shapes.flatMap(columnsIn).map(spell);
+  return new Set(types).size < types.length && shapes.flatMap(namesIn).length > 0;
 }
 
 /** Reads the names that a source gives to its members' parameters and columns. */

@@ -105,8 +105,10 @@ export class Program {
     const caller = publicKeyOf(call.signers[0]);
     const given = declared("purse", this.purses, call.purses);
     const purses = this.purses.map((name) => this.#purse(name, given, caller));
-    requireMeant(this.purses, purses, given, call.signers.slice(1).map(publicKeyOf));
+
     const owners = purses.flatMap(({ keys, threshold }) => (threshold === keys.length ? keys : []));
+    const signers = [...new Set([...call.signers.map(publicKeyOf), ...owners])];
+    requireMeant(this.purses, purses, given, signers);
     const imports = declared("import", this.imports, call.imports);
     const values = this.#arguments(call);
     const intent = {
@@ -116,7 +118,7 @@ export class Program {
       nonce: call.nonce ?? randomNonce(),
       program: this.hash,
       arguments: encodeArguments(values),
-      signers: [...new Set([...call.signers.map(publicKeyOf), ...owners])],
+      signers,
       purses,
       imports: this.imports.map((name) => required("import", name, imports)),
     };
@@ -167,9 +169,11 @@ function requireMeant(
   names: readonly string[],
   purses: Purse[],
   given: Map<string, Purse>,
-  coSigners: PublicKey[],
+  [first, ...coSigners]: PublicKey[],
 ): void {
-  const hasIdleSigner = coSigners.some((key) => !purses.some(({ keys }) => keys.includes(key)));
+  const owners = purses.flatMap(({ keys }) => (keys.some((key) => key === first) ? [] : keys));
+
+  const hasIdleSigner = coSigners.some((key) => !owners.includes(key));
   const parties = new Map<Hash | undefined, string>();
   for (const [i, name] of names.entries()) {
     if (name === PAYER || name.startsWith("#") || name.includes(JOINT)) continue;
@@ -182,7 +186,7 @@ function requireMeant(
     }
     demand(
       !hasIdleSigner || given.has(name),
-      `${name} is left out, and so is the caller's, while another signer has no purse. Say whose it is, in purses`,
+      `${name} is left out, and so is the first signer's, while another has no purse of their own. Say whose it is, in purses`,
     );
     parties.set(purses[i]?.address, name);
   }

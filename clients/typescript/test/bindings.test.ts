@@ -225,6 +225,7 @@ test("columns of one type must have the order of the bindings", async () => {
   const none = { program: "", methods: {}, views: {}, cells: {}, tables: {} };
   const members: Partial<Bindings>[] = [
     { cells: { last: order } },
+    { cells: { apart: [["lot", [["name", "Bool"], order[0]]], order[1]] } },
     { tables: { all: { key: "String<8>", row: { list: order, max: 2 } } } },
     { methods: { place: { parameters: [["given", order]], result: [] } } },
     { views: { latest: { parameters: [], result: order } } },
@@ -233,6 +234,7 @@ test("columns of one type must have the order of the bindings", async () => {
     const source = `type Order = (${label}) // type Order = (price: Nat, count: Nat)
       service "${label}" ends never {
         cell last: Order
+        cell apart: (lot: (name: Bool, ${label.replace(",", "),")})
         table all: String<8> -> List<Order, 2>
         method place(given: (${label})) { last = given }
         view latest(): Order { return last }
@@ -258,6 +260,8 @@ test("terms by id tell of an upgradable service's admin, and of what is posted",
 test("a purse is not left out beside a signer who has none", () => {
   const signers = [owner, bob] as const;
   assert.throws(() => methods.change({ pay: 5n }, { signers }), /wallet is left out/);
+  const payer = new Purse(2, [owner, bob]);
+  assert.throws(() => methods.change({ pay: 5n }, { signers, purses: { payer } }), /is left out/);
   methods.change({ pay: 5n }, { signers, purses: { wallet: Purse.of(bob) } });
 });
 

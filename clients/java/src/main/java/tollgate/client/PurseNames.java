@@ -49,10 +49,14 @@ public final class PurseNames {
    */
   public static void requireMeant(Program program, Intent intent, Set<String> given) {
     List<Purse> purses = intent.purses();
-    boolean hasIdleSigner =
-        intent.signers().stream()
-            .skip(1)
-            .anyMatch(key -> purses.stream().noneMatch(it -> it.policy().keys().contains(key)));
+    PublicKey first = intent.signers().getFirst();
+    List<PublicKey> owners =
+        purses.stream()
+            .map(it -> it.policy().keys())
+            .filter(it -> !it.contains(first))
+            .flatMap(List::stream)
+            .toList();
+    boolean hasIdleSigner = !intent.signers().stream().skip(1).allMatch(owners::contains);
     Map<Purse, String> parties = new HashMap<>();
     for (int i = 0; i < purses.size(); i++) {
       String name = program.header().purses().get(i);
@@ -67,7 +71,7 @@ public final class PurseNames {
       }
       if (hasIdleSigner && !given.contains(name)) {
         throw new MalformedException(
-            "%s is left out, and so is the caller's, while another signer has no purse. Say whose it is, as with --purse %s=PURSE, or with --from"
+            "%s is left out, and so is the first signer's, while another has no purse of their own. Say whose it is, as with --purse %s=PURSE, or with --from"
                 .formatted(name, name));
       }
     }

@@ -169,19 +169,24 @@ final class Linking {
   /** Refuses a program that calls an import's parameters by other names than the import has. */
   void requireNames(Program program, List<Import> imports, boolean mayLookUp, Target target)
       throws IOException {
+    for (int i = 0; program.direct() != null && i < imports.size(); i++) {
+      requireNames(program, i, imports.get(i), pinned(imports.get(i), mayLookUp, target));
+    }
+  }
+
+  static void requireNames(Program program, int index, Import wanted, Optional<Published> found) {
     Direct code = program.direct();
-    for (int i = 0; code != null && i < imports.size(); i++) {
-      var assumed = code.imports().get(i);
-      Optional<String> how =
-          pinned(imports.get(i), mayLookUp, target)
-              .flatMap(Published::running)
-              .flatMap(it -> Inspection.contradiction(assumed, it.program()));
-      if (how.isPresent()) {
-        throw Failure.of(
-            "unknown-import",
-            "this was built for another \"%s\": %s"
-                .formatted(imports.get(i).name().label(), how.get()));
-      }
+    Optional<String> how =
+        code == null
+            ? Optional.empty()
+            : found
+                .flatMap(Published::running)
+                .flatMap(it -> Inspection.contradiction(code.imports().get(index), it.program()));
+    if (how.isPresent()) {
+      throw Failure.of(
+          "unknown-import",
+          "this was built for another %s: %s"
+              .formatted(Shown.quoted(wanted.name().label()), how.get()));
     }
   }
 

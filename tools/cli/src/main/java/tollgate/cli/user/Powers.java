@@ -36,7 +36,7 @@ import tollgate.schema.Terms;
  */
 final class Powers {
   private static final String UNCHECKED =
-      "no network has said whether its imports are those of its source or can be upgraded, or its assets frozen. To ask: tollgate sign FILE --network NETWORK";
+      "no network has said whether its arguments have the names that their methods give them, its imports are those of its source or can be upgraded, or its assets frozen. To ask: tollgate sign FILE --network NETWORK";
 
   private Powers() {}
 
@@ -63,13 +63,14 @@ final class Powers {
           .warnings()
           .forEach(it -> rows.add(row("warning", it)));
     }
-    for (Import wanted : call.intent().imports()) {
-      String label = wanted.name().label();
+    for (int i = 0; i < call.intent().imports().size(); i++) {
+      Import wanted = call.intent().imports().get(i);
+      Optional<Published> found =
+          session.ifPublished(wanted.name(), 0).filter(it -> it.deployment().equals(wanted.pin()));
+      Linking.requireNames(call.program().program(), i, wanted, found);
       rows.addAll(
-          session
-              .ifPublished(wanted.name(), 0)
-              .filter(it -> it.deployment().equals(wanted.pin()))
-              .map(it -> Review.warningsAbout(label, it, session))
+          found
+              .map(it -> Review.warningsAbout(wanted.name().label(), it, session))
               .orElse(List.of(notFound(wanted))));
     }
     return rows;

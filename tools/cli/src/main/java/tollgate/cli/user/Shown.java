@@ -21,6 +21,9 @@ public final class Shown {
   private static final Pattern MISLEADING =
       Pattern.compile("[\"`\\\\\\p{C}\\p{Z}\\p{Pi}\\p{Pf}\\uFF02\\u2033\\u02BA\\uFFFD&&[^ ]]");
 
+  /** All but printable ASCII, and a backslash that would pass for the start of such an escape. */
+  private static final Pattern NOT_PLAIN = Pattern.compile("[^\\t -~]|\\\\(?=u\\{)");
+
   private Shown() {}
 
   /** 32 bytes are shown as an address, which is the form that a signer has to compare with. */
@@ -93,6 +96,13 @@ public final class Shown {
   private static String joined(
       String opener, List<Data> items, Function<Data, String> inner, String closer) {
     return items.stream().map(inner).collect(Collectors.joining(", ", opener, closer));
+  }
+
+  /** A line of source, in which names that only look alike must not be taken for one. */
+  static String code(String line) {
+    return NOT_PLAIN
+        .matcher(line)
+        .replaceAll(it -> "\\\\u{%X}".formatted(it.group().codePointAt(0)));
   }
 
   static String escaped(String text) {

@@ -90,7 +90,10 @@ record TermsReport(
         : "\n\n"
             + heading.formatted(contract.id())
             + (isReplaced ? ", since REPLACED:\n" : ":\n")
-            + text.stripTrailing().lines().collect(Collectors.joining("\n| ", "| ", ""));
+            + text.stripTrailing()
+                .lines()
+                .map(Shown::code)
+                .collect(Collectors.joining("\n| ", "| ", ""));
   }
 
   private boolean isSourceTrue() {

@@ -11,6 +11,8 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +95,30 @@ class DeceptionTest {
   void aSourceShowsWhatHasNoWidth() throws IOException {
     assertThat(shown("thin", "emit(\"a\u200B\uFE0F\u3164\")"))
         .contains("\"a\\u{200B}\\u{FE0F}\\u{3164}\"");
+  }
+
+  @Test
+  void andWhatOnlyLooksAlike() throws IOException {
+    assertThat(shown("alike", "emit(\"t\u043E\u00A0\u0001\")")).contains("t\\u{43E}\\u{A0}\\u{1}");
+  }
+
+  @Test
+  void argumentsAreNotShownUnderEachOthersNames() throws IOException {
+    String source = "service \"bills\" ends never { method pay(%s: Nat, %s: Nat) { } }";
+    Hash id = deploy(source.formatted("amount", "invoice"));
+    var swapped = Prover.prove(source.formatted("invoice", "amount")).orThrow().program().program();
+    var pay =
+        LiveService.member(
+            "method",
+            "pay",
+            Objects.requireNonNull(swapped.service()).published(),
+            it -> it.name());
+    Name name = new Name(DevelopmentPurses.purse(0, 0).address(), "bills");
+    var draft =
+        new ServiceMethod(new Import(name, id), pay).draft(NetworkFile.read(desk.net()).domain());
+    draft.signedBy(DevelopmentPurses.key(1)).argument("amount", 1).argument("invoice", 900);
+    DeploymentFile.create(folder.resolve("bill.json"), draft.build(), Optional.empty());
+    assertThat(desk.run("sign bill.json --network net --json").out()).contains("unknown-import");
   }
 
   @Test

@@ -110,6 +110,8 @@ class SponsoringTest {
   @Test
   void aPurseThatMayHaveBeenForgottenIsNotTheCallers() throws IOException {
     String both = "--key dev:1 --key dev:2";
+    desk.run("purse new firm.purse --owner dev:1 --owner dev:2 --threshold 2");
+    assertThat(deploy(FROM_WALLET, both + " --payer firm.purse").out()).contains("--purse wallet=");
     assertThat(deploy(FROM_WALLET, both).out()).contains("--purse wallet=");
     assertThat(deploy("purse wallet\natomic as wallet { return 1 }", both).out())
         .contains("--purse wallet=");
