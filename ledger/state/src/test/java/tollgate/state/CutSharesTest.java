@@ -154,6 +154,30 @@ class CutSharesTest {
   }
 
   @Test
+  @ExpectedToFail(value = "journal/bugs/growth-past-capacity.md", withExceptions = AssertionError.class)
+  void aTimerThatAStackPaysForAddsNoRowsPastTheCapacity() {
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
+    story = new ServiceStory(exchange);
+            story.deploy(
+            "diary",
+            """
+            ends never {
+              cell fuel: Stack = draw(owner, 1000)
+              cell last: Nat
+              table notes: Nat -> String<16000>
+              on start { try note() at 0 }
+              private method note() {
+                last += 1
+                notes.put(last, "")
+                try note() at 0 from fuel else refund(fuel)
+              }
+            }
+            """);
+    exchange.runOut();
+    assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(128 << 10);
+  }
+
+  @Test
   void aFullLedgerVoidsNoTimersSend() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
     story = new ServiceStory(exchange);
