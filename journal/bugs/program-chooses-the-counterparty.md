@@ -3,7 +3,7 @@
 - Ids: K13
 - Status: open
 - Found by: a model, reading the records of 0.6.0
-- Test: none yet
+- Test: [`ItemsTest.aPaymentNamesThePurseThatItWasDrawnFrom`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) is expected to fail
 
 **Seen.** Any program can choose the counterparty that a payment shows. [Wide payouts](wide-payout-is-no-payment.md) are fixed.
 

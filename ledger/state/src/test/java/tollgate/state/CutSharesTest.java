@@ -156,7 +156,7 @@ class CutSharesTest {
   @Test
   @ExpectedToFail(value = "journal/bugs/growth-past-capacity.md", withExceptions = AssertionError.class)
   void aTimerThatAStackPaysForAddsNoRowsPastTheCapacity() {
-    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 64 << 10));
     story = new ServiceStory(exchange);
             story.deploy(
             "diary",
@@ -164,7 +164,7 @@ class CutSharesTest {
             ends never {
               cell fuel: Stack = draw(owner, 1000)
               cell last: Nat
-              table notes: Nat -> String<16000>
+              table notes: Nat -> String<3900>
               on start { try note() at 0 }
               private method note() {
                 last += 1
@@ -174,7 +174,7 @@ class CutSharesTest {
             }
             """);
     exchange.runOut();
-    assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(128 << 10);
+    assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(64 << 10);
   }
 
   @Test

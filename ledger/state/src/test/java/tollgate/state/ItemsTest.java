@@ -193,6 +193,13 @@ class ItemsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "journal/bugs/program-chooses-the-counterparty.md", withExceptions = AssertionError.class)
+  void aPaymentNamesThePurseThatItWasDrawnFrom() {
+    callOfMirror("deposit(rehome(s, other), owner)");
+    assertThat(linesOf("w0 payment")).containsExactly("w0 payment 50 w1");
+  }
+
+  @Test
   void aTruePaymentStandsBesideARehomingTheOtherWay() {
     assertThat(callOfMirror("pot = rehome(pot, caller()); deposit(s, owner)"))
         .contains("w1 payment -50 w0", "w1 rehome 50 w0");
