@@ -79,9 +79,7 @@ def services_end_empty(evidence: Evidence) -> Iterator[Finding]:
         if max(end_ms, service.calls[0].time_ms) < settled_ms:
             receipts = [each for call in service.calls for each in evidence.receipts[call.id]]
             kept = -net(receipts).total() - sum(each.burnt for each in receipts)
-            # An early end keeps the label, and its deposit, until the end that was declared.
-            label = evidence.deposit_price if service.terms.ends_ms >= settled_ms else 0
-            yield expect(kept in (0, label), f"{name} has ended, and kept {kept}")
+            yield expect(kept == 0, f"{name} has ended, and kept {kept}")
 
 
 def _follow_auction(auction: _Service, follow_ups: list[Receipt]) -> Iterator[Finding]:
