@@ -154,13 +154,15 @@ class CutSharesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/growth-past-capacity.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/growth-past-capacity.md",
+      withExceptions = AssertionError.class)
   void aTimerThatAStackPaysForAddsNoRowsPastTheCapacity() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 64 << 10));
     story = new ServiceStory(exchange);
-            story.deploy(
-            "diary",
-            """
+    story.deploy(
+        "diary",
+        """
             ends never {
               cell fuel: Stack = draw(owner, 1000)
               cell last: Nat

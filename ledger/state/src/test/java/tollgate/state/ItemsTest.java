@@ -193,7 +193,9 @@ class ItemsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/program-chooses-the-counterparty.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/program-chooses-the-counterparty.md",
+      withExceptions = AssertionError.class)
   void aPaymentNamesThePurseThatItWasDrawnFrom() {
     callOfMirror("deposit(rehome(s, other), owner)");
     assertThat(linesOf("w0 payment")).containsExactly("w0 payment 50 w1");
