@@ -1,7 +1,7 @@
 # Java's feed skips cuts, and their deposits, after a `next()` that timed out
 
 - Ids: `clients/java-feed-skips-after-timeout`
-- Status: fixed
+- Status: open
 - Found by: a model tester, on 0.6.0
 - Test: [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java)
 
@@ -18,3 +18,5 @@
 **Wrong guess.** Moving only if `complete` succeeds looked enough. But `get(timeout)` leaves a plain future open, so the cuts would still go to no one.
 
 **Cost.** A program that polls one future with `get(timeout)` now sees it fail, and must call `next()` again.
+
+**What remains.** A model tester broke the fix in two ways: by a timeout on `ready.thenCompose(_ -> feed.next())`, and by one on a later stage after the cuts had come. The feed is not told of the first, and in the second cannot know whether that stage will still use them. `next(afterHeight)` takes the height from the caller, and so is safe in both. For plain `next()` a test is marked as expected to fail.

@@ -29,9 +29,6 @@ public final class Feed {
   private volatile int limit = FEW_HEIGHTS;
 
   Feed(Client client, long afterHeight) {
-    if (afterHeight < 0) {
-      throw new IllegalArgumentException("a height cannot be negative");
-    }
     this.client = client;
     this.last = new Step(afterHeight);
   }
@@ -49,7 +46,16 @@ public final class Feed {
    */
   public synchronized CompletableFuture<List<Cut>> next() {
     last.result.cancel(false);
-    last = new Step(last.reached());
+    return next(last.reached());
+  }
+
+  /**
+   * The same, above the last height that the caller has handled. Use this if the cuts pass through
+   * other futures, since the feed cannot see that one of those has dropped them.
+   */
+  public synchronized CompletableFuture<List<Cut>> next(long afterHeight) {
+    last.result.cancel(false);
+    last = new Step(afterHeight);
     client.dispatch().open(last);
     return last.result;
   }
@@ -61,6 +67,9 @@ public final class Feed {
     private volatile List<Cut> offered = List.of();
 
     Step(long afterHeight) {
+      if (afterHeight < 0) {
+        throw new IllegalArgumentException("a height cannot be negative");
+      }
       this.afterHeight = afterHeight;
     }
 

@@ -8,8 +8,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /**
- * A future that fails as soon as its holder stops waiting for it, or for any stage made from it. So
- * if it succeeds, someone has the value.
+ * A future that fails if, before the value has come, its holder stops waiting for it or for any
+ * stage made from it.
  */
 final class Offer<T> extends CompletableFuture<T> {
   private final Consumer<Throwable> failEarlierStages;

@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +69,26 @@ class FeedTest {
     assertThat(feed.height()).isZero();
     assertThat(feed.next().join()).map(it -> it.checkpoint().height()).containsExactly(1L, 2L, 3L);
     assertThat(feed.height()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/java-feed-skips-after-timeout.md", withExceptions = AssertionError.class)
+  void cutsThatAnOuterFutureDroppedAreGivenAgain() {
+    dropInAnOuterFuture();
+    assertThat(feed.height()).isZero();
+  }
+
+  @Test
+  void aCallerWhoGivesItsHeightGetsWhatItDropped() {
+    dropInAnOuterFuture();
+    assertThat(feed.next(0).join()).hasSize(3);
+  }
+
+  private void dropInAnOuterFuture() {
+    CompletableFuture<List<Feed.Cut>> next = feed.next();
+    CompletableFuture.completedFuture(true).thenCompose(_ -> next).cancel(false);
+    haveCutsCome = true;
+    next.join();
   }
 
   @Test
