@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 
@@ -72,7 +72,9 @@ class FeedTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/java-feed-skips-after-timeout.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/java-feed-skips-after-timeout.md",
+      withExceptions = AssertionError.class)
   void cutsThatAnOuterFutureDroppedAreGivenAgain() {
     dropInAnOuterFuture();
     assertThat(feed.height()).isZero();
