@@ -57,6 +57,7 @@ final class Recovery {
   private boolean isTrustingDisk;
   private boolean isUnbroken;
   private boolean hasBeenReady;
+  private boolean hasEpochEnded;
   private long twinMicros = Peers.LONG_AGO;
   private final BitSet unheardSurvivors = new BitSet();
   private boolean isAfterDisaster;
@@ -123,6 +124,14 @@ final class Recovery {
     }
   }
 
+  /**
+   * A handover is certified, so no vote is needed here. Disks from before it may be a whole quorum
+   * of this committee, though they are few of today's.
+   */
+  void onEpochEnded() {
+    hasEpochEnded = true;
+  }
+
   /** See {@link Consensus#carryOn}. */
   void carryOn() {
     isUnbroken = standing == Standing.INTACT;
@@ -134,6 +143,7 @@ final class Recovery {
         standing == Standing.INTACT
             && !isTrustingDisk
             && !isUnbroken
+            && !hasEpochEnded
             && isStalled()
             && context.microsSince(quorumMicros) > STALL_MICROS;
     return isHeldUp ? trust.awaited() : List.of();
@@ -294,6 +304,9 @@ final class Recovery {
 
   /** After a power cut everywhere, or with a third down, waiting to be ready would deadlock. */
   private boolean isNeeded(Progress progress) {
+    if (hasEpochEnded) {
+      return false;
+    }
     if (trust.isUnvoted() || (awaitsFirstCut() && trust.needsNoWait())) {
       return hasUnlostQuorum() && progress.hasCaughtUp();
     }

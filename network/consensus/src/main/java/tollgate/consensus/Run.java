@@ -91,6 +91,9 @@ final class Run implements Recovery.Progress {
 
   /** See {@link VoteLog#traceIn}. */
   boolean traceVotesIn(VoteTrace trace, boolean isCurrent) {
+    if (trace.read().filter(it -> it.epoch() > context.committee().domain().epoch()).isPresent()) {
+      recovery.onEpochEnded();
+    }
     return voteLog.traceIn(trace, isCurrent, order.clocks()::passedMs);
   }
 
@@ -202,6 +205,7 @@ final class Run implements Recovery.Progress {
   }
 
   void onProvenFinal(Hash cut) {
+    recovery.onEpochEnded();
     chain.decideUpTo(cut);
   }
 

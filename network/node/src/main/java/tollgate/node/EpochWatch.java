@@ -21,8 +21,8 @@ import tollgate.validator.epoch.Succession;
 
 /**
  * Notices that a validator's epoch has ended, and says when to move on. Links join only validators
- * of one epoch, so one that stands still asks the others' APIs whether they have left without it,
- * and looks at what they have sent in the place of a link.
+ * of one epoch, so one that stands still asks the others' APIs whether they have left without it.
+ * What they send in the place of a link, and a newer network file, it looks at at once.
  */
 final class EpochWatch {
   private static final System.Logger LOG = System.getLogger(EpochWatch.class.getName());
@@ -44,6 +44,7 @@ final class EpochWatch {
   private volatile NetworkFile file;
   private Lineage newest;
   private long height = -1;
+  private long movedMicros;
   private long askMicros;
   private int asking;
   private byte @Nullable [] tidings;
@@ -138,8 +139,11 @@ final class EpochWatch {
     long now = loop.nowMicros();
     if (validator.executedHeight() != height) {
       height = validator.executedHeight();
-      askMicros = now + STILL_MICROS;
-    } else if (now >= askMicros && asking < ASKING_MAX) {
+      movedMicros = now;
+    }
+    // Restored disks that are a quorum of an ended epoch would never stand still.
+    boolean hasWord = tidings != null || file.currentEpoch() > newest.network().currentEpoch();
+    if ((hasWord || now - movedMicros >= STILL_MICROS) && now >= askMicros && asking < ASKING_MAX) {
       askMicros = now + ASK_MICROS;
       asking++;
       Lineage known = newest;
@@ -148,7 +152,9 @@ final class EpochWatch {
       Thread.ofVirtual()
           .start(
               () -> {
-                Lineage heard = askAnyone(believe(known, told));
+                Lineage believed = believe(known, told);
+                Lineage heard =
+                    believed.epochsSince(known.network()) > 0 ? believed : askAnyone(believed);
                 loop.after(0, () -> onHeard(heard));
               });
     }

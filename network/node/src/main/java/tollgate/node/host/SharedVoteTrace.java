@@ -27,9 +27,9 @@ public final class SharedVoteTrace implements VoteTrace {
   private boolean isOurs;
   private boolean hasFailed;
 
-  /** {@code network} is the fingerprint of the network file. */
-  public SharedVoteTrace(Hash network, PublicKey identity) {
-    name = new SharedName("votes", network, identity);
+  /** {@code place} stands for the network and the data folder. */
+  public SharedVoteTrace(Hash place, PublicKey identity) {
+    name = new SharedName("votes", place, identity);
     isOurs = name.exists();
     try {
       clockId = clockId();

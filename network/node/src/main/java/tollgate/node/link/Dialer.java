@@ -106,7 +106,8 @@ final class Dialer {
   private void retry(int peer, Queue<Turn> queue) {
     long wait = Math.clamp(2 * retryMicros[peer], RETRY_MICROS_MIN, RETRY_MICROS_MAX);
     retryMicros[peer] = wait;
-    long deferenceMicros = isCaller(self, peer) ? 0 : DEFERENCE_MICROS;
+    // One that is back from an old backup does not know us, and must hear of us before it votes.
+    long deferenceMicros = isCaller(self, peer) || wait == RETRY_MICROS_MAX ? 0 : DEFERENCE_MICROS;
     enqueue(peer, random.nextLong(wait / 2, wait) + deferenceMicros, queue);
   }
 

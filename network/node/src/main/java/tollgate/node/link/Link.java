@@ -39,12 +39,15 @@ final class Link extends ChannelInboundHandlerAdapter {
   private static final byte[] PING = "~tollgate/ping".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] PONG = "~tollgate/pong".getBytes(StandardCharsets.US_ASCII);
 
+  /** How long a caller that we refuse has to show that it is we who are behind. */
+  private static final long UNASKED_TIDINGS_MICROS_MAX = 1_000_000;
+
   /** What a link reports. */
   interface Owner {
     /** Returns the peer that a hello proves, or throws {@link MalformedException}. */
     int authenticate(Link link, byte[] hello, byte[] certificate);
 
-    /** The {@link Tidings} for a caller whose hello was refused, if there are any. */
+    /** The {@link Tidings} for a peer whose hello was refused, if there are any. */
     Optional<byte[]> tidingsFor(byte[] hello, byte[] certificate);
 
     void onTidings(byte[] frame);
@@ -253,14 +256,15 @@ final class Link extends ChannelInboundHandlerAdapter {
           return;
         }
         boolean awaitsHello = farewellsAhead == 0 && peer == NOBODY;
-        int firstBytesMax = refusal != null && isDialed() ? Tidings.BYTES_MAX : Hello.BYTES_MAX;
+        int firstBytesMax =
+            refusal == null
+                ? Hello.BYTES_MAX
+                : isDialed() ? Tidings.BYTES_MAX : Tidings.UNASKED_BYTES_MAX;
         byte[] frame = inbox.next(in, awaitsHello ? firstBytesMax : Network.FRAME_BYTES_MAX);
         if (frame == null) {
           return;
         } else if (refusal != null) {
-          if (isDialed()) {
-            owner.onTidings(frame);
-          }
+          owner.onTidings(frame);
           close(refusal);
         } else if (awaitsHello) {
           onHello(frame);
@@ -300,12 +304,10 @@ final class Link extends ChannelInboundHandlerAdapter {
     try {
       peer = owner.authenticate(this, hello, certificate);
     } catch (MalformedException e) {
-      if (!isDialed() && owner.tidingsFor(hello, certificate).filter(outbox::offer).isEmpty()) {
-        throw e;
-      }
+      boolean tells = owner.tidingsFor(hello, certificate).filter(outbox::offer).isPresent();
       refusal = "refused: " + e.getMessage();
       liftDeadline();
-      closeAfter(TIDINGS_MICROS_MAX, refusal);
+      closeAfter(tells || isDialed() ? TIDINGS_MICROS_MAX : UNASKED_TIDINGS_MICROS_MAX, refusal);
       flush();
       return;
     }

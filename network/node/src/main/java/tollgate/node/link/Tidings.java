@@ -7,8 +7,8 @@ import tollgate.crypto.Committee;
 import tollgate.protocol.Handover;
 
 /**
- * What passes between epochs, which share no link. A member that dials from an epoch that has ended
- * is sent that epoch's handover, in the place of a link.
+ * What passes between epochs, which share no link. A member whose hello is of an epoch that has
+ * ended is sent that epoch's handover, in the place of a link.
  *
  * @param onHeard takes what a peer sent us in that place, unverified, on the loop
  */
@@ -17,6 +17,9 @@ public record Tidings(List<Handover> handovers, Consumer<byte[]> onHeard) {
 
   /** A lineup of the largest size, with its checkpoint and certificate. */
   static final int BYTES_MAX = 1_536 << 10;
+
+  /** From a caller, who may be anyone. It holds a lineup of some hundreds. */
+  static final int UNASKED_BYTES_MAX = 128 << 10;
 
   /** Each costs a signature check, which a stranger can ask for. */
   private static final int EPOCHS_MAX = 16;

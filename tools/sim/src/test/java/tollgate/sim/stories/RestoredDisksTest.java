@@ -127,6 +127,37 @@ class RestoredDisksTest {
     assertRestoredPairWaits(epochs, 0, EpochRig.Machine::losePower);
   }
 
+  /** It learns of the handover from its machine's memory, or else from its file or a peer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch(boolean isRebooted) {
+    EpochRig epochs = new EpochRig(1, 1);
+    EpochRig.Machine founder = epochs.at(0);
+    Runnable restore = founder.backUp();
+    epochs.world.runFor(20 * SECOND);
+    epochs.propose(0, epochs.change(List.of(0, 1, 2, 3)));
+    epochs.await("the epoch ends", () -> epochs.handovers.size() == 1);
+    epochs.machines.subList(1, 4).forEach(EpochRig.Machine::join);
+    epochs.awaitEpoch(1);
+    epochs.untold.set(0);
+    if (isRebooted) {
+      founder.losePower();
+    }
+    restore.run();
+    if (isRebooted) {
+      epochs.world.runFor(SECOND);
+      founder.tell();
+    }
+    for (int step = 0; step < 100 && founder.epoch() == 0; step++) {
+      var status = founder.validator().status().consensus();
+      assertThat(status == null ? 0 : status.votedView()).isZero();
+      epochs.world.runFor(SECOND / 10);
+    }
+
+    epochs.untold.clear();
+    epochs.audit();
+  }
+
   @Test
   void soDoBackupsOnMachinesThatStayedUp() {
     EpochRig epochs = new EpochRig(1, 4);
