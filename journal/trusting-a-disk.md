@@ -33,16 +33,10 @@ These are within the fault limit, or already have the operators' word. They keep
 
 ## Machines that stayed up
 
-Most restarts of many are crashes and upgrades, and those need not call operators. Before a vote leaves, its place in the log is written to shared memory, which no backup holds. A log whose last vote lies there has lost none, and waits only 10 s for the silent.
+Most restarts of many are crashes and upgrades, so we tried to spare those the operators. Before a vote left, its place in the log went to shared memory, and a log whose last vote lay there waited only 10 s for the silent.
+It worked, and was undone. A model tester stopped two validators of four, took images, ran them on 0.6.0, which leaves no trace, and restored the images. They fitted their traces, and forked history with no `resume`. A key that runs on another machine meanwhile does the same, and no memory of one machine can see that.
 
-| Option | Outcome |
-|---|---|
-| The last view | A backup between two votes of one view would fit |
-| Any log that reaches the last vote sent | A trace that went stale, under a downgrade, would vouch for every later backup |
-| **A log whose last vote lies between the last sent and the last appended** | Chosen. It costs two writes to shared memory a vote |
-| Also an empty log of the next epoch | [Forked in the simulator](bugs/doubt-waited-twice.md) |
-
-A key that has run elsewhere meanwhile fools it. So it is not relied on for a known copy, or beside a peer that reports a lost disk, and the silent still get their 10 s.
+So a trace may only speak against a disk. It now holds the epoch, [to bar ended ones](bugs/one-restored-founder-forks.md), and [the time that has passed](bugs/slow-clock-after-all-processes-stop.md).
 
 ## The operator's word
 

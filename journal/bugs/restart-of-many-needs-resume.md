@@ -3,14 +3,12 @@
 - Ids: K19
 - Status: open
 - Found by: a model, reading the records of 0.6.0
-- Test: [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.aRestartOfAllOnMachinesThatStayedUpNeedsNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java)
+- Test: [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java)
 
 **Seen.** After a restart of most validators, the network halts until operators `resume` if over a tenth are down or wiped: 1 of 4, or 31 of 300. 0.5.0 went on by itself. It waits even when all run and a quorum has whole disks: five of seven, beside two noticed copies.
 
 **Cause.** Restarted validators wait for their peers, in case their own disks were restored. See [journal/trusting-a-disk.md](../trusting-a-disk.md), [README.md](../../README.md).
 
-**Given back.** Where machines stayed up, [a trace in shared memory](../trusting-a-disk.md#machines-that-stayed-up) shows that a disk is current, and the network goes on after 12 s. That covers crashes and upgrades, once this release has voted there.
+**Why it stays.** After a power cut, three whole disks and a dead validator have the same bytes and messages as two restored disks, one that was away, and a dead witness. To go on in the first case is to [fork](restored-disks-can-still-fork.md) in the second.
 
-**What cannot be.** After a power cut, three whole disks and a dead validator have the same bytes and messages as two restored disks, one that was away, and a dead witness. To go on in the first case is to [fork](restored-disks-can-still-fork.md) in the second.
-
-**Left open.** The trace is not relied on while any peer reports a lost disk.
+**What failed.** Trusting disks [on machines that stayed up](../trusting-a-disk.md#machines-that-stayed-up). It reopened the fork.

@@ -13,6 +13,6 @@ The ledger's time stays behind by the length of the stop, as [after a power cut 
 But one boot id does not mean one clock. Containers with a time namespace or an uptime of their own share their host's, and so do machines that were cloned from one image of memory, which no process can see.
 A data folder that moved between those would carry a time that is ahead, and fewer fast clocks than a quorum could then fire deadlines early, for good.
 
-**Fix.** That difference goes with each vote's [trace](../trusting-a-disk.md#machines-that-stayed-up) into shared memory, which no folder takes along, and which a clone copies together with its clock. It counts only under the same boot id and the same offsets of the time namespace.
+**Fix.** That difference goes with a [trace](../trusting-a-disk.md#machines-that-stayed-up) into shared memory, which no folder takes along, and which a clone copies together with its clock. It counts only under the same boot id and the same offsets of the time namespace.
 
 **Cost.** None.

@@ -17,8 +17,8 @@ It takes a quick restore, or a machine whose clock goes back with its image.
 
 **Fix.** The shortcut is gone, and no clock has a say in trusting a disk. Before an epoch's first cut, only a process that would be trusted after a wait skips that wait.
 
-**Cost.** A power cut of most validators in the 10 s after a handover now waits for absent members or `resume`, as at any other time. That includes a joiner that has not been started.
+**Cost.** A restart of most validators in the 10 s after a handover now waits for absent members or `resume`, as at any other time. That includes a joiner that has not been started.
 
 **What failed.** Keeping the shortcut where only joiners are silent. Every old test passed, but the same fork remains with a joiner as the witness that dies.
 Three validators that lost power before the joiner started have the same disks and messages as two restored ones and one that was away, after the joiner voted and died. No rule can go on in the first case and wait in the second.
-`ChangingCommitteeTest.aPowerCutEverywhereAtAnyMomentOfAChangeLosesNothing` and `HandoverCrashTest.crashesAllThroughAChangeLoseNothing` demanded the first. They now start the joiner once the handover exists, with the same seeds, faults and audit.
+`ChangingCommitteeTest.aPowerCutEverywhereAtAnyMomentOfAChangeLosesNothing` and `HandoverCrashTest.crashesAllThroughAChangeLoseNothing` demanded the first. They now start the joiner once the handover exists, with the same seeds, faults and audit. `ChangingCommitteeTest.anOldDiskThatRepeatsAHandoverIsNotReadyAtOnce` restarted three of four beside a silent one, and now resumes them.

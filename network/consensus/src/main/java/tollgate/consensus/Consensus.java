@@ -76,13 +76,9 @@ public final class Consensus implements Ordering {
   /** Reads the disk, and hands the application the final cuts that follow the anchor. */
   @Override
   public void start(Anchor anchor) {
-    if (trace.read().isPresent()) {
-      inheritTime(trace.passedMs());
-    }
+    trace.read().ifPresent(it -> inheritTime(it.passedMs()));
     run = new Run(host, context, application, anchor, clocks, trust);
-    if (run.traceVotesIn(trace, trust.isPresumed())) {
-      trust.onTraced();
-    }
+    run.traceVotesIn(trace);
     run.begin(votedView, survivors, isUnbroken);
   }
 
@@ -119,7 +115,7 @@ public final class Consensus implements Ordering {
     trust.onUnvoted();
   }
 
-  /** Before the start: a disk that fits this trace waits only 10 s for silent peers in a stall. */
+  /** Before the start: takes up what an earlier run on this machine has left, and keeps it up. */
   public void traceVotesIn(VoteTrace memory) {
     trace = memory;
   }

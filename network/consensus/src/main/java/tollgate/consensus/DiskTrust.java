@@ -23,10 +23,8 @@ import java.util.stream.IntStream;
  *
  * <p>Within the fault limit over two-thirds are ready, so the first holds, except where no one is
  * ready yet: at a launch, after a handover, and in a recovery. There the process has a reason of
- * its own to {@linkplain #presumeCurrent presume} its disk current. So has one whose machine stayed
- * up: its {@link VoteTrace} was written before each vote left, so a log that fits it holds every
- * vote that this machine has sent. In any other case it takes an operator's {@linkplain #vouch
- * word}. None of these is on the disk, or a restore would bring it back.
+ * its own to {@linkplain #presumeCurrent presume} its disk current. In any other case it takes an
+ * operator's {@linkplain #vouch word}. Neither is written down, or a restore would bring it back.
  */
 final class DiskTrust {
   /** How long silent peers have to show up a disk that is presumed current. */
@@ -40,7 +38,6 @@ final class DiskTrust {
   private final BitSet unlost = new BitSet();
 
   private boolean isCopy;
-  private boolean isTraced;
   private boolean isUnvoted;
   private boolean isPresumed;
   private boolean isVouchedFor;
@@ -52,11 +49,6 @@ final class DiskTrust {
   /** See {@link Consensus#doubtDisk}. */
   void setCopy(boolean isCopy) {
     this.isCopy = isCopy;
-  }
-
-  /** The disk fits its {@link VoteTrace}. */
-  void onTraced() {
-    isTraced = true;
   }
 
   /** See {@link Consensus#presumeDiskCurrent}. */
@@ -94,7 +86,6 @@ final class DiskTrust {
   /** Another process has voted with our key, so nothing that was said of this disk still holds. */
   void onTwin() {
     List.of(answered, ready, unlost).forEach(BitSet::clear);
-    isTraced = false;
     isUnvoted = false;
     isPresumed = false;
     isVouchedFor = false;
@@ -105,7 +96,7 @@ final class DiskTrust {
    * which time alone would end: a disk that was copied at a handover knows of no cut either.
    */
   boolean needsNoWait() {
-    return !isCopy && (isPresumed || isTracedAmongWholeDisks() || isBorneOut());
+    return !isCopy && (isPresumed || isBorneOut());
   }
 
   /** Whether the disk may be trusted, so long after a quorum had answered. */
@@ -130,14 +121,8 @@ final class DiskTrust {
             .toList();
   }
 
-  /** A trace cannot show that the key ran elsewhere, which is likelier if disks have been lost. */
-  private boolean isTracedAmongWholeDisks() {
-    return isTraced && answered.equals(unlost);
-  }
-
   private boolean mayOutwait() {
-    return (isPresumed || isTracedAmongWholeDisks() || context.tuning().outwaitsSilence())
-        && !isUnheardCopy();
+    return (isPresumed || context.tuning().outwaitsSilence()) && !isUnheardCopy();
   }
 
   /** Whether no one's word will do, since the disk is a copy and some peer has yet to answer. */

@@ -43,6 +43,7 @@ final class Run implements Recovery.Progress {
   private long historyGoneMicros = Peers.LONG_AGO;
   private long tickedMicros;
   private boolean isDelivering;
+  private VoteTrace trace = VoteTrace.NONE;
 
   Run(
       Host host,
@@ -89,12 +90,16 @@ final class Run implements Recovery.Progress {
     agreement.restore(votes);
   }
 
-  /** See {@link VoteLog#traceIn}. */
-  boolean traceVotesIn(VoteTrace trace, boolean isCurrent) {
-    if (trace.read().filter(it -> it.epoch() > context.committee().domain().epoch()).isPresent()) {
+  void traceVotesIn(VoteTrace memory) {
+    if (memory.read().filter(it -> it.epoch() > epoch()).isPresent()) {
       recovery.onEpochEnded();
+    } else {
+      trace = memory;
     }
-    return voteLog.traceIn(trace, isCurrent, order.clocks()::passedMs);
+  }
+
+  private long epoch() {
+    return context.committee().domain().epoch();
   }
 
   void begin(long votedView, BitSet survivors, boolean isUnbroken) {
@@ -307,6 +312,9 @@ final class Run implements Recovery.Progress {
     lanes.onTick();
     voteLog.retimeIfSlow();
     clockWatch.onTick(recovery.mayVote());
+    if (recovery.mayVote()) {
+      trace.write(new VoteTrace.Note(epoch(), order.clocks().passedMs()));
+    }
     if (lanes.gaps().isHistoryGone()
         && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {
       historyGoneMicros = context.nowMicros();

@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.MalformedException;
@@ -59,11 +57,6 @@ final class VoteLog {
   private long syncedMicros;
   private long highestView;
   private long reservedPosition;
-  private Consumer<VoteTrace.Span> trace = _ -> {};
-
-  // See VoteTrace.Span.
-  private long sentPosition;
-  private long castPosition;
 
   /** Opens the log, and adds what it holds to {@code entries}. */
   VoteLog(Context context, Disk disk, List<Entry> entries) {
@@ -80,35 +73,6 @@ final class VoteLog {
             },
             this::markLost);
     wasEmpty = entries.isEmpty();
-    sentPosition = castPosition;
-  }
-
-  /**
-   * Keeps a trace from now on, and says whether this log fits what an earlier run left there.
-   *
-   * @param isCurrent whether the process knows by itself that the log lacks no vote
-   */
-  boolean traceIn(VoteTrace memory, boolean isCurrent, LongSupplier passedMs) {
-    Optional<VoteTrace.Span> left = memory.read();
-    if (left.filter(it -> it.epoch() > epoch()).isEmpty()) {
-      trace = span -> memory.write(span, passedMs.getAsLong());
-    }
-    boolean fits = left.filter(it -> it.fits(epoch(), castPosition)).isPresent();
-    if (fits || isCurrent) {
-      noteTrace();
-    }
-    return fits;
-  }
-
-  /**
-   * Only a log that is current, or is voted from, may be noted. Else two restarts would clear any.
-   */
-  private void noteTrace() {
-    trace.accept(new VoteTrace.Span(epoch(), sentPosition, castPosition));
-  }
-
-  private long epoch() {
-    return context.committee().domain().epoch();
   }
 
   static void format(Disk disk) {
@@ -176,9 +140,6 @@ final class VoteLog {
 
   void append(Entry entry) {
     mark(entry, log.append(encode(entry)));
-    if (entry instanceof Entry.Cast) {
-      noteTrace();
-    }
   }
 
   void close() {
@@ -228,7 +189,6 @@ final class VoteLog {
     List<Runnable> served = waiting;
     waiting = new ArrayList<>();
     long startMicros = context.nowMicros();
-    long leavingPosition = castPosition;
     context
         .loop()
         .work(
@@ -238,10 +198,6 @@ final class VoteLog {
               context.counters().time("sync", context.microsSince(startMicros));
               context.pace().onSync(context.microsSince(startMicros));
               syncedMicros = context.nowMicros();
-              if (leavingPosition > sentPosition) {
-                sentPosition = leavingPosition;
-                noteTrace();
-              }
               served.forEach(Runnable::run);
               isSyncing = !waiting.isEmpty();
               if (isSyncing) {
@@ -270,7 +226,6 @@ final class VoteLog {
   }
 
   private void mark(Entry entry, long position) {
-    castPosition = entry instanceof Entry.Cast ? position : castPosition;
     long view = viewOf(entry);
     if (view > highestView) {
       marks.add(new Mark(highestView, position));

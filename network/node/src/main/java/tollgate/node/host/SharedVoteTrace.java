@@ -10,18 +10,18 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
 import tollgate.codec.Hash;
 import tollgate.consensus.VoteTrace;
 import tollgate.crypto.PublicKey;
 
-/** A trace in the machine's shared memory. Without it a restart only waits for more peers. */
+/** A trace in the machine's shared memory. Without it a restart is as after a reboot. */
 public final class SharedVoteTrace implements VoteTrace {
   private static final System.Logger LOG = System.getLogger(SharedVoteTrace.class.getName());
-  private static final int BYTES = 5 * Long.BYTES;
+  private static final int BYTES = 3 * Long.BYTES;
 
   private final SharedName name;
-  private @Nullable Span last;
+  private OptionalLong epoch = OptionalLong.empty();
   private long clockId;
   private long offsetMs;
   private boolean isOurs;
@@ -36,7 +36,7 @@ public final class SharedVoteTrace implements VoteTrace {
       ByteBuffer bytes = ByteBuffer.wrap(isOurs ? Files.readAllBytes(name.path()) : new byte[0]);
       if (bytes.remaining() == BYTES && bytes.getLong() == clockId) {
         offsetMs = bytes.getLong();
-        last = new Span(bytes.getLong(), bytes.getLong(), bytes.getLong());
+        epoch = OptionalLong.of(bytes.getLong());
       }
     } catch (IOException e) {
       giveUp(e);
@@ -44,27 +44,22 @@ public final class SharedVoteTrace implements VoteTrace {
   }
 
   @Override
-  public Optional<Span> read() {
-    return Optional.ofNullable(last);
+  public Optional<Note> read() {
+    return epoch.stream().mapToObj(it -> new Note(it, offsetMs + uptimeMs())).findAny();
   }
 
   @Override
-  public long passedMs() {
-    return offsetMs + uptimeMs();
-  }
-
-  @Override
-  public void write(Span span, long passedMs) {
+  public void write(Note note) {
     if (hasFailed) {
       return;
     }
-    offsetMs = passedMs - uptimeMs();
+    offsetMs = note.passedMs() - uptimeMs();
     ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(clockId).putLong(offsetMs);
-    bytes.putLong(span.epoch()).putLong(span.sentPosition()).putLong(span.castPosition());
+    bytes.putLong(note.epoch());
     try {
       Files.write(name.path(), bytes.array(), isOurs ? WRITE : CREATE_NEW, NOFOLLOW_LINKS);
       isOurs = true;
-      last = span;
+      epoch = OptionalLong.of(note.epoch());
     } catch (IOException e) {
       giveUp(e);
     }
@@ -72,7 +67,7 @@ public final class SharedVoteTrace implements VoteTrace {
 
   /** As a reboot does. */
   public void erase() {
-    last = null;
+    epoch = OptionalLong.empty();
     name.delete();
   }
 
@@ -88,7 +83,7 @@ public final class SharedVoteTrace implements VoteTrace {
   }
 
   private void giveUp(IOException cause) {
-    LOG.log(Level.WARNING, "the next start will wait for its peers as after a reboot: " + cause);
+    LOG.log(Level.WARNING, "the next start will be as after a reboot: " + cause);
     hasFailed = true;
     erase();
   }

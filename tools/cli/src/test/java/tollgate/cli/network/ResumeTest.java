@@ -16,8 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.launch.Devnet;
 import tollgate.launch.Fleet;
-import tollgate.node.config.NodeConfig;
-import tollgate.node.config.NodeFiles;
 import tollgate.schema.NetworkFile;
 
 /** Three of four real processes, while validator 3 stays silent. */
@@ -46,10 +44,6 @@ class ResumeTest {
     awaitReady();
     assertThat(resume(0).errorCode()).isEqualTo("not-waiting");
 
-    devnet.kill(Set.of(0, 1, 2));
-    for (int index : THREE) {
-      NodeFiles.read(NodeConfig.read(devnet.validator(index).configFile())).voteTrace().erase();
-    }
     restart();
     awaitWaiting();
     inEach("for slip in data/consent-*; do touch $(basename $slip .asked).given; done");
@@ -61,13 +55,6 @@ class ResumeTest {
     inEach("rm -r data *.voted; mv formatted data; mv consent-* data");
     restart();
     awaitWaiting();
-  }
-
-  @Test
-  void aRestartOnMachinesThatStayedUpNeedsNoWord() throws Exception {
-    devnet.up(_ -> {});
-    restart();
-    awaitReady();
   }
 
   @Test

@@ -7,8 +7,8 @@ import tollgate.host.fake.World;
 /** What a machine remembers of its validator for as long as it has power. */
 public final class SharedMemory implements VoteTrace {
   private final World world;
-  private Optional<Span> held = Optional.empty();
-  private long offsetMs;
+  private Optional<Note> held = Optional.empty();
+  private long writtenMs;
 
   public SharedMemory(World world) {
     this.world = world;
@@ -19,18 +19,14 @@ public final class SharedMemory implements VoteTrace {
   }
 
   @Override
-  public Optional<Span> read() {
-    return held;
+  public Optional<Note> read() {
+    return held.map(
+        it -> new Note(it.epoch(), it.passedMs() + world.nowMicros() / 1000 - writtenMs));
   }
 
   @Override
-  public long passedMs() {
-    return offsetMs + world.nowMicros() / 1000;
-  }
-
-  @Override
-  public void write(Span span, long passedMs) {
-    held = Optional.of(span);
-    offsetMs = passedMs - world.nowMicros() / 1000;
+  public void write(Note note) {
+    held = Optional.of(note);
+    writtenMs = world.nowMicros() / 1000;
   }
 }

@@ -256,6 +256,7 @@ final class ChangingCommitteeTest {
     rig.world.runFor(SECOND / 2);
     // Or else the others would show it its forgotten votes.
     rig.machines.subList(1, 4).forEach(Machine::start);
+    rig.machines.subList(1, 4).forEach(it -> it.validator().vouchForDisk());
     rig.awaitEpoch(1);
     restore.run();
     rig.await("it moves on again", () -> restored.epoch() == 1);

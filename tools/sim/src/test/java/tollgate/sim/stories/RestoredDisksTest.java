@@ -49,7 +49,6 @@ class RestoredDisksTest {
       assertWait(range(0, back), range(back, size));
       range(0, back).forEach(it -> assertThat(rig.at(it).vouchForDisk()).isTrue());
       range(0, back).forEach(rig::assertHasAllSaved);
-      range(0, back).forEach(it -> rig.member(it).losePower());
     }
   }
 
@@ -196,18 +195,6 @@ class RestoredDisksTest {
     epochs.audit();
   }
 
-  @Test
-  void aRestartOfAllOnMachinesThatStayedUpNeedsNoOperator() {
-    EpochRig epochs = new EpochRig(1, 4);
-    epochs.at(3).losePower();
-    for (int restart = 0; restart < 5; restart++) {
-      epochs.world.runFor(epochs.world.random().nextLong(SECOND));
-      range(0, 3).forEach(it -> epochs.at(it).start());
-      epochs.awaitEpoch(0);
-    }
-    epochs.audit();
-  }
-
   /** The witness has seat 0. A second start must not make the disks seem current either. */
   private static void assertRestoredPairWaits(
       EpochRig epochs, int witness, Consumer<EpochRig.Machine> stop) {
@@ -241,7 +228,7 @@ class RestoredDisksTest {
   private void restoreTwoOfFour() {
     rig = new Rig(2);
     rig.payFor(1);
-    rig.member(1).losePower();
+    rig.kill(1);
     List<MemoryDisk> images = rig.members().mapToObj(it -> rig.member(it).disk().copy()).toList();
     rig.payFor(4);
     rig.members().forEach(rig::kill);
