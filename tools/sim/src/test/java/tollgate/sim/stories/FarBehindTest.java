@@ -127,22 +127,38 @@ class FarBehindTest {
 
   @Test
   void anOldSnapshotIsKeptIfPeersDoNotServeTheirs() {
-    stayAway(60);
-    AtomicBoolean isServing = new AtomicBoolean();
-    for (int member = 1; member < 4; member++) {
-      rig.lie(
-          member,
-          said ->
-              said instanceof Message.Piece it && it.piece() > 0 && !isServing.get()
-                  ? new Message.Piece(it.height(), it.piece(), Bytes.EMPTY)
-                  : said);
-    }
+    AtomicBoolean isServing = withholdPiecesFrom(1);
     assertThat(restartSlowly()).isEqualTo(ownHeight);
     rig.await("it tries to fetch", () -> rig.at(0).phase() == Phase.RESTORING);
     rig.await("it gives up", () -> rig.at(0).phase() == Phase.CATCHING_UP);
     assertThat(rig.at(0).status().executedHeight()).isEqualTo(ownHeight);
     isServing.set(true);
     rig.assertHasAllSaved(0);
+  }
+
+  @Test
+  void itStaysOpenIfTheyWithholdEvenTheHead() {
+    AtomicBoolean isServing = withholdPiecesFrom(0);
+    assertThat(restartSlowly()).isEqualTo(ownHeight);
+    assertThat(rig.world.runUntil(() -> rig.at(0).phase() == Phase.RESTORING, 30 * SECOND))
+        .isFalse();
+    assertThat(rig.at(0).phase()).isEqualTo(Phase.CATCHING_UP);
+    isServing.set(true);
+    rig.assertHasAllSaved(0);
+  }
+
+  private AtomicBoolean withholdPiecesFrom(int firstPiece) {
+    stayAway(60);
+    AtomicBoolean isServing = new AtomicBoolean();
+    for (int member = 1; member < 4; member++) {
+      rig.lie(
+          member,
+          said ->
+              said instanceof Message.Piece it && it.piece() >= firstPiece && !isServing.get()
+                  ? new Message.Piece(it.height(), it.piece(), Bytes.EMPTY)
+                  : said);
+    }
+    return isServing;
   }
 
   /** Each peer pinned its own, as happens when several validators ask in different seconds. */
