@@ -28,6 +28,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | none yet |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
+| [Disks restored from before a committee grew can go on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
@@ -36,7 +37,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | [`StateOnDiskTest.oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) is expected to fail |
 | [A bursty run refused 10,261 of 14,067 bids, for a cause that is only likely](refused-bids-unexplained.md) | K54 | none yet |
 | [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. What is left has none |
-| [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.aRestartOfAllOnMachinesThatStayedUpNeedsNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
+| [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | none yet |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |

@@ -180,7 +180,6 @@ test("a live service must have all that the bindings have, and may have more", a
 });
 
 test("neither calls nor reads go to a later holder of the name", async () => {
-  await valueOf(methods.close({}, asBob));
   // Only its declared end frees a label. A busy machine may miss a short life.
   const signers = [SigningKey.development(77)] as const;
   const label = { publisher: Purse.of(signers[0]).address, label: "kinds" };
@@ -283,4 +282,9 @@ test("no asset but the token is drawn unless it is named", async () => {
   const call = { ...asBob, arguments: { pay: 5n } };
   assert.throws(() => melt.call(net.network, call), /add assets: \{ pay:/);
   melt.call(net.network, { ...call, assets: melt.assets });
+});
+
+// It ends the service that the other tests share, so it comes last.
+test("a method that takes and returns nothing can be called", async () => {
+  await valueOf(methods.close({}, asBob));
 });
