@@ -3,7 +3,7 @@
 - Ids: none
 - Status: open
 - Found by: a model tester
-- Test: [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java)
+- Test: [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java)
 - Exposed: a quorum of an ended epoch that is restored with old network files, on rebooted machines, while no later member reaches them in their first 2 s
 - Meanwhile: never restore a validator's folder, and keep its network file current
 
@@ -17,3 +17,5 @@ Tidings now also go from caller to called, since it dials no joiner, and both si
 **What remains.** With none of the three, it cannot be told from a sole founder after a power cut, which must go on.
 
 **Cost.** To roll a test network back past a handover, delete its `/dev/shm/tollgate-votes-*` too.
+
+A caller whose hello is refused keeps its connection for up to 1 s.

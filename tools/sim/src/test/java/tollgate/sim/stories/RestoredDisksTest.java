@@ -130,6 +130,18 @@ class RestoredDisksTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch(boolean isRebooted) {
+    assertRestoredFounderWaits(isRebooted, /* isTold= */ isRebooted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/one-restored-founder-forks.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatHearsNothing() {
+    assertRestoredFounderWaits(/* isRebooted= */ true, /* isTold= */ false);
+  }
+
+  private static void assertRestoredFounderWaits(boolean isRebooted, boolean isTold) {
     EpochRig epochs = new EpochRig(1, 1);
     EpochRig.Machine founder = epochs.at(0);
     Runnable restore = founder.backUp();
@@ -143,7 +155,7 @@ class RestoredDisksTest {
       founder.losePower();
     }
     restore.run();
-    if (isRebooted) {
+    if (isTold) {
       epochs.world.runFor(SECOND);
       founder.tell();
     }
