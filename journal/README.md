@@ -32,6 +32,7 @@
 
 ## The ledger
 
+- [Books that add up](books-from-items.md)
 - [The merge rule](merge.md)
 - [One deposit for all that is kept](deposit.md)
 - [Lending room: a run that outgrows its deposit waits](lending-room.md)
@@ -64,6 +65,7 @@
 
 ## A validator
 
+- [Holding cuts for an archive that is away](holding-cuts.md)
 - [One rule for admission](admission.md)
 - [Admission on real cores](admission-on-real-cores.md)
 - [Reserving an answer before making it](reserving-answers.md)

@@ -20,3 +20,18 @@ A rolling switch from rules 6 to 7 under 15,917 deployments matched another test
   A node syncs only at a certificate. So the test asserts that every synced height is kept, and that all up to the last synced certificate are shown.
 - **`bindings.test.ts`** had lost its call of `close`, and has it again.
 - **`ServiceEndTest`** no longer checked that an early end refunds at once, and does again.
+- **The audit's `EscrowCheck`** let a service that ended early keep a unit of deposit. It is again that of 0.6.0. So it would accuse a network whose kept labels had filled a 64th of its capacity.
+- **`ChangingCommitteeTest` and `HandoverCrashTest`** demanded progress without the joiner, which is the fork. They now start the joiner, and are otherwise as strict. **`FarBehindTest`** had dropped a case, and has it again.
+- **`ItemsTest`, the soundness model, `PieceWindowTest` and the tests of history's ceiling** follow changed rules, and are as strict.
+
+No one else has checked `LoadRunTest`. It stalled the client through a callback, which no longer can, and now stalls the client's thread itself. Its times and assertions are the same.
+
+## Leads that no one has followed
+
+- After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`).
+- Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes.
+- An upgrade of a `--no-source` service swapped columns, once. Public stakes may let a sealed auction's seller bid just under the winner.
+- In seven of 24,000 receipts, `charge.held` passed the purse's net change. Two were a long window's deposit.
+- `call` accepts an argument that the method lacks, `upgrade` refuses `PUBLISHER@ID`, and Java's `news` fails with a wait of `Long.MAX_VALUE`.
+- After a jar's time changed, the JVM's warnings broke `--json`. Nothing stops 0.6.0 from starting on data of rules 7.
+- A validator that was restarted 2 s after a kill did not stay up, once. A devnet on a half-built tree died under heavy load, once.

@@ -11,6 +11,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.aVolumeReadsItsDirectoryAgainOnceTheCacheHasDroppedIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
 | [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32, K38 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
@@ -22,13 +23,15 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Java's feed skips cuts, and their deposits, after a `next()` that timed out](java-feed-skips-after-timeout.md) | `clients/java-feed-skips-after-timeout` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
 | [A leader that fills its own cuts can censor a validator for its whole term](leader-censors-for-its-term.md) | K39 | none yet |
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoSevenOfThem`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 6 s. These pass: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | [`LastCopyTest.soDoesOneThatNoValidatorLists`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) is expected to fail |
 | [One long head ends every stream of a shared connection](long-head-ends-shared-streams.md) | K30, `api/K30-long-head-ends-shared-streams` | [`MultiplexerTest.aHeadOfSeveralFramesEndsNoOtherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [Liars in several regions can make one relay ignore another for 10 s](made-up-ballots-cost-a-relay-its-peers.md) | none | [`HostileTest.norDoFalseVotesThatItSharesWithOtherRelays`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | none yet |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
-| [Disks restored from before a committee grew can go on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
+| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
+| [Disks restored from before a committee grew can go on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
@@ -38,6 +41,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A bursty run refused 10,261 of 14,067 bids, for a cause that is only likely](refused-bids-unexplained.md) | K54 | none yet |
 | [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. What is left has none |
 | [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
+| [Restored disks can fork history if over half are restored, or a third and operators `resume`](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | none yet |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
@@ -57,12 +61,8 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 |---|---|---|
 | [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | K23 | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
 | [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none: the fault is in released builds |
-| [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
-| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [Money that a contract gives to another, and later pays back, is a payment](money-taken-and-paid-back.md) | `own-money-is-still-a-payment`, K11 | [`ItemsTest.norInALaterReceipt`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
-| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
-| [Restored disks can fork history if over half are restored, or a third and operators `resume`](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java) |
 | [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34, K20 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |

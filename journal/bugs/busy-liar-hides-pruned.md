@@ -13,3 +13,5 @@
 Nothing certified says who is an archive, and a liar could be one. So we chose the error.
 
 **An honest validator can do the same.** One that says `not-ready` or `internal` [is waited for too](archive-not-ready-is-skipped.md), for as long as it is catching up, filling or broken. To stop it ends that after 30 s.
+
+**Wider since 0.7.0.** `behind` counts as `busy` does, and single reads also end as `not-ready`. Otherwise an honest archive that is starting would be passed over.

@@ -1,7 +1,7 @@
 # A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late
 
 - Ids: N40, K41
-- Status: no fix
+- Status: open
 - Found by: known from 0.4.0, and a model developer
 - Test: [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass
 - Exposed: calls that do over 128,000 ticks of work before they reach a contract
@@ -16,3 +16,5 @@
 | The run does not import the contract, and is slow in another that calls it | Make every timer of the ledger late with one loop, since open names and the registry can lead a run anywhere |
 
 Forty payers' 40,000 timers for one time fired up to 4 s late. A cut's work is bounded and the number of timers for one time is not, so some must be. Each author and signer has its share, and the order of calls and deadlines holds.
+
+**Reopened.** A model reviewer found that the argument against any fix falls short: it weighs a trade, and does not consider calls that are declared.

@@ -1,7 +1,7 @@
 # A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes
 
 - Ids: N3, N4, N5, K2
-- Status: no fix
+- Status: open
 - Found by: a model, from the list of known bugs
 - Test: [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail
 - Exposed: contracts deployed from an earlier release's bytes
@@ -14,3 +14,5 @@ Any new guess would change contracts that work, and validators do not have the s
 
 **What was done.** `deploy` applies the prover's checks to a built program's bytes, so those that they catch are not deployed again by mistake. Rules 5 mend what the machine can: time, keys, and an upgrade's state after a fault.
 `name`, `terms`, and `deploy` of a call apply those checks to the running contract, prove its source again, and warn ([`TermsTest`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java)). The checks that need arguments are skipped for a contract from before rules 6. Its pins are not known either, so its imports are taken to be any programs, and the warning says "may". At first they were taken to be harmless, and a model tester got no warning of a 0.5.0 contract that spends its deployer's money (`TermsTest.soIsAFlawThatDependsOnImportsWhichAreNotKnown`). `sign`, `submit` and the libraries do not warn.
+
+**Reopened.** A model reviewer found that the argument against any fix falls short: the bytes cannot change, but `sign`, `submit` and the libraries could warn as `name` does.

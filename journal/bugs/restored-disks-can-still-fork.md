@@ -1,7 +1,7 @@
 # Restored disks can fork history if over half are restored, or a third and operators `resume`
 
 - Ids: K4
-- Status: no fix
+- Status: open
 - Found by: a model, reading the records of 0.6.0
 - Test: [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java)
 
@@ -13,3 +13,5 @@
 `resume` and `outwaitSilence` exist to accept that risk, [in exchange for going on](restart-of-many-needs-resume.md).
 
 A folder that a moved key left behind, on a machine that has stayed up, now counts as resumed if it is started again.
+
+**Reopened.** A model reviewer found that the argument against any fix falls short: it holds for images of every disk, but not for `rsync -c` on machines that stayed up.

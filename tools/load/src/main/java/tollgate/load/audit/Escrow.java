@@ -118,20 +118,6 @@ final class Escrow {
     return held;
   }
 
-  /**
-   * Whether it holds no more than it may once it has closed. A service that ends early keeps one
-   * unit of its deposit, for its label, until it is due.
-   *
-   * @param commonDeposit the greatest common divisor of all deposits, which a unit's price divides
-   */
-  boolean isEmptyAt(long timeMs, long commonDeposit) {
-    return held == 0
-        || (contracts == Contracts.SERVICES
-            && timeMs < dueMs
-            && held > 0
-            && commonDeposit % held == 0);
-  }
-
   boolean closedUnaskedBefore(long timeMs) {
     return closedBefore(timeMs) && !wasAskedToClose;
   }

@@ -1,6 +1,5 @@
 package tollgate.load.audit;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +32,6 @@ final class EscrowCheck implements Check {
   private final List<Escrow> ending = new ArrayList<>();
 
   private long timeMs;
-  private long commonDeposit;
 
   EscrowCheck(Subject subject, LateDeposits late, Findings findings) {
     this.late = late;
@@ -62,7 +60,7 @@ final class EscrowCheck implements Check {
   }
 
   boolean isAnyEnding() {
-    return ending.stream().anyMatch(it -> !it.isClosed() || !isEmpty(it));
+    return ending.stream().anyMatch(it -> !it.isClosed() || it.held() != 0);
   }
 
   @Override
@@ -73,10 +71,6 @@ final class EscrowCheck implements Check {
         refused.put(receipt.id(), true);
         continue;
       }
-      commonDeposit =
-          BigInteger.valueOf(commonDeposit)
-              .gcd(BigInteger.valueOf(receipt.surcharge().deposit()))
-              .longValue();
       Escrow escrow = escrowOf(receipt);
       if (escrow != null) {
         // What a follow-up collects was a stranger's gift, and goes to the heir's fuel purse.
@@ -103,10 +97,10 @@ final class EscrowCheck implements Check {
           String name = subject.describe(sent.id());
           boolean isOverdue = escrow.closedBefore(timeMs - OVERDUE_MS);
           // A service sends its stacks home after its last word, with its deposits.
-          boolean isWindingUp = subject.usesServices() && escrow.isClosed() && !isEmpty(escrow);
+          boolean isWindingUp = subject.usesServices() && escrow.isClosed() && escrow.held() != 0;
           late.judge(!isWindingUp, isOverdue, () -> judge(name, opening, escrow));
           if (escrow.isClosed()) {
-            late.judge(isEmpty(escrow), isOverdue, () -> checkAllWentHome(name, escrow));
+            late.judge(escrow.held() == 0, isOverdue, () -> checkAllWentHome(name, escrow));
           }
         } else if (sent.answer() != null && !sent.answer().refused() && !refused.has(sent.id())) {
           findings.broke(Promise.RIGHT_WINNER, subject.describe(sent.id()) + " published nothing");
@@ -147,12 +141,8 @@ final class EscrowCheck implements Check {
     }
   }
 
-  private boolean isEmpty(Escrow escrow) {
-    return escrow.isEmptyAt(timeMs - OVERDUE_MS, commonDeposit);
-  }
-
   private void checkAllWentHome(String name, Escrow escrow) {
-    if (isEmpty(escrow)) {
+    if (escrow.held() == 0) {
       findings.checked("depositsReturned", 1);
     } else {
       findings.broke(

@@ -134,20 +134,6 @@ class ServicesAuditTest {
   }
 
   @Test
-  void aServiceThatEndedEarlyMayKeepOnlyItsLabelsDepositUntilItIsDue() {
-    Receipt opening = first(Action.OpenAuction.class, Status.EXECUTED, _ -> true);
-    Amount debit = opening.movements().debits().getFirst();
-    for (long kept : List.of(0L, 10L, 11L, 20L)) {
-      Escrow escrow = new Escrow(Contracts.SERVICES, opening, 5_000);
-      Amount back = new Amount(debit.purse(), debit.tokens() - opening.reductions() - kept);
-      escrow.add(crediting(opening, List.of(back)), List.of(), List.of());
-
-      assertThat(escrow.isEmptyAt(4_999, 10)).isEqualTo(kept <= 10);
-      assertThat(escrow.isEmptyAt(5_000, 10)).isEqualTo(kept == 0);
-    }
-  }
-
-  @Test
   void aServiceEndsEarly() throws IOException {
     Receipt end = first(Action.OpenLane.class, Status.FOLLOW_UP, _ -> true);
 

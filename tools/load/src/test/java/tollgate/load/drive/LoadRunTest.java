@@ -2,13 +2,18 @@ package tollgate.load.drive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.util.concurrent.EventExecutor;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.client.Client;
+import tollgate.client.Options;
+import tollgate.client.http.Clock;
 import tollgate.codec.Hash;
 import tollgate.crypto.Domain;
 import tollgate.load.plan.Plan;
@@ -28,19 +33,21 @@ class LoadRunTest {
   @Test
   void aStalledClientIsReportedAndStillAllOfThePlanIsRecorded() throws Exception {
     Path record = folder.resolve("record");
+    LoopFinder clock = new LoopFinder();
     try (EchoNetwork network = new EchoNetwork(400);
-        Client client = Client.open(network.file)) {
+        Client client = Client.open(network.file, Options.DEFAULT, clock)) {
       LoadRun run = new LoadRun(client, PLAN, Share.ALL, _ -> {});
       Workload other = new Workload(PLAN, network.file.domain(), System.currentTimeMillis());
       CompletableFuture<Long> stalledFromMs = new CompletableFuture<>();
-      var _ =
-          client
-              .submit(other.sign(other.iterator().next()))
-              .thenRun(
-                  () -> {
-                    stalledFromMs.complete(System.currentTimeMillis());
-                    stallUntil(stalledFromMs.join() + 3000);
-                  });
+      client.submit(other.sign(other.iterator().next())).join();
+      clock
+          .loop
+          .join()
+          .execute(
+              () -> {
+                stalledFromMs.complete(System.currentTimeMillis());
+                stallUntil(stalledFromMs.join() + 3000);
+              });
       // The stall is on the client's thread, and covers this run's first second.
       long startMs = stalledFromMs.join() + 2000;
       Report.Lateness lag = run.send(startMs, 0, record);
@@ -72,6 +79,27 @@ class LoadRunTest {
       List<Schedule.Step> ramp = Schedule.ramp(1000, seconds);
       assertThat(ramp.stream().mapToInt(Schedule.Step::seconds).sum()).isEqualTo(seconds);
       assertThat(ramp).map(Schedule.Step::rate).isSorted().allMatch(rate -> rate < 1000);
+    }
+  }
+
+  /** The real clock, which shows the client's own thread. No callback runs there. */
+  private static final class LoopFinder implements Clock {
+    final CompletableFuture<EventExecutor> loop = new CompletableFuture<>();
+
+    @Override
+    public long nanos() {
+      return SYSTEM.nanos();
+    }
+
+    @Override
+    public long timeMs() {
+      return SYSTEM.timeMs();
+    }
+
+    @Override
+    public Future<?> schedule(EventExecutor on, Runnable task, long delay, TimeUnit unit) {
+      loop.complete(on);
+      return SYSTEM.schedule(on, task, delay, unit);
     }
   }
 
