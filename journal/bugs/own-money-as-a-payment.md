@@ -16,3 +16,5 @@ A first home on each stack was not built: each engine would need its own, and jo
 **Cost.** One more pass over a receipt's legs. The format is the same. Money that was rehomed in an earlier receipt is its new home's, so paying it back is a payment.
 
 **What failed.** The first fix went by net gains, in any order. A model tester hid the last home's gain by rehoming a float onwards, and lost a true payment beside a rehoming the other way. Gains and losses now count apart, only those before a payment count, and a stack that was never rehomed is not in doubt (`norBesideAFloatThatLeavesTheLastHomeNoGain`, `aTruePaymentStandsBesideARehomingTheOtherWay`). Held money that a service pays after such a rehoming is still netted, since its stored stacks have no history.
+
+The second fix failed too, both [by a decoy](own-money-is-a-payment-by-a-decoy.md) and [for a true payment](true-payment-is-netted-away.md). Those are open.

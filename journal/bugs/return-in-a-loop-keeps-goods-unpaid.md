@@ -12,3 +12,5 @@
 **Fix.** That fact now belongs to the path. A `return` in a loop is judged again with what a turn leaves, and one in a split's `else` counts as skipping that split. A local that only `toByteArray` reads passes no address on.
 
 **Cost.** Such a `return` needs a `refund` before it.
+
+**What failed.** [Three other forms](return-still-keeps-goods-unpaid.md) still pass.

@@ -104,7 +104,8 @@ public final class ServiceCompiler {
       String difference = last == null ? null : Succession.difference(last, priced);
       if (last != null && difference == null) {
         difference =
-            Succession.harm(last, earlier.stream().map(TimedMethods::waiting).toList(), priced);
+            Succession.harm(
+                last, earlier.stream().distinct().map(TimedMethods::waiting).toList(), priced);
       }
       if (difference != null) {
         throw Rejected.of(

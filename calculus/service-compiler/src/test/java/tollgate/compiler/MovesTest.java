@@ -3,9 +3,11 @@ package tollgate.compiler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens that have left a row or a cell do not go home unless the code says so. */
 class MovesTest {
@@ -84,5 +86,43 @@ class MovesTest {
             .formatted(code);
     assertThat(Sources.compile(source))
         .isInstanceOf(isSound ? Compilation.Compiled.class : Compilation.Failed.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/return-still-keeps-goods-unpaid.md",
+      withExceptions = AssertionError.class)
+  void aReturnInALaterBranchKeepsNoUnpaidSale() {
+    assertThatASaleIsRefused(
+        "sold.put(1, to); if (count(pay) >= 200) { deposit(pay, to) } else { return }");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/return-still-keeps-goods-unpaid.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneInAPrivateMethod() {
+    assertThatASaleIsRefused("sold.put(1, to); charge(to, pay)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/return-still-keeps-goods-unpaid.md",
+      withExceptions = AssertionError.class)
+  void norOneThatDropsWhatEarlierTurnsGathered() {
+    assertThatASaleIsRefused(
+        "var due: Stack = (); each s in [1, 2] { let part = pay.split(100) else return; due = join(due, part, caller()); sold.put(s, to) }; deposit(due, to)");
+  }
+
+  private static void assertThatASaleIsRefused(String code) {
+    String source =
+        """
+        service "s" ends never {
+          table sold: Nat -> Address
+          private method charge(to: Address, pay: Stack) { deposit(pay.split(200) else return, to) }
+          method buy(to: Address, pay: Stack) { %s }
+        }"""
+            .formatted(code);
+    assertThat(Sources.compile(source)).isInstanceOf(Compilation.Failed.class);
   }
 }

@@ -36,7 +36,7 @@ record Timers(Transaction transaction, Scope scope) {
     Hash payer = transaction.payer;
     if (fuel == null) {
       transaction.setAside(held.steps(), held.room(), service.id());
-    } else if (hasEndedFor(dueMs)) {
+    } else if (hasEnded()) {
       return "no stack pays for a timer once the service has ended";
     } else {
       long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(held.room());
@@ -66,16 +66,16 @@ record Timers(Transaction transaction, Scope scope) {
 
   /**
    * Timers due by the end come before it, so one that set itself again would hold it off. But one
-   * that is only late may yet move the end.
+   * that is only late counts as on time, until the latest end, which nothing may hold off.
    */
-  private boolean hasEndedFor(long dueMs) {
+  private boolean hasEnded() {
     Deployed service = scope.state().deployed;
     long nowMs = transaction.cut.timeMs;
     long endMs = service.endMs();
     boolean mayRenew =
         transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)
             && nowMs < service.charter().latestMs()
-            && (scope.state().endMs() > endMs || (transaction.dueMs < endMs && endMs < dueMs));
+            && (scope.state().endMs() > endMs || transaction.dueMs < endMs);
     return nowMs >= endMs && !mayRenew;
   }
 

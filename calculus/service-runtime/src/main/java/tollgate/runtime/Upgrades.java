@@ -110,8 +110,11 @@ record Upgrades(Transaction transaction, Deployed service) {
   private void requireHarmless(Program next) {
     if (transaction.cut.has(SPARES_WHAT_IS_STORED)) {
       ServiceCut cut = transaction.cut;
+      VerifiedProgram first = cut.services.firstProgram(service);
       var timed =
-          List.of(cut.timedIn(cut.services.firstProgram(service)), cut.timedIn(service.program()));
+          first.hash().equals(service.program().hash())
+              ? List.of(cut.timedIn(first))
+              : List.of(cut.timedIn(first), cut.timedIn(service.program()));
       String harm = Succession.harm(service.program().program(), timed, next);
       if (harm != null) {
         throw unfit(harm);

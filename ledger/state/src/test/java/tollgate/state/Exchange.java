@@ -34,6 +34,7 @@ import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Amount;
+import tollgate.protocol.AssetFlow;
 import tollgate.protocol.Authorized;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.DevelopmentPurses;
@@ -41,6 +42,7 @@ import tollgate.protocol.Effects;
 import tollgate.protocol.Genesis;
 import tollgate.protocol.Import;
 import tollgate.protocol.Intent;
+import tollgate.protocol.Item;
 import tollgate.protocol.Movements;
 import tollgate.protocol.Name;
 import tollgate.protocol.Purse;
@@ -321,6 +323,7 @@ final class Exchange {
       receipts.add(receipt);
       assertThat(Decoder.whole(receipt.toBytes(), Receipt::decode).movements())
           .isEqualTo(receipt.movements());
+      assertThatPaymentsArrived(receipt);
       if (applied.checkpoint().rules() >= TrialBalance.FIRST_RULES) {
         assertThat(TrialBalance.flawIn(receipt)).as("%s", receipt).isEmpty();
         books.enter(receipt);
@@ -333,6 +336,20 @@ final class Exchange {
       assertThatItemsAddUp();
     }
     return applied;
+  }
+
+  private static void assertThatPaymentsArrived(Receipt receipt) {
+    Map<List<Hash>, Long> credited = new HashMap<>();
+    for (AssetFlow flow : receipt.movements().flows()) {
+      flow.credits().forEach(it -> credited.put(List.of(flow.asset(), it.purse()), it.tokens()));
+    }
+    for (Item item : receipt.items()) {
+      if (item.kind() == Item.Kind.PAYMENT && item.amount() > 0) {
+        assertThat(credited.merge(List.of(item.asset(), item.purse()), -item.amount(), Long::sum))
+            .as("what was credited, less the payments")
+            .isNotNegative();
+      }
+    }
   }
 
   private void assertThatItemsAddUp() {

@@ -207,6 +207,41 @@ class ItemsTest {
         .contains("w1 payment -50 w0", "w1 rehome 50 w0");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/true-payment-is-netted-away.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatWasRehomedToItsOwnHome() {
+    assertThat(callOfMirror("pot = rehome(pot, caller()); deposit(rehome(s, caller()), owner)"))
+        .contains("w1 payment -50 w0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/own-money-is-a-payment-by-a-decoy.md",
+      withExceptions = AssertionError.class)
+  void aPaymentBetweenOthersMakesNoPaymentOfOwnMoney() {
+    ServiceStory story = new ServiceStory(exchange);
+    ServiceStory.Published decoy =
+        story.deploy(
+            "decoy",
+            """
+            ends never {
+              cell pot: Stack = draw(owner, 50)
+              cell spare: Stack
+              method keep(s: Stack) { spare = s }
+              method ping(s: Stack, other: Address) {
+                let own = rehome(s, owner)
+                spare = rehome(rehome(spare, caller()), other)
+                deposit(pot, other)
+                deposit(own, caller())
+              }
+            }""");
+    story.call(2, "decoy.keep(draw(wallet, 50))", decoy);
+    story.call(1, "decoy.ping(draw(wallet, 50), %s)".formatted(to(2)), decoy);
+    assertThat(linesOf("w1")).noneMatch(it -> it.contains("payment"));
+  }
+
   private List<String> callOfMirror(String body) {
     ServiceStory story = new ServiceStory(exchange);
     ServiceStory.Published mirror =

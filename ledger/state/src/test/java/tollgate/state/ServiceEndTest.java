@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -206,6 +207,60 @@ class ServiceEndTest {
   }
 
   @Test
+  void aPauseAcrossTheEndDropsNoPeriod() {
+    for (long resumedMs : List.of(1_001_000L, 1_009_500L, 1_012_000L, 1_500_000L)) {
+      assertThat(periodsOfALease("endAt(1_100_000)", resumedMs)).isEqualTo(10);
+      assertThat(periodsOfALease("()", resumedMs)).isEqualTo(5);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/pause-across-the-latest-end-drops-periods.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneAcrossTheLatestEnd() {
+    assertThat(periodsOfALease("()", 2_000_000)).isEqualTo(5);
+  }
+
+  private static long periodsOfALease(String nearTheEnd, long resumedMs) {
+    Exchange own = new Exchange(Budget.DEFAULT);
+    new ServiceStory(own)
+        .deploy(
+            "lease",
+            """
+            ends by 2_000_000 to owner {
+              cell fuel: Stack = draw(owner, 900)
+              on start { endAt(1_010_000); tick(1_001_000) at 1_001_000 }
+              private method tick(t: Int) {
+                emit(t)
+                if (endsAt() - t < 2000) { %s }
+                if (t < 1_019_000) { tick(toInt(t + 2000) else 0) at t + 2000 from fuel else () }
+              }
+            }"""
+                .formatted(nearTheEnd));
+    own.nowMs = resumedMs;
+    own.cut();
+    own.runOut();
+    return own.receipts.stream().mapToLong(it -> it.effects().events().size()).sum();
+  }
+
+  @Test
+  void aLateTimerThatRepeatsInThePastDoesNotHoldOffAnEarlyEnd() {
+    story.deploy(
+        "spin",
+        """
+        ends by 2_000_000 to owner {
+          cell fuel: Stack = draw(owner, 1000)
+          on start { endAt(1_010_000); tick() at 1_001_000 }
+          private method tick() { emit(1); tick() at 0 from fuel else () }
+        }""");
+    exchange.nowMs = 1_012_000;
+    IntStream.range(0, 5).forEach(_ -> exchange.cut());
+    assertThat(events()).hasSize(2);
+    assertThat(exchange.ledger.checkpoint().supply().held()).isZero();
+  }
+
+  @Test
   void anEndInThePastDropsNoTimerThatWasDue() {
     story.call(
         1,
@@ -298,6 +353,7 @@ class ServiceEndTest {
 
     assertThat(exchange.ledger.checkpoint().supply().held()).isZero();
     assertThat(exchange.ledger.holdings(main(1).address(), 1)).isEmpty();
+    assertThat(exchange.ledger.keptBytes()).isEqualTo(keptAtFirst);
     exchange.runOut();
     assertNothingIsLeft();
     story.deploy("clock", ENDS + CLOCK);

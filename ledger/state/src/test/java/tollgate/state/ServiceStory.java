@@ -85,16 +85,19 @@ final class ServiceStory {
 
   /** The code that is to replace what a service runs now. Later blocks still assume the first. */
   Attempt successor(Published service, String rest, Published... imports) {
-    Program last =
-        exchange
-            .ledger
-            .published(service.name())
-            .orElseThrow()
-            .service()
-            .orElseThrow()
-            .running()
-            .program();
-    return Prover.proveUpgrade(sourceOf(service.label(), rest, imports), options(), last);
+    return Prover.proveUpgrade(
+        sourceOf(service.label(), rest, imports), options(), running(service));
+  }
+
+  Program running(Published service) {
+    return exchange
+        .ledger
+        .published(service.name())
+        .orElseThrow()
+        .service()
+        .orElseThrow()
+        .running()
+        .program();
   }
 
   /** Posts new code for a service. */

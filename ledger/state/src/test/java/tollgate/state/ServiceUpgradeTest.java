@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Program;
 import tollgate.kernel.Tariff;
@@ -272,6 +273,44 @@ class ServiceUpgradeTest {
         .contains("keep a line that sets one");
     pass(NOTICE_MS);
     assertThat(Exchange.faults(post(0, unfit))).isNotEmpty();
+    assertThat(Exchange.faults(post(0, successor(timed).bytes()))).isEmpty();
+  }
+
+  /** The ledger sees the first way to abort, and only the compiler sees the second. */
+  @ParameterizedTest
+  @ValueSource(strings = {"require open > 0", "open -= 1"})
+  void aTryInTheFirstCodeDoesNotCoverTimersThatLaterCodeSet(String risk) {
+    String form =
+        """
+        ends never upgradable<8> by owner after 0 {
+          cell open: Nat
+          method send() { %s }
+          private method pay() { %s }
+        }""";
+    Published payday = story.deploy("payday", form.formatted("try pay() at 4000000", risk));
+    Function<String, byte[]> sending =
+        line ->
+            story.successor(payday, form.formatted(line, "emit(1)")).orThrow().program().bytes();
+    Program first = story.running(payday);
+    String untimed = story.sourceOf("payday", form.formatted("pay()", "emit(1)"));
+    byte[] forgetful =
+        Prover.proveUpgrade(untimed, Options.DEFAULT, first, first).orThrow().program().bytes();
+    byte[] safe = sending.apply("pay() at 4000000");
+    assertThat(Exchange.faults(story.call(0, upgrade("payday", safe), payday))).isEmpty();
+    pass(NOTICE_MS);
+    assertThat(story.call(0, upgrade("payday", forgetful), payday).effects().faults())
+        .singleElement()
+        .asString()
+        .contains("keep a line that sets one");
+    assertThat(Prover.proveUpgrade(untimed, Options.DEFAULT, first, story.running(payday)))
+        .asString()
+        .contains("keep a line that sets one");
+    byte[] mindful = sending.apply("try pay() at 5000000");
+    assertThat(Exchange.faults(story.call(0, upgrade("payday", mindful), payday))).isEmpty();
+    pass(NOTICE_MS);
+    assertThat(story.successor(payday, form.formatted("try pay() at 5000000", risk)))
+        .asString()
+        .contains("a timer that earlier code has set");
   }
 
   @Test

@@ -52,7 +52,7 @@ public final class Succession {
    * The first way in which a program with no {@link #difference} would undo what is stored, or
    * null.
    *
-   * @param timed the {@link TimedMethods#waiting} of each program that is known, the first first
+   * @param timed the {@link TimedMethods#waiting} of each known program, once and in order
    */
   public static @Nullable String harm(
       Program last, List<Map<String, Boolean>> timed, Program next) {
@@ -62,7 +62,6 @@ public final class Succession {
     }
     Set<String> needingCaller = TimedMethods.needingCaller(next);
     Set<String> aborting = TimedMethods.aborting(next);
-    Set<String> stillSet = TimedMethods.in(next);
     for (Map<String, Boolean> each : timed) {
       for (Map.Entry<String, Boolean> method : each.entrySet()) {
         String name = method.getKey();
@@ -71,12 +70,15 @@ public final class Succession {
               + name
               + "`, which could now abort or ask for its caller";
         }
-        // Only the first program and the one in force are kept, so one of them must tell.
-        if (!stillSet.contains(name) && !timed.getFirst().containsKey(name)) {
-          return "a timer may be waiting for `"
-              + name
-              + "`, so keep a line that sets one, if only in a private method";
-        }
+      }
+    }
+    // Only the first program is kept once it is replaced, so any other must hand its timers on.
+    Set<String> stillSet = TimedMethods.in(next);
+    for (String name : timed.getLast().keySet()) {
+      if (timed.size() > 1 && !stillSet.contains(name)) {
+        return "a timer may be waiting for `"
+            + name
+            + "`, so keep a line that sets one, if only in a private method";
       }
     }
     return null;

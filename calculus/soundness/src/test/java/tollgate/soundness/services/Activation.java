@@ -402,7 +402,7 @@ final class Activation {
     long endMs = frame.party().committedEndMs;
     boolean mayRenew =
         model.timeMs < frame.party().latestMs()
-            && (frame.party().endMs > endMs || (model.dueMs < endMs && dueMs > endMs));
+            && (frame.party().endMs > endMs || model.dueMs < endMs);
     if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
         || (timer.fuel() != null && model.timeMs >= endMs && !mayRenew)
