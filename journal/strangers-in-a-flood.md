@@ -38,8 +38,8 @@ C cut a valid flood's spare room, after its first second, from about 200,000 a s
 
 ## What remains
 
-- A flood that marks itself as retries gets the whole room for its small deployments, as a paid one on steady connections does.
-- During a flood, an honest newcomer is told `busy` while cuts take over half of the time, until it marks a retry.
+- A flood that [waits and comes back](bugs/marked-retries-shut-newcomers-out.md) gets the whole room for its small deployments, as a paid one on steady connections does. Until 0.7.0 a mark was enough.
+- During a flood, an honest newcomer is told `busy` while cuts take over half of the time, until it comes back to a door that turned it away.
 - By reading, an honest batch of over 8 KiB on a new connection waits behind the flood for the API's budget of waste.
 - The first half second of a valid flood gets the spare room and its burst.
 - **Not built:** smaller buckets for long runs. A cut's result cannot depend on load, so honest long runs would always be slower. Nor was an overload measured again.

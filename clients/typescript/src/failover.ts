@@ -6,6 +6,7 @@ import { ApiError } from "./problem.js";
 import type { RegionWaits, Waits } from "./waits.js";
 
 const QUICK_RETRIES = 3;
+const BUSY_ANSWERS_PER_RETURN = 4;
 const PAUSE_MS_MIN = 50;
 const PAUSE_MS_MAX = 1_000;
 
@@ -60,6 +61,9 @@ export class Itinerary {
   readonly #tries = new Map<Peer, number>();
   readonly #inUse = new Set<Peer>();
   readonly #doubtedRegions = new Set<string>();
+  #busyAnswers = 0;
+  #toRevisit: Peer | undefined;
+  #isRevisitDue = false;
 
   /** @param prefersFollowers whether the answer proves itself. Otherwise they come last */
   constructor(
@@ -69,14 +73,16 @@ export class Itinerary {
 
   /** The best validator that is not in use, which it then is. */
   next(): Peer | undefined {
-    const best = this.peek();
+    const again = this.#isRevisitDue ? this.#toRevisit : undefined;
+    this.#isRevisitDue = false;
+    const best = again === undefined || this.#inUse.has(again) ? this.peek() : again;
     if (best === undefined) return undefined;
     this.#tries.set(best, (this.#tries.get(best) ?? 0) + 1);
     this.#inUse.add(best);
     return best;
   }
 
-  /** Who would be next. */
+  /** Who would be next, a revisit apart. */
   peek(): Peer | undefined {
     let [best, bestRank]: [Peer | undefined, number] = [undefined, Infinity];
     for (const peer of this.peers) {
@@ -91,8 +97,20 @@ export class Itinerary {
     this.#inUse.delete(peer);
   }
 
+  /**
+   * A flooded door lets a newcomer in once it has waited there, so every fourth try goes back to
+   * one that was busy. It is another each time, since a liar may always be.
+   */
+  onBusy(peer: Peer): void {
+    // Each door keeps a little room for retries, which many that come by one route soon use up.
+    if (++this.#busyAnswers === QUICK_RETRIES) this.#scatter();
+    const turn = this.#busyAnswers % BUSY_ANSWERS_PER_RETURN;
+    if (turn === BUSY_ANSWERS_PER_RETURN / 2) this.#toRevisit = peer;
+    this.#isRevisitDue = turn === 0;
+  }
+
   /** From now on, the preferred ones are no likelier than the others. */
-  scatter(): void {
+  #scatter(): void {
     const first = Math.floor(Math.random() * this.peers.length);
     this.peers = [...this.peers.slice(first), ...this.peers.slice(0, first)];
   }
@@ -144,7 +162,6 @@ class Carrier<T> {
   #lastProblem: ApiError | undefined;
   #hedgeMs: number;
   #setbacks = 0;
-  #busyAnswers = 0;
   #hasCopiedEarly = false;
   #isWatched = false;
   #isLate = false;
@@ -203,8 +220,7 @@ class Carrier<T> {
     }
     if (problem.reason === "busy") {
       this.job.waits?.trySpendCopy();
-      // Each door keeps a little room for retries, which many that come by one route soon use up.
-      if (++this.#busyAnswers === QUICK_RETRIES) this.#itinerary.scatter();
+      this.#itinerary.onBusy(attempt.peer);
     }
     const verdict = this.job.onProblem(problem, attempt.peer);
     if (verdict === "retry") {

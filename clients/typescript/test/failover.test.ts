@@ -1,7 +1,7 @@
 // Failing over, with a clock that the test moves and validators that it plays.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { carry, type Job } from "../src/failover.js";
+import { carry, Itinerary, type Job } from "../src/failover.js";
 import { Peer } from "../src/peer.js";
 import { ApiError } from "../src/problem.js";
 import { Waits } from "../src/waits.js";
@@ -109,4 +109,21 @@ test("after three busy validators, any may be next", async (t) => {
     onTimeout: () => -1,
   };
   assert.equal(await carry(job, peers, { hedgeMs: 600_000, patienceMs: 600_000 }), 7);
+});
+
+test("every fourth try goes back to a validator that was busy, and not always the same", (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const peers = Array.from(
+    { length: 20 },
+    () => new Peer({ api: "", region: "near", voteKey: new Uint8Array() }),
+  );
+  const itinerary = new Itinerary(peers);
+  const asked = Array.from({ length: 10 }, () => {
+    const peer = itinerary.next();
+    assert.ok(peer);
+    itinerary.release(peer);
+    itinerary.onBusy(peer);
+    return peers.indexOf(peer);
+  });
+  assert.deepEqual(asked, [0, 1, 2, 3, 1, 4, 5, 6, 4, 7]);
 });

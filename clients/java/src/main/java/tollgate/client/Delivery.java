@@ -208,6 +208,7 @@ final class Delivery implements Dispatch.Job {
   private void onTurnedAway(Peer peer, Problem problem) {
     if (problem.reason().equals("busy")) {
       dispatch.onBusy();
+      itinerary.onBusy(peer);
     }
     boolean isRationed = NO_ROOM.contains(problem.reason());
     // What others are about to call never joins the backlog.

@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The order in which one job tries the validators: the preferred ones, then all the others. */
 final class Itinerary {
+  private static final int BUSY_ANSWERS_PER_RETURN = 4;
+
   private final List<Peer> peers;
   private final List<Integer> preference;
   private final List<Integer> only;
@@ -19,6 +22,9 @@ final class Itinerary {
 
   private boolean wantsArchive;
   private boolean isScattered;
+  private int busyAnswers;
+  private @Nullable Peer toRevisit;
+  private boolean isRevisitDue;
   private Set<String> doubtedRegions = Set.of();
 
   Itinerary(List<Peer> peers, List<Integer> preference, List<Integer> only) {
@@ -30,12 +36,17 @@ final class Itinerary {
 
   /** The best validator that is not in use, which it then is. */
   Optional<Peer> next() {
+    if (isRevisitDue && toRevisit != null && !inUse.get(toRevisit.index())) {
+      isRevisitDue = false;
+      inUse.set(toRevisit.index());
+      return Optional.of(toRevisit);
+    }
     Optional<Peer> best = peek();
     best.ifPresent(this::use);
     return best;
   }
 
-  /** Who would be next. */
+  /** Who would be next, a revisit apart. */
   Optional<Peer> peek() {
     Peer best = null;
     int bestRank = Integer.MAX_VALUE;
@@ -60,6 +71,18 @@ final class Itinerary {
   void doubtRegionOf(Peer peer) {
     doubtedRegions = new HashSet<>(doubtedRegions);
     doubtedRegions.add(peer.region());
+  }
+
+  /**
+   * A flooded door lets a newcomer in once it has waited there, so every fourth try goes back to
+   * one that was busy. It is another each time, since a liar may always be.
+   */
+  void onBusy(Peer peer) {
+    int turn = ++busyAnswers % BUSY_ANSWERS_PER_RETURN;
+    if (turn == BUSY_ANSWERS_PER_RETURN / 2) {
+      toRevisit = peer;
+    }
+    isRevisitDue = turn == 0;
   }
 
   /** From now on, the preferred ones are no likelier than the others. */

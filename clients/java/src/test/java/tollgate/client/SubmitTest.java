@@ -185,6 +185,30 @@ class SubmitTest {
   }
 
   @Test
+  void aNewcomerSoonGoesBackToADoorThatWasBusyAndNotAlwaysToALiar() {
+    Problem busy = new Problem(ErrorCode.NOT_ADMITTED, "busy", "no room");
+    AtomicInteger tries = new AtomicInteger();
+    try (MockNetwork large = new MockNetwork(13);
+        Client sender = large.open(PATIENT)) {
+      for (int validator = 0; validator < 13; validator++) {
+        boolean isHonest = validator != 1;
+        var admit = large.get(validator).onSubmit;
+        AtomicBoolean knowsIt = new AtomicBoolean();
+        large.get(validator).onSubmit =
+            it -> {
+              tries.incrementAndGet();
+              return knowsIt.getAndSet(isHonest)
+                  ? admit.apply(it)
+                  : Optional.of(i -> new Answer.Rejected(i, busy));
+            };
+      }
+      assertThat(sender.submit(deployment(), IN_ORDER).join().fate())
+          .isInstanceOf(Fate.Final.class);
+    }
+    assertThat(tries).hasValue(9);
+  }
+
+  @Test
   void whatPublishesIsNeverMarkedAsARetry() {
     Problem busy = new Problem(ErrorCode.NOT_ADMITTED, "busy", "no room");
     AtomicInteger tries = new AtomicInteger();

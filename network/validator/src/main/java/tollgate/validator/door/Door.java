@@ -85,7 +85,7 @@ public final class Door {
           counted.accept(new Admission.Rejected(reason));
       case Verdict.Valid<Deployment>(Deployment read) -> {
         if (arrival.isRetry()) {
-          lane.gate().onShed(read.id());
+          lane.gate().holdBackAsRetry(read.id());
         }
         Submission submission =
             new Submission(

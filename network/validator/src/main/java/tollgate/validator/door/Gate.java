@@ -25,6 +25,11 @@ final class Gate {
   /** Some seconds of an overload. One that comes again within them is remembered anew. */
   private static final int SHED_IDS_MIN = 65_536;
 
+  private static final int STRANGERS_IDS_MIN = 32_768;
+
+  /** A stranger that is back sooner starts its wait anew, so sending copies earns nothing. */
+  static final long RETURN_MICROS_MIN = 250_000;
+
   /** A block that is not final after this long was a liar's, or went to a leader that failed. */
   static final long LOST_MICROS = 10_000_000;
 
@@ -45,7 +50,11 @@ final class Gate {
   private final Pauses pauses;
   private final SequencedMap<Hash, Flight> unexecuted = new LinkedHashMap<>();
   private final RecentRows executed = new RecentRows(EXECUTED_IDS_MIN, 0);
-  private final RecentRows shed = new RecentRows(SHED_IDS_MIN, 0);
+  private final RecentRows retries = new RecentRows(SHED_IDS_MIN, 0);
+
+  /** For each deployment that was shed here as a stranger's, the time from which it is not one. */
+  private final RecentRows welcomeMicros = new RecentRows(STRANGERS_IDS_MIN, 1);
+
   private final Queue<Landed> uncertified = new ArrayDeque<>();
   private final long[] checking = new long[Shares.RANKS];
   private long checkingRetries;
@@ -116,7 +125,9 @@ final class Gate {
     if (!backlog.hasRoomFor(rank, lateMicros.getAsLong() - graceMicros, ahead)) {
       if (graceMicros == 0) {
         backlog.onShed(claim.cost());
-        onShed(claim.id());
+        holdBackAsRetry(claim.id());
+      } else if (graceMicros < 0) {
+        welcomeMicros.set(welcomeMicros.open(claim.id()), 0, now() + RETURN_MICROS_MIN);
       }
       // Shedding must not hide a flood, nor make one of an overload of ordinary deployments.
       if (graceMicros < 0 || claim.isDear()) {
@@ -132,16 +143,24 @@ final class Gate {
   /** How much longer than others' its wait may be, or how much shorter. */
   private long graceMicros(Claim claim, int rank, long source) {
     // Slow answers make honest clients open connections, but unlike a flood they try again.
-    if (connections.mayBeOfTheFlood(source) && !isRetry(claim.id())) {
+    if (connections.mayBeOfTheFlood(source) && !hasWaitedHere(claim.id())) {
       return isEasy() ? -Backlog.WAIT_MICROS / 2 : -Backlog.WAIT_MICROS;
     }
     // Shedding one that publishes strands all its callers, who then cost more than it would have.
     return claim.publishes() && !needsSpareRoom(claim, rank) ? Backlog.WAIT_MICROS : 0;
   }
 
-  /** This door has had no room for it, or its sender says that others have had none. */
-  void onShed(Hash id) {
-    shed.open(id);
+  private boolean hasWaitedHere(Hash id) {
+    int row = welcomeMicros.find(id);
+    return row != RecentRows.ABSENT && welcomeMicros.get(row, 0) <= now();
+  }
+
+  /**
+   * This door has had no room for it, or its sender says that others have had none. Anyone can say
+   * so, so it must never be an advantage.
+   */
+  void holdBackAsRetry(Hash id) {
+    retries.open(id);
   }
 
   boolean hasRoomForRetries() {
@@ -154,7 +173,7 @@ final class Gate {
   }
 
   private boolean isRetry(Hash id) {
-    return shed.find(id) != RecentRows.ABSENT;
+    return retries.find(id) != RecentRows.ABSENT;
   }
 
   /** Runs one of the two, the second after listening to the other doors. */

@@ -110,7 +110,7 @@ final class Doors {
 
   /** Its sender says that it is a retry. */
   void markAsRetry(int door, Claim claim) {
-    gates.get(door).onShed(claim.id());
+    gates.get(door).holdBackAsRetry(claim.id());
   }
 
   /** Whether a valid deployment is checked. No more follows from this alone. */

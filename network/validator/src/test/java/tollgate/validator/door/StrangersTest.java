@@ -30,15 +30,29 @@ class StrangersTest {
   }
 
   @Test
-  void itEntersOnlyWhileTheLoadIsEasyOrAsARetry() {
+  void itEntersOnlyWhileTheLoadIsEasyOrOnceItHasWaitedAtThisDoor() {
     assertThat(denialOn(STRANGER)).isEmpty();
 
     runACut(Backlog.WAIT_MICROS);
     assertThat(denialOn(STRANGER)).contains(Denial.BACKLOG);
     assertThat(denialOn(KNOWN)).isEmpty();
 
-    gate.onShed(payment.id());
+    runACut(Gate.RETURN_MICROS_MIN - 1);
+    assertThat(denialOn(STRANGER)).contains(Denial.BACKLOG);
+    runACut(1);
+    assertThat(denialOn(STRANGER)).contains(Denial.BACKLOG);
+    runACut(Gate.RETURN_MICROS_MIN);
+    assertThat(gate.isEasy()).isFalse();
     assertThat(denialOn(STRANGER)).isEmpty();
+  }
+
+  @Test
+  void itsSendersWordThatItIsARetryEarnsItNothing() {
+    runACut(Backlog.WAIT_MICROS);
+    gate.holdBackAsRetry(payment.id());
+    runACut(Gate.RETURN_MICROS_MIN);
+
+    assertThat(denialOn(STRANGER)).contains(Denial.BACKLOG);
   }
 
   @Test
