@@ -3,7 +3,7 @@
 - Ids: `scale/remembered-ids-fill-the-heap`
 - Status: open
 - Found by: a model tester
-- Test: [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. What is left has none
+- Test: [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. [`SmallHeapTest.idsThatOtherLanesBringPastTheCeilingTakeNoMoreHeap`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) is expected to fail
 
 **Seen.** A validator of 1 GiB ran out of heap after 5.7 million payments, and again at each start.
 

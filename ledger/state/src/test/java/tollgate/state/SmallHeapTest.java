@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
@@ -50,6 +51,7 @@ import tollgate.state.store.Store;
 
 /** Rules 4 bound neither what a cut writes nor the programs that it loads. The heap must hold. */
 class SmallHeapTest {
+  private static final int HEAP_MIB = 160;
   private static final Shape PAYING = shape(Linear.of(1));
   private static final ChannelType CALLED = ChannelType.of(PAYING);
 
@@ -91,19 +93,29 @@ class SmallHeapTest {
   @CsvSource({"writes, a0e98f8939f36c0d4cacee8a", "programs, 46e279ebeca0259ca2217986"})
   void rules4GiveTheSameCheckpoints(String history, String checkpoint, @TempDir Path folder)
       throws IOException, InterruptedException {
-    assertPrints(history, checkpoint, folder);
+    assertPrints(history, HEAP_MIB, checkpoint, folder);
   }
 
   @Test
   void fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose(@TempDir Path folder)
       throws IOException, InterruptedException {
-    assertPrints("ids", "true 4096000 false", folder);
+    assertPrints("ids", HEAP_MIB, "true 4096000 false", folder);
   }
 
-  private void assertPrints(String history, String expected, Path folder)
+  /** Its own door closes at 32 MiB of them, but other lanes go on. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/remembered-ids-fill-the-heap.md",
+      withExceptions = AssertionError.class)
+  void idsThatOtherLanesBringPastTheCeilingTakeNoMoreHeap(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    assertPrints("ids", 48, " 4096000 ", folder);
+  }
+
+  private void assertPrints(String history, int heapMib, String expected, Path folder)
       throws IOException, InterruptedException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    List<String> command = new ArrayList<>(List.of(java, "-Xmx160m", "-XX:+UseSerialGC"));
+    List<String> command = new ArrayList<>(List.of(java, "-Xmx" + heapMib + "m", "-XX:+UseSerialGC"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
     command.addAll(List.of(history, folder.resolve("log").toString()));
     Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();
