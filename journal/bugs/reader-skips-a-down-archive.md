@@ -3,7 +3,7 @@
 - Ids: K14
 - Status: open
 - Found by: a model, reading the records of 0.6.0
-- Test: [`HistoryTest.allThatIsKeptDoesNotBeginAfterWhatAVotingArchiveThatIsDownHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), expected to fail
+- Test: [`HistoryTest.allThatIsKeptDoesNotBeginAfterWhatAVotingArchiveThatIsDownHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) is expected to fail
 
 **Seen.** A reader from `0.0` passes over all that only an archive that is down has, with no error.
 

@@ -115,7 +115,8 @@ class SmallHeapTest {
   private void assertPrints(String history, int heapMib, String expected, Path folder)
       throws IOException, InterruptedException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    List<String> command = new ArrayList<>(List.of(java, "-Xmx" + heapMib + "m", "-XX:+UseSerialGC"));
+    List<String> command =
+        new ArrayList<>(List.of(java, "-Xmx" + heapMib + "m", "-XX:+UseSerialGC"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
     command.addAll(List.of(history, folder.resolve("log").toString()));
     Process jvm = new ProcessBuilder(command).redirectErrorStream(true).start();

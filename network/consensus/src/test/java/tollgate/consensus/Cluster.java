@@ -65,6 +65,9 @@ final class Cluster {
   IntToLongFunction distanceMicros = _ -> 0;
   long bytesSent;
 
+  /** How long after a cut is final its checkpoint is signed, as when cuts queue to be run. */
+  long signingDelayMicros;
+
   /** What each member can send in a second, to all its peers together. */
   long uplinkBytes = Long.MAX_VALUE;
 
@@ -405,7 +408,7 @@ final class Cluster {
           measuredBusyMicros()
               + Math.max(0, core.nowMicros() - Math.max(busySinceMicros, ranMicros));
       ranMicros = core.nowMicros();
-      core.after(0, () -> consensus.signCheckpoint(height, cut.cut().hash()));
+      core.after(signingDelayMicros, () -> consensus.signCheckpoint(height, cut.cut().hash()));
       if (!toRun.isEmpty()) {
         core.after(0, this::runNext);
       }

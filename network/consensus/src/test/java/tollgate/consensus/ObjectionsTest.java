@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.crypto.FakeSignatures;
 
@@ -55,6 +56,37 @@ final class ObjectionsTest {
     cluster.load(20, 4);
 
     assertThat(term()).isEqualTo(first);
+  }
+
+  @Test
+  void aLeaderIgnoresAValidatorForUnderFiveSeconds() {
+    assertThat(longestWaitMsOfOneThatIsIgnored(0)).isLessThan(5_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/leader-censors-for-its-term.md",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatFillsItsOwnCuts() {
+    assertThat(longestWaitMsOfOneThatIsIgnored(128 << 10)).isLessThan(5_000);
+  }
+
+  private long longestWaitMsOfOneThatIsIgnored(int leadersPayloadBytes) {
+    cluster.awaitReady();
+    cluster.signingDelayMicros = Cluster.SECOND / 2;
+    Cluster.Member leader = cluster.leader();
+    int victim = (leader.index + 1) % SIZE;
+    cluster.isCut = (from, to) -> from == victim && to == leader.index;
+    for (int step = 0; step < 200; step++) {
+      leader.submit(leadersPayloadBytes);
+      if (step % 5 == 0) {
+        cluster.get(victim).submit();
+      }
+      cluster.world.runFor(Cluster.SECOND / 25);
+    }
+    cluster.isCut = (_, _) -> false;
+    cluster.assertAllServed();
+    return Cluster.waitMs(1, cluster.waits.stream().filter(it -> it.member() == victim).toList());
   }
 
   private long term() {
