@@ -35,3 +35,5 @@ No one else has checked `LoadRunTest`. It stalled the client through a callback,
 - `call` accepts an argument that the method lacks, `upgrade` refuses `PUBLISHER@ID`, and Java's `news` fails with a wait of `Long.MAX_VALUE`.
 - After a jar's time changed, the JVM's warnings broke `--json`. Nothing stops 0.6.0 from starting on data of rules 7.
 - A validator that was restarted 2 s after a kill did not stay up, once. A devnet on a half-built tree died under heavy load, once.
+- By reading, `CheckedBatch` accepts an unlinked batch of history on an ended committee's certificate.
+- Nothing deletes a dead validator's small file in `/dev/shm`.

@@ -33,8 +33,10 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
 | [Disks restored from before a committee grew can go on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
+| [Beside a payment between others, a contract still shows a purse its own money as a payment](own-money-is-a-payment-by-a-decoy.md) | `own-money-is-a-payment-by-a-decoy` | [`ItemsTest.aPaymentBetweenOthersMakesNoPaymentOfOwnMoney`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
+| [A pause across a service's latest end drops a repeating timer's last periods](pause-across-the-latest-end-drops-periods.md) | `pause-across-the-end-drops-due-periods` | [`ServiceEndTest.norDoesOneAcrossTheLatestEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [Any program can choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | [`ItemsTest.aPaymentNamesThePurseThatItWasDrawnFrom`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) is expected to fail |
 | [A reader from `0.0` skips what only an archive that is down has, with no error](reader-skips-a-down-archive.md) | K14 | none yet |
 | [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | [`StateOnDiskTest.oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) is expected to fail |
@@ -42,14 +44,17 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. What is left has none |
 | [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Restored disks can fork history if over half are restored, or a third and operators `resume`](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
+| [Three forms of `return` still keep a sale and refund its payment](return-still-keeps-goods-unpaid.md) | `return-still-keeps-goods-unpaid` | [`MovesTest.aReturnInALaterBranchKeepsNoUnpaidSale`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), [`MovesTest.norDoesOneInAPrivateMethod`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), [`MovesTest.norOneThatDropsWhatEarlierTurnsGathered`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | none yet |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
 | [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none yet |
+| [A sponsor who uses `sign --key` on a file with no other signer pays what it draws](sponsor-as-the-only-signer.md) | K28 | [`SponsoringTest.norDoesTheCommand`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java) |
 | [TypeScript streams lagged by 123 s in a starved process](starved-typescript-streams-lag.md) | K40 | none yet |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [A run of CI printed seven failures that no record explains](tape-recorder-printed-failures.md) | K53 | none yet |
 | [The training network once did not start](training-network-did-not-start.md) | K52 | none yet |
+| [A true payment vanishes from the items beside a rehoming the other way](true-payment-is-netted-away.md) | `true-payment-still-vanishes` | [`ItemsTest.soDoesOneThatWasRehomedToItsOwnHome`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, and `andInOneThatOnlyAnotherWayOutLowers` for what is open |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
@@ -413,6 +418,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The queue of delayed deployments could outgrow its limit](passed-over-waiters-free-their-room.md) | `passed-over-waiters-free-their-room` | [`LongWaitsTest.java`](../../ledger/state/src/test/java/tollgate/state/LongWaitsTest.java) |
 | [A read error that passes makes an archive drop whole files of receipts](passing-read-error-loses-history.md) | `break-core/passing-read-error-loses-history` | [`DamagedHistoryTest.readErrorsThatPassLoseNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
 | [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | [`CutSharesTest.aTimerThatRepeatsInThePastHoldsOffNoDuePayment`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
+| [A pause across its end stopped a lease that had a period left to renew in](pause-across-the-end-drops-due-periods.md) | `pause-across-the-end-drops-due-periods` | [`ServiceEndTest.aPauseAcrossTheEndDropsNoPeriod`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [After a pause inside a read, a node says `ready` but answers no read](pause-in-a-read-stops-reads.md) | `api/pause-in-a-read-stops-reads` | [`PaceTest.aPauseInsideAnErrandIsNotChargedAsWork`](../../network/validator/src/test/java/tollgate/validator/pace/PaceTest.java) |
 | [An archive that was paused skipped cuts that another archive had](paused-archive-skips-cuts.md) | `tester/paused-archive-skips-cuts` | [`FollowersTest.anArchiveThatWasCutOffLooksForItsCutsBeforeItSkipsThem`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [The status shows a paused validator as up](paused-peer-shown-as-up.md) | N53 | [`MeshTest.aPausedPeerIsFoundSilentThoughItsLinkStays`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
@@ -558,6 +564,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
 | [Three archives that name each other stall for 2 s in every 7, with no fault](three-archives-stall-in-turn.md) | `followers/three-archives-stall-in-turn` | [`FollowersTest.threeThatNameEachOtherStallOnlyOnce`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [Exit 0 with the answer lost, a true proof called damaged, and another network called ready](three-small-falsehoods.md) | `clients6/three-small-falsehoods` | [`MainTest.anAnswerThatCannotBeWrittenIsAnErrorUnlessItsReaderHasLeft`](../../tools/cli/src/test/java/tollgate/cli/MainTest.java), [`UserCommandsTest.aSavedListOfBalancesVerifiesUntilItIsEdited`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.theStatusOfAnotherNetworkAtTheSameAddressesIsNotThisOnes`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
+| [Three upgrades aborted a timer that was set without `try`](three-upgrades-abort-a-safe-timer.md) | `three-upgrades-abort-a-safe-timer` | [`ServiceUpgradeTest.aTryInTheFirstCodeDoesNotCoverTimersThatLaterCodeSet`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [An index that grew with the time faulted every call before it took the pot](time-index-bars-the-way.md) | `break-prover5/time-index-bars-the-way` | [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [An amount times the time that had passed overflowed, and locked the pot](time-overflows-a-product.md) | `money/time-overflows-vesting`, `break-prover3/product-before-state-locks`, `break-prover3/timer-only-product-voids`, `break-prover3/advised-time-test-refused`, `break-prover3/sum-hides-product`, `programs4/split-part-hides-product`, `programs4/timer-count-product-voids` | [`MeaningTest.soIsAProductThatTimeOrCallsWouldOverflow`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.alsoOnTheWayToTheTokensAndWithNoCaller`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`LocksTest.aProductOfAPaymentIsSparedOnlyIfLessWouldDo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.aCountOfItsOwnTokensGoesUpToWhatItDraws`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [After trouble had ended, a paused leader still cost 3 to 8 s](timeouts-stay-stretched.md) | `core/timeouts-stay-stretched` | [`SlowLinksTest.onceLinksAreQuickAgainAPausedLeaderIsReplacedWithinTwoSeconds`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java), [`SlowLinksTest.soItIsOnceCutsAreNoLongerLost`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowLinksTest.java) |

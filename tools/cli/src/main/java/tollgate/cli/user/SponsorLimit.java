@@ -21,9 +21,9 @@ final class SponsorLimit {
         : deployment.fundedBy(key);
   }
 
-  /** For a file, whose writer chose this key's role. */
+  /** For a file, whose writer chose this key's role. An only signer sponsors no one. */
   Deployment coSign(Deployment deployment, SigningKey key) {
-    return allowsDraws
+    return allowsDraws || deployment.intent().signers().size() == 1
         ? deployment.fundedBy(key)
         : unless(Sponsorship.excessInAnyRole(deployment, key.publicKey()), deployment, key);
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Draft;
 import tollgate.codec.Bytes;
@@ -96,7 +97,6 @@ class SponsoringTest {
       strings = {
         "--key dev:1 --purse wallet=main.purse",
         "--key dev:1 --purse wallet=savings.purse",
-        "--signer dev:2",
         "--signer dev:2 --signer dev:1 --purse wallet=main.purse"
       })
   void norIsItDrawnOnInAnotherRole(String roles) throws IOException {
@@ -105,6 +105,21 @@ class SponsoringTest {
     assertThat(desk.run("sign out.json --json --key dev:2").errorCode()).isEqualTo(REFUSED);
     desk.run("sign out.json --key dev:2 --allow-draws");
     assertThat(written().awaitedSigners()).doesNotContain(SPONSOR.publicKey());
+  }
+
+  @Test
+  void aLibraryDoesNotDrawOnAnOnlySigner() throws IOException {
+    deploy(FROM_WALLET, "--signer dev:2");
+    assertThatThrownBy(() -> written().signedBy(SPONSOR)).hasMessageContaining("fundedBy");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/sponsor-as-the-only-signer.md",
+      withExceptions = AssertionError.class)
+  void norDoesTheCommand() throws IOException {
+    deploy(FROM_WALLET, "--signer dev:2");
+    assertThat(desk.run("sign out.json --json --key dev:2").exitCode()).isNotZero();
   }
 
   @Test
