@@ -60,6 +60,11 @@ public interface Application {
     return false;
   }
 
+  /** Whether there is room just now for what more cuts would leave on the disk. */
+  default boolean hasRoom() {
+    return true;
+  }
+
   /** The share of the last second or so in which a final cut was waiting to run, or running. */
   double busyShare();
 

@@ -41,6 +41,10 @@ final class Backpressure {
 
   /** Whether to propose no cut, vote for none, and blame no leader. */
   boolean isOn() {
+    // Any other stops by not listening to its peers.
+    if (context.committee().size() == 1 && !application.hasRoom()) {
+      return true;
+    }
     long run = Math.max(application.executedHeight(), order.certificates().certifiedHeight());
     return run < overdueHeight && order.chain().tip().height() - run >= UNRUN_CUTS_MAX;
   }

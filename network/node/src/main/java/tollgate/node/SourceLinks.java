@@ -26,6 +26,7 @@ import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.feed.Following;
+import tollgate.validator.feed.HoldRequest;
 import tollgate.validator.peers.Message;
 
 /**
@@ -100,6 +101,10 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
 
   @Override
   public void send(int peer, byte[] frame) {
+    if (HoldRequest.isFrame(frame)) {
+      remind(sources.get(peer), frame);
+      return;
+    }
     // A source takes only requests, and what consensus would say is none.
     if (frame[0] >= Message.FIRST_KIND) {
       post(
@@ -108,6 +113,23 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
           api -> api.post(FEED, frame, FRAME_BYTES_MAX),
           reply -> reply.filter(it -> it.length > 0).ifPresent(it -> receiver.onFrame(peer, it)));
     }
+  }
+
+  /** An older release refuses it and is still a good source, so no failure counts against one. */
+  private static void remind(Source source, byte[] frame) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            new ApiQuery(source.api, FRAME_TIME_MAX)
+                .hold(api -> api.post(FEED, frame, ANSWERS_BYTES_MAX));
+          } catch (IOException failure) {
+            LOG.log(
+                Level.DEBUG,
+                () ->
+                    "source %s holds no cuts: %s"
+                        .formatted(BaseUrl.of(source.api), rootOf(failure)));
+          }
+        });
   }
 
   @Override

@@ -50,11 +50,13 @@ import tollgate.validator.execution.Drift;
 import tollgate.validator.execution.Executed;
 import tollgate.validator.execution.Executor;
 import tollgate.validator.execution.Verdicts;
+import tollgate.validator.feed.CutHold;
 import tollgate.validator.feed.Feed;
 import tollgate.validator.feed.FeedPage;
 import tollgate.validator.feed.FeedRequest;
 import tollgate.validator.feed.Feeder;
 import tollgate.validator.feed.Following;
+import tollgate.validator.feed.HoldRequest;
 import tollgate.validator.feed.KeptCuts;
 import tollgate.validator.history.Backfill;
 import tollgate.validator.history.Leaver;
@@ -158,7 +160,8 @@ public final class Validator implements Network.Receiver {
     publisher = new Publisher(loop, metrics);
     publisher.subscribe(receipts::onCertified);
     publisher.subscribe(cut -> reads.onCertified(cut.certified()));
-    feeder = new Feeder(loop, this::epoch, keeper.history, metrics);
+    var cutHold = new CutHold(host);
+    feeder = new Feeder(loop, this::epoch, keeper.history, cutHold, metrics);
     lasting =
         new Epoch.Lasting(
             settings,
@@ -171,7 +174,7 @@ public final class Validator implements Network.Receiver {
                 host, settings.retention().isArchive(), keeper.history, executor::executedHeight),
             new PastCuts(host.disk()),
             new CutAge(loop, settings.snapshotIntervalMs()),
-            feeder.hold(),
+            cutHold,
             lane,
             freshness,
             served,
@@ -357,6 +360,9 @@ public final class Validator implements Network.Receiver {
     } else if (FeedRequest.isFrame(frame)) {
       feeder.onRequest(
           guest, FeedRequest.fromFrame(frame), page -> reply.accept(Optional.of(page)));
+    } else if (HoldRequest.isFrame(frame)) {
+      lasting.cutHold().onRequest(guest, HoldRequest.fromFrame(frame));
+      reply.accept(Optional.empty());
     } else {
       keeper.onGuestsFrame(guest, frame, reply);
     }
@@ -699,6 +705,11 @@ public final class Validator implements Network.Receiver {
     @Override
     public boolean shuns(Block block) {
       return epoch.succession.isRival(block.payload());
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return keeper.history.ration().takesCuts();
     }
 
     @Override

@@ -61,8 +61,9 @@ final class CutLog {
    * @param gaps those that are known so far, rising
    * @param finds how often a gap has been found or has grown
    * @param isSurveyed whether every file has been looked at
+   * @param endHeight the first above all that it has
    */
-  record Lacks(List<Gap> gaps, long finds, boolean isSurveyed) {}
+  record Lacks(List<Gap> gaps, long finds, boolean isSurveyed, long endHeight) {}
 
   CutLog(Disk disk, boolean isArchive, Predicate<Cut> isCertified) {
     this.disk = disk;
@@ -104,7 +105,11 @@ final class CutLog {
         keepGap(gap.fromHeight(), height - 1);
         if (!keepGap(height + 1, gap.toHeight())) {
           filling.seal();
-          LOG.log(INFO, "filled the cuts that were missing up to height " + height);
+          LOG.log(
+              INFO,
+              "filled the cuts that were missing up to height "
+                  + height
+                  + (gaps.isEmpty() ? "" : ", but some gaps remain"));
         }
       }
     }
@@ -112,7 +117,8 @@ final class CutLog {
   }
 
   Lacks lacks() {
-    return new Lacks(List.copyOf(gaps.values()), finds, surveyedHeight >= newestFirstHeight);
+    return new Lacks(
+        List.copyOf(gaps.values()), finds, surveyedHeight >= newestFirstHeight, top.endHeight());
   }
 
   /** Looks at some more files, for gaps and for what fills them. */

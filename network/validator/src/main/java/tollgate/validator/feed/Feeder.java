@@ -87,14 +87,20 @@ public final class Feeder {
   private final Map<Guest, Share> shares = new EnumMap<>(Guest.class);
   private final NavigableMap<Long, byte[]> recent = new TreeMap<>();
   private final NavigableMap<Long, CertifiedCheckpoint> proofs = new TreeMap<>();
-  private final CutHold hold = new CutHold();
+  private final CutHold hold;
   private long recentBytes;
   private long wantedUntilMicros = Long.MIN_VALUE;
 
-  public Feeder(Loop loop, Supplier<? extends Origin> origin, History history, Metrics metrics) {
+  public Feeder(
+      Loop loop,
+      Supplier<? extends Origin> origin,
+      History history,
+      CutHold hold,
+      Metrics metrics) {
     this.loop = loop;
     this.origin = origin;
     this.history = history;
+    this.hold = hold;
     this.metrics = metrics;
     int rate = VALIDATOR_BYTES_PER_SECOND;
     for (Guest guest : Guest.values()) {
@@ -113,10 +119,6 @@ public final class Feeder {
   /** Whether someone waits for the next certificate. */
   public boolean isAwaited() {
     return Stream.of(Guest.values()).anyMatch(guest -> !heldFor(guest).isEmpty());
-  }
-
-  public CutHold hold() {
-    return hold;
   }
 
   public void onFinal(FinalCut cut) {
@@ -171,7 +173,7 @@ public final class Feeder {
   /** Answers once. */
   public void onRequest(Guest guest, FeedRequest request, Consumer<byte[]> reply) {
     wantedUntilMicros = loop.nowMicros() + WANTED_MICROS;
-    hold.onRequest(guest, request.fromHeight());
+    hold.onFed();
     Queue<Held> held = heldFor(guest);
     if (request.fromHeight() <= topFor(request)) {
       answer(guest, request, reply);

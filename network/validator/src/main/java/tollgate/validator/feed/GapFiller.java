@@ -19,6 +19,7 @@ import tollgate.validator.history.Gap;
 final class GapFiller {
   private static final long LOOK_MICROS = 250_000;
   private static final long REST_MICROS = 10_000_000;
+  private static final long REMIND_MICROS = 2_000_000;
 
   /** A source that is slower than this gives the next one a turn. */
   private static final long PROMPT_MICROS = 2_000_000;
@@ -41,6 +42,7 @@ final class GapFiller {
   private @Nullable Asked asked;
   private int turn;
   private long lookMicros = Long.MIN_VALUE;
+  private long remindMicros = Long.MIN_VALUE;
   private boolean isBusy;
 
   GapFiller(
@@ -72,6 +74,17 @@ final class GapFiller {
     if (asked == null && !isBusy && now >= lookMicros) {
       goOn();
     }
+    if (kept.isArchive() && now >= remindMicros) {
+      remindMicros = now + REMIND_MICROS;
+      askToHold();
+    }
+  }
+
+  /** Only a source that is named with a password can list us. */
+  private void askToHold() {
+    sources.honest().stream()
+        .filter(host.network()::isNamed)
+        .forEach(source -> host.network().send(source, kept.holdRequest().toFrame()));
   }
 
   /** Returns whether the page was asked for here. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import tollgate.codec.MalformedException;
 import tollgate.consensus.Cut;
 import tollgate.consensus.FinalCut;
@@ -36,11 +37,16 @@ public final class KeptCuts {
   /** The gaps that were given up, so that a restart need not hear every source again. */
   private final Notes unfilled;
 
+  /** See {@link HoldRequest#archive}. */
+  private final Notes number;
+
+  private final RandomGenerator random;
+
   /** A voter's final cuts wait until they have run, since those past an epoch's last never do. */
   private final Queue<FinalCut> unrun = new ArrayDeque<>();
 
   private volatile List<Handover> handovers = List.of();
-  private CutLog.Lacks lacks = new CutLog.Lacks(List.of(), 0, /* isSurveyed= */ false);
+  private CutLog.Lacks lacks = new CutLog.Lacks(List.of(), 0, /* isSurveyed= */ false, 0);
   private long findsGivenUp;
   private long lookMicros = Long.MIN_VALUE;
   private boolean keepsAll;
@@ -54,6 +60,8 @@ public final class KeptCuts {
     this.executedHeight = executedHeight;
     this.log = new CutLog(host.disk(), isArchive, cut -> isCertified(cut, history));
     this.unfilled = new Notes(host, "unfilled-");
+    this.number = new Notes(host, "holder-");
+    this.random = host.random();
     this.scrub = new CutScrub(log);
     this.keepsAll = isArchive && CutLog.isOn(host.disk());
   }
@@ -140,15 +148,31 @@ public final class KeptCuts {
   void setGivenUp(boolean isGivenUp) {
     findsGivenUp = isGivenUp ? finds() : 0;
     if (isGivenUp && lacks.isSurveyed()) {
-      List<String> names = gaps().stream().map(KeptCuts::nameOf).toList();
-      names.forEach(unfilled::add);
-      unfilled.removeIf(it -> !names.contains(it));
+      unfilled.replaceWith(gaps().stream().map(KeptCuts::nameOf).toList());
     }
   }
 
   /** Whether a gap has never been given up. */
   boolean hasNewGap() {
-    return gaps().stream().anyMatch(gap -> !unfilled.anyMatch(nameOf(gap)::equals));
+    return firstNewGap().isPresent();
+  }
+
+  /** Asks for every cut that it may lack, and has not given up. */
+  HoldRequest holdRequest() {
+    long fromHeight = firstNewGap().map(Gap::fromHeight).orElse(lacks.endHeight());
+    return new HoldRequest(ownNumber(), lacks.isSurveyed() ? fromHeight : 0);
+  }
+
+  private long ownNumber() {
+    number.removeIf(word -> !word.matches("\\d{1,18}"));
+    if (number.all().isEmpty()) {
+      number.add(Long.toString(random.nextLong(1L << 59)));
+    }
+    return Long.parseLong(number.all().getFirst());
+  }
+
+  private Optional<Gap> firstNewGap() {
+    return gaps().stream().filter(gap -> !unfilled.anyMatch(nameOf(gap)::equals)).findFirst();
   }
 
   private static String nameOf(Gap gap) {

@@ -26,6 +26,16 @@ public final class Notes {
     return words().stream().anyMatch(test);
   }
 
+  public List<String> all() {
+    return List.copyOf(words());
+  }
+
+  /** The new words are durable before any old one goes. */
+  public void replaceWith(List<String> others) {
+    others.forEach(this::add);
+    removeIf(word -> !others.contains(word));
+  }
+
   public void add(String word) {
     if (words().add(word)) {
       onBulk(

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,10 +50,14 @@ final class AuditCommand implements Action {
     if (!run.header().networkId().equals(network.networkId())) {
       throw Failure.of("wrong-network", "the record is of a run on another network");
     }
+    Optional<NetworkFile> latest = latestOf(network);
     AuditResult result;
-    try (Client client = Client.open(network)) {
+    try (Client client = Client.open(latest.orElse(network))) {
       Duration patience = Duration.ofSeconds(patienceSeconds);
       result = new Audit(run, ApiWitness.allOf(client), patience, console::progress).run();
+    }
+    if (latest.isEmpty()) {
+      result = result.leavingOut("who is in the committee, since no validator shows its handovers");
     }
     List<Share> shares = new ArrayList<>();
     for (Path history : histories) {
@@ -74,6 +79,12 @@ final class AuditCommand implements Action {
             "load", ReportView.json(report)),
         ReportView.text(report) + "\n" + text(result));
     return result.isClean() ? OK : BAD_RESULT;
+  }
+
+  private static Optional<NetworkFile> latestOf(NetworkFile network) {
+    try (Client client = Client.open(network)) {
+      return client.followCommittee().handle((latest, _) -> Optional.ofNullable(latest)).join();
+    }
   }
 
   private static String text(AuditResult result) {

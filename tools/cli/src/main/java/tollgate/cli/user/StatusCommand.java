@@ -26,6 +26,8 @@ import tollgate.schema.Status;
 final class StatusCommand implements Action {
   private static final long TIMEOUT_MS = 3_000;
   private static final String LEFT = "not-a-member";
+  private static final String UNSURE =
+      "the committee may have changed, since no validator shows its handovers";
 
   @Mixin Target target;
 
@@ -50,11 +52,23 @@ final class StatusCommand implements Action {
   public int run(Console console) throws IOException {
     try (var _ = target) {
       Client client = target.session().client();
+      // Side by side, since each waits for a silent validator.
+      CompletableFuture<NetworkFile> following =
+          target.validator == null
+              ? client.followCommittee()
+              : CompletableFuture.completedFuture(client.network());
       List<Row> rows = askAll(client);
-      if (target.validator == null
-          && rows.stream().anyMatch(it -> it.ready() || it.phase().equals(LEFT))
-          && followCommittee(client, console)) {
-        rows = askAll(target.session().client());
+      boolean isCommitteeKnown = true;
+      if (rows.stream().anyMatch(it -> it.ready() || it.phase().equals(LEFT))) {
+        try {
+          NetworkFile latest = Session.await(following);
+          if (latest.currentEpoch() > client.network().currentEpoch()) {
+            target.moveTo(latest);
+            rows = askAll(target.session().client());
+          }
+        } catch (Failure _) {
+          isCommitteeKnown = false;
+        }
       }
       long ready = rows.stream().filter(Row::ready).count();
       StringJoiner lines = new StringJoiner("\n");
@@ -76,10 +90,19 @@ final class StatusCommand implements Action {
           .max(Comparator.comparingLong(Row::height))
           .flatMap(Row::storage)
           .ifPresent(storage -> lines.add(describe(storage)));
+      if (!isCommitteeKnown) {
+        lines.add("warning: " + UNSURE);
+      }
       console.result(
-          Json.object("networkId", client.network().networkId(), "validators", rows),
+          Json.object(
+              "networkId",
+              client.network().networkId(),
+              "validators",
+              rows,
+              "warning",
+              isCommitteeKnown ? null : UNSURE),
           lines.toString());
-      return ready > 0 ? OK : BAD_RESULT;
+      return ready > 0 && isCommitteeKnown ? OK : BAD_RESULT;
     }
   }
 
@@ -90,18 +113,6 @@ final class StatusCommand implements Action {
             .mapToObj(index -> ask(client, index))
             .toList();
     return asked.stream().map(CompletableFuture::join).toList();
-  }
-
-  /** Moves the target to the present committee. Returns whether the file lists an earlier one. */
-  private boolean followCommittee(Client client, Console console) {
-    try {
-      NetworkFile latest = Session.await(client.followCommittee(), TIMEOUT_MS);
-      target.moveTo(latest);
-      return latest.currentEpoch() > client.network().currentEpoch();
-    } catch (Failure unknown) {
-      console.progress("the committee may have changed: " + unknown.getMessage());
-      return false;
-    }
   }
 
   private static String describe(Status.Storage storage) {

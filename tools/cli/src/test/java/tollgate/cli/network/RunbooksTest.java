@@ -228,6 +228,27 @@ class RunbooksTest {
   }
 
   @Test
+  void soItDoesWhileOneIsPausedAndInAnAudit() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(3, 2_000, false));
+    devnet.up(_ -> {});
+    Path old = Files.copy(dir.resolve(NetworkFile.NAME), dir.resolve("old.json"));
+    Path record = dir.resolve("record");
+    ok("load", "--dir", dir, "--rate", 5, "--seconds", 1, "--seed", 1, "--history", record);
+    Path change = approved(3, "--add", newJoiner().resolve("card.json"));
+    ok("committee", "submit", change, "--network", dir);
+    Devnet grown = Devnet.open(dir);
+    grown.up(_ -> {});
+
+    grown.validator(0).pause();
+    String status = Call.of("status", "--network", old).out();
+    grown.validator(0).resume();
+    grown.validator(3).kill();
+    String audit = Call.of("audit", "--network", old, "--history", record).out();
+
+    assertThat(status + audit).contains("of 4 ready", "validator 3 is unreachable");
+  }
+
+  @Test
   void aChangeIsTriedForAsLongAsItsTimeoutWhileAllAreDown() throws Exception {
     Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false)).up(_ -> {});
     Path change = approved(1, "--add", newJoiner().resolve("card.json"));

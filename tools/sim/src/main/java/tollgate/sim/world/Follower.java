@@ -129,9 +129,10 @@ public final class Follower implements Machine {
     named.set(source);
   }
 
-  /** From now on every source lists it. */
+  /** From now on every source lists it, and its config names each with a password. */
   public void beListed() {
     guest = Guest.LISTED;
+    named.set(0, sources.size());
   }
 
   public void losePower() {

@@ -184,6 +184,82 @@ class LastCopyTest {
   }
 
   @Test
+  void soDoesOneWhoseSourcesRestartedMeanwhile() {
+    archive.beListed();
+    rig.payFor(3);
+    archive.losePower();
+    rig.payFor(15);
+    rig.members().forEach(rig::start);
+    outlastTheValidatorsMemory(rig);
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneWhileAnotherListedArchiveKeptUp() {
+    new Follower(rig.cluster, 8, rig.cluster.members(), ARCHIVE, false).beListed();
+    archive.beListed();
+    rig.payFor(3);
+    archive.losePower();
+    outlastTheValidatorsMemory(rig);
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatReachesThePresentBeforeItFillsItsGap() {
+    archive.beListed();
+    rig.payFor(3);
+    archive.losePower();
+    outlastTheValidatorsMemory(rig);
+    long old = rig.at(0).executedHeight() / 2;
+    rig.members().forEach(it -> archive.setConduct(it, frame -> denyBelow(old, frame)));
+    restart(archive);
+    rig.payFor(15);
+    assertThat(status(archive).cutGaps()).isNotEmpty();
+
+    rig.members().forEach(it -> archive.setConduct(it, Optional::of));
+    rig.world.runFor(40 * SECOND);
+
+    assertThat(status(archive).cutGaps()).isEmpty();
+  }
+
+  /** Makes the archive skip those cuts, and then leaves it waiting for them. */
+  private Optional<byte[]> denyBelow(long height, byte[] frame) {
+    if (!FeedPage.isFrame(frame) || FeedPage.fromFrame(frame).fromHeight() >= height) {
+      return Optional.of(frame);
+    }
+    FeedPage page = FeedPage.fromFrame(frame);
+    var gone =
+        new FeedPage(
+            page.fromHeight(),
+            List.of(),
+            Optional.empty(),
+            Optional.empty(),
+            page.newest(),
+            height);
+    return Optional.of(gone.toFrame()).filter(_ -> archive.validator().executedHeight() < height);
+  }
+
+  @Test
+  void aListedArchiveThatKeepsUpHoldsNothingThoughItRestarts() {
+    archive.beListed();
+    rig.payFor(3);
+    restart(archive);
+    long height = status(archive).height();
+    outlastTheValidatorsMemory(rig);
+
+    Follower late = new Follower(rig.cluster, 8, rig.cluster.members(), ARCHIVE, false);
+    restart(late);
+
+    assertThat(status(late).cutGaps()).singleElement().matches(it -> it.toHeight() > height);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/lone-archive-loses-cuts.md",
       withExceptions = AssertionError.class)

@@ -75,6 +75,26 @@ class SmallDiskTest {
   }
 
   @Test
+  void aLoneValidatorsLongRunsWaitForRoom() {
+    Rig lone = new Rig(1, 1, Rig.SETTINGS);
+    lone.payFor(1);
+    MemoryDisk disk = lone.member(0).disk();
+    disk.setCapacityBytes(disk.sizeBytes() + ROOM_BYTES);
+    for (int user = 0; user < 3; user++) {
+      assertThat(lone.submit(0, lone.deployments.run(printer(5_500), user, lone.window(30_000))))
+          .isInstanceOf(Admission.Admitted.class);
+    }
+    lone.world.runFor(FLOOD_SECONDS * SECOND);
+    assertThat(disk.freeBytes()).isPositive();
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+
+    lone.await("the runs go on", () -> disk.sizeBytes() > ROOM_BYTES + (2 << 20));
+    lone.awaitReady(0);
+    lone.deploy(0, lone.payment());
+  }
+
+  @Test
   void aFetchWaitsForRoom() {
     Rig large = new Rig(1, 4, Rig.SETTINGS, Rig.genesisOf(100_000));
     large.payFor(10);
