@@ -12,3 +12,4 @@
 **Cost.** While a named source is down, an archive with a new gap is not ready.
 
 The script of [another find](fetched-cuts-never-written.md) relies on this bug: it waits for a new archive to be `ready` while its named source, which has the only copy, is down. It must wait for `filling` there. `LastCopyTest.cutsThatFillPartOfAGapOutliveAPowerCut` checks the same loss.
+A model that did not write this fix agreed: the archive cannot tell that state from the one of this bug, so no timeout can pass that script and keep the only copy safe.

@@ -9,6 +9,6 @@
 
 **Cause.** Validators keep cuts only briefly, so no one else has them. See [journal/bugs/voting-archive-keeps-its-gaps.md](voting-archive-keeps-its-gaps.md), [network/README.md](../../network/README.md), [CHANGELOG.md](../../CHANGELOG.md).
 
-**Fixed in part.** A validator [holds up to 1 GiB of cuts](../holding-cuts.md) while none of its listed followers keeps up.
+**Fixed in part.** A validator [holds up to 1 GiB of cuts](../holding-cuts.md) for each listed archive that is away or has a gap, through its own restarts too.
 
-**Left.** Nothing is held for an archive that is not listed, or once the validator restarts. Listed followers are not told apart, so one that keeps up ends the hold for all. No fix can bring back the cuts that a network pruned before its first archive.
+**Left.** Nothing is held for an archive that is not listed, past 1 GiB, or on a short disk. Two archives that run on copies of one folder count as one, unless `holder-*` was deleted from the copy. No fix can bring back the cuts that a network pruned before its first archive.

@@ -9,6 +9,6 @@
 
 **Cause.** The switch waits only for validators, the manual did not mention followers, and cuts were pruned by age alone.
 
-**Fix.** The procedure upgrades followers first. For those who miss that, a validator that feeds anyone [holds its cuts](../holding-cuts.md) from a switch on, up to 1 GiB or its next restart.
+**Fix.** The procedure upgrades followers first. For those who miss that, a validator that feeds anyone [holds its cuts](../holding-cuts.md) from a switch on, up to 1 GiB.
 
-**Cost.** Up to 1 GiB of disk after each switch.
+**Cost.** Up to 1 GiB of disk after each switch, which a start must read.
