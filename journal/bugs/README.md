@@ -21,14 +21,13 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Timers and plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | [`CutSharesTest.aTimerThatAStackPaysForAddsNoRowsPastTheCapacity`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
 | [Java's feed skips cuts, and their deposits, after a `next()` that timed out](java-feed-skips-after-timeout.md) | `clients/java-feed-skips-after-timeout` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
-| [A leader that fills its own cuts can censor a validator for its whole term](leader-censors-for-its-term.md) | K39 | none yet |
+| [A leader that fills its own cuts can censor a validator for its whole term](leader-censors-for-its-term.md) | K39 | [`ObjectionsTest.soDoesOneThatFillsItsOwnCuts`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) is expected to fail |
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoSevenOfThem`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 6 s. These pass: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | [`LastCopyTest.soDoesOneThatNoValidatorLists`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) is expected to fail |
 | [One long head ends every stream of a shared connection](long-head-ends-shared-streams.md) | K30, `api/K30-long-head-ends-shared-streams` | [`MultiplexerTest.aHeadOfSeveralFramesEndsNoOtherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [Liars in several regions can make one relay ignore another for 10 s](made-up-ballots-cost-a-relay-its-peers.md) | none | [`HostileTest.norDoFalseVotesThatItSharesWithOtherRelays`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
-| [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | none yet |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
 | [Disks restored from before a committee grew can go on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
@@ -38,10 +37,10 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [A pause across a service's latest end drops a repeating timer's last periods](pause-across-the-latest-end-drops-periods.md) | `pause-across-the-end-drops-due-periods` | [`ServiceEndTest.norDoesOneAcrossTheLatestEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [Any program can choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | [`ItemsTest.aPaymentNamesThePurseThatItWasDrawnFrom`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) is expected to fail |
-| [A reader from `0.0` skips what only an archive that is down has, with no error](reader-skips-a-down-archive.md) | K14 | none yet |
+| [A reader from `0.0` skips what only an archive that is down has, with no error](reader-skips-a-down-archive.md) | K14 | [`HistoryTest.allThatIsKeptDoesNotBeginAfterWhatAVotingArchiveThatIsDownHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) is expected to fail |
 | [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | [`StateOnDiskTest.oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) is expected to fail |
 | [A bursty run refused 10,261 of 14,067 bids, for a cause that is only likely](refused-bids-unexplained.md) | K54 | none yet |
-| [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. What is left has none |
+| [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. [`SmallHeapTest.idsThatOtherLanesBringPastTheCeilingTakeNoMoreHeap`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) is expected to fail |
 | [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Restored disks can fork history if over half are restored, or a third and operators `resume`](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Three forms of `return` still keep a sale and refund its payment](return-still-keeps-goods-unpaid.md) | `return-still-keeps-goods-unpaid` | [`MovesTest.aReturnInALaterBranchKeepsNoUnpaidSale`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), [`MovesTest.norDoesOneInAPrivateMethod`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), [`MovesTest.norOneThatDropsWhatEarlierTurnsGathered`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
@@ -52,7 +51,6 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A sponsor who uses `sign --key` on a file with no other signer pays what it draws](sponsor-as-the-only-signer.md) | K28 | [`SponsoringTest.norDoesTheCommand`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java) |
 | [TypeScript streams lagged by 123 s in a starved process](starved-typescript-streams-lag.md) | K40 | none yet |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
-| [A run of CI printed seven failures that no record explains](tape-recorder-printed-failures.md) | K53 | none yet |
 | [The training network once did not start](training-network-did-not-start.md) | K52 | none yet |
 | [A true payment vanishes from the items beside a rehoming the other way](true-payment-is-netted-away.md) | `true-payment-still-vanishes` | [`ItemsTest.soDoesOneThatWasRehomedToItsOwnHome`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, and `andInOneThatOnlyAnotherWayOutLowers` for what is open |
@@ -352,6 +350,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [On a slow link, TypeScript never finished a long page](long-page-on-a-slow-link.md) | none | [`work.test.ts`](../../clients/typescript/test/work.test.ts), "a page whose cursors take long to check on a slow link is cut short, and not lost" |
 | [In a long pool, interest is paid from another saver's tokens](long-pool-pays-from-savers.md) | `money/long-pool-pays-interest-from-savers` | [`PoolTest.interestComesOnlyFromWhatALongPoolOwesToNoOne`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
 | [Long results crowded out calls](long-results-crowd-out-calls.md) | `long-results-crowd-out-calls` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
+| [In a network of one validator, long runs fill a small disk and halt it](long-runs-fill-a-small-disk.md) | none | [`SmallDiskTest.aLoneValidatorsLongRunsWaitForRoom`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [Long searches let several calls find one entry missing](long-searches-pay-twice.md) | `break-machine3/old-searches-cut-in`, `break-machine3/upgrade-search-pays-twice` | [`LongSearchTest.aBurstOfLongSearchesAddsAMissingEntryOnce`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`LongSearchTest.aSearchThatOutlastsItsProgramFindsNothingMissing`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java) |
 | [One payment of many pieces stops a join for good](long-stack-voids-a-join.md) | `plain/long-stack-voids-a-join` | [`HeavyTermsTest.aStackOfManyPiecesStopsNoJoin`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A call that pins an ended deployment with a long window waits 30 s, and gets the wrong refusal](long-window-pin-never-ends.md) | `ledger/long-window-pin-never-ends` | [`LongWindowTest.aCallThatPinsOneWhichHasEndedIsRefusedAtOnce`](../../ledger/state/src/test/java/tollgate/state/LongWindowTest.java) |
@@ -362,6 +361,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
 | [Held tokens were looked up in quadratic time](many-homes-take-quadratic-time.md) | `kernel/many-homes-take-quadratic-time` | [`HoldsTest`](../../calculus/service-runtime/src/test/java/tollgate/runtime/HoldsTest.java) |
 | [A join of lists of many deployments' names runs a validator out of heap](many-owners-fill-heap.md) | none | [`HeavyTermsTest.noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
+| [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | [`StrangersTest.itsSendersWordThatItIsARetryEarnsItNothing`](../../network/validator/src/test/java/tollgate/validator/door/StrangersTest.java), [`SubmitTest.aNewcomerSoonGoesBackToADoorThatWasBusyAndNotAlwaysToALiar`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
 | [The receipt of a service's message passed for the tail of a longer run](message-taken-for-a-tail.md) | none | [`MixedTrafficTest`](../../ledger/state/src/test/java/tollgate/state/MixedTrafficTest.java) |
 | [A timer's message counted against a purse that had not chosen it](messages-count-against-a-stranger.md) | `kernel/stranger-blocks-a-purse`, `plain/buyer-voids-a-timers-send` | [`CutSharesTest.aTimersMessageDoesNotCountAgainstTheHomeOfItsFuel`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.aBuyerWhoIsBehindVoidsNoSend`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
@@ -483,6 +483,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Near the limit, a deployment that had been turned away twice waited 9 s](retries-follow-one-route.md) |  | [`SubmitTest.whatWasRefusedRoomThriceGoesToAnyValidator`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), and its like in [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
 | [A `return` still sent a row's stack to the wrong party](return-drops-a-taken-stack.md) | `contracts/K7-return-refunds-a-split-stack`, K7 | [`MovesTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [A `return` in a loop kept what earlier turns did, and refunded the payment](return-in-a-loop-keeps-goods-unpaid.md) | `return-in-a-loop-keeps-goods-unpaid`, `sound-sources-refused` | [`MovesTest.aCallersPaymentIsJudgedOnEachPathAndTurn`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
+| [A returning archive ends its own hold, and its source prunes the only copy](returning-archive-ends-its-own-hold.md) | none | [`LastCopyTest.soDoesOneThatReachesThePresentBeforeItFillsItsGap`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [A returning validator's fetch fills a short disk, halts it, and stalls all who share that disk](returning-validator-fills-disk.md) | `storage/returning-validator-fills-disk` | [`SmallDiskTest.aFetchWaitsForRoom`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [`run` failed on any call that sent on a plain name](run-fails-on-a-sent-message.md) | none | [`SentMessagesTest`](../../tools/cli/src/test/java/tollgate/cli/language/SentMessagesTest.java) |
@@ -543,6 +544,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A statement's running balance went negative within a receipt](statement-dips-below-nothing.md) | none | [`BooksTest.aBalanceDoesNotGoBelowNothingWithinAReceipt`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java) |
 | [A statement booked a deployment to the service that it imported](statement-names-the-import.md) | none | [`BooksTest`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java), [`ReceiptTextTest`](../../tools/cli/src/test/java/tollgate/cli/ReceiptTextTest.java) |
 | [A statement left out contracts and mints, and lumped fuel with money](statement-omits-the-contract.md) | none | [`BooksTest`](../../tools/cli/src/test/java/tollgate/cli/user/BooksTest.java), [`ItemsTest`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
+| [`status` with one paused validator, and `audit` with none, judge the old committee](status-and-audit-use-an-old-committee.md) | none | [`RunbooksTest.soItDoesWhileOneIsPausedAndInAnAudit`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [After a change of committee, `status` counts the one that left as a ready validator](status-counts-a-leaver.md) | `operator/status-counts-a-leaver` | [`RunbooksTest.aFileFromBeforeAChangeStillShowsWhoIsMissing`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [`devnet down` and `host stop` can return while the data folder is still locked](stop-returns-too-soon.md) | none; a test that failed once | [`RunbooksTest.recoverTakesNeitherALostDiskNorAnOldOneForASurvivor`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A follower's cursor jumps over the receipts just under a damaged file](stranded-heights-skipped.md) | `core/damaged-file-stream-skips-receipts` | [`ShelfTest.heightsWhoseCertificateLiesInAGapArePartOfIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
@@ -555,6 +557,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A successor that follows exits with 70 if the leaver still holds its peer port](successor-halts-on-leavers-port.md) | none | [`MeshTest.aSuccessorTakesItsPortOnceTheLeaverLetsGo`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
 | [An archive's successor that caught up as a follower does not wait for the leaver, and is ready without the old receipts](successor-that-followed-does-not-wait.md) | `operator/successor-that-followed-does-not-wait` | [`BackfillTest.whatAFollowerGaveUpIsAwaitedFromLeaversOnceItJoins`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [The switch to rules 5 locks a purse that is bound to some built programs](switch-locks-bound-purse.md) | `machine/bound-purse-locked` | [`BoundPurseTest`](../../ledger/state/src/test/java/tollgate/state/BoundPurseTest.java) |
+| [A run of CI printed seven failures that no record explains](tape-recorder-printed-failures.md) | K53 | `./tollgate test replay4 replay5 replay6`, through [`tools/record-tapes`](../../tools/record-tapes) |
 | [A pool that is fed through a teller pays one saver twice](teller-pool-refunds-wrong-saver.md) | `plain/teller-pool-refunds-wrong-saver` | [`PlainAndServicesTest.aTellerGivesAPoolOneHome`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), and [`PoolTest.aTellersClientIsPaidInItsOwnTokens`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
 | [Terms read by id hide that a service's code has been replaced](terms-by-id-hides-upgrade.md) | `clients/terms-by-id-hides-upgrade` | [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
