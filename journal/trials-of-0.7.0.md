@@ -24,7 +24,7 @@ A rolling switch from rules 6 to 7 under 15,917 deployments matched another test
 - **`ChangingCommitteeTest` and `HandoverCrashTest`** demanded progress without the joiner, which is the fork. They now start the joiner, and are otherwise as strict. **`FarBehindTest`** had dropped a case, and has it again.
 - **`ItemsTest`, the soundness model, `PieceWindowTest` and the tests of history's ceiling** follow changed rules, and are as strict.
 
-No one else has checked `LoadRunTest`. It stalled the client through a callback, which no longer can, and now stalls the client's thread itself. Its times and assertions are the same.
+No one else has checked the door's `StrangersTest`, of which one case demanded that a retry's mark be believed, or `LoadRunTest`. That stalled the client through a callback, which no longer can, and now stalls the client's thread itself. Its times and assertions are the same.
 
 ## Leads that no one has followed
 
