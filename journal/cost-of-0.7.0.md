@@ -12,4 +12,13 @@ The two commits ran in turn, each with a new seed. Every audit was clean, and no
 | Services: the worst region's | 463, 468, 476 | 462, 474, 472 |
 | Services: µs | 256, 244, 300 | 258, 265, 280 |
 
-The third runs were slower for both commits. The runs are short, so up to a third of the CPU is the JIT's, and a cost of a few percent would not show. The limit and full size were not measured.
+| Three more, on another machine | 0.6.0 | `52a53638` |
+|---|---|---|
+| Plain: p99, ms | 494, 541, 467 | 493, 478, 489 |
+| Plain: the worst region's | 507, 562, 481 | 510, 488, 502 |
+| Plain: µs | 387, 410, 314 | 366, 329, 352 |
+| Services: p99 | 453, 452, 460 | 459, 453, 474 |
+| Services: the worst region's | 465, 463, 471 | 468, 465, 477 |
+| Services: µs | 264, 248, 237 | 268, 251, 260 |
+
+Both times the median CPU of services was 4 or 5% higher, which is inside 0.6.0's range. The runs are short, so up to a third of the CPU is the JIT's, and a cost of a few percent would not show. The limit and full size were not measured.

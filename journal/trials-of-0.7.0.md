@@ -37,3 +37,6 @@ No one else has checked the door's `StrangersTest`, of which one case demanded t
 - A validator that was restarted 2 s after a kill did not stay up, once. A devnet on a half-built tree died under heavy load, once.
 - By reading, `CheckedBatch` accepts an unlinked batch of history on an ended committee's certificate.
 - Nothing deletes a dead validator's small file in `/dev/shm`.
+- By reading, `hasEpochEnded` does not stop a validator from becoming ready through the fence, and a recovery may hang if the lost disks' traces are an epoch ahead.
+- By reading, a bulk job of over 30 s, such as a large snapshot, may now make all validators drop consensus frames at once.
+- Two archives that were copied from one folder share a hold. An archive's log says "ready" before its cuts are filled.

@@ -28,6 +28,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One long head ends every stream of a shared connection](long-head-ends-shared-streams.md) | K30, `api/K30-long-head-ends-shared-streams` | [`MultiplexerTest.aHeadOfSeveralFramesEndsNoOtherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java) |
 | [Liars in several regions can make one relay ignore another for 10 s](made-up-ballots-cost-a-relay-its-peers.md) | none | [`HostileTest.norDoFalseVotesThatItSharesWithOtherRelays`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [After a fork is mended, a trace from the dropped branch can keep a validator from voting](mended-fork-leaves-a-mute-validator.md) | none | none yet |
 | [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
 | [Disks restored from before a committee grew can go on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |

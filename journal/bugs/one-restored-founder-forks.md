@@ -4,7 +4,7 @@
 - Status: open
 - Found by: a model tester
 - Test: [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java)
-- Exposed: a quorum of an ended epoch that is restored with old network files, on rebooted machines, while no later member reaches them in their first 2 s
+- Exposed: a quorum of an ended epoch that is restored with old network files, on rebooted machines or into other folders, while no later member reaches them in their first 2 s
 - Meanwhile: never restore a validator's folder, and keep its network file current
 
 **Seen.** A network of one grew to four. The founder's folder was restored from before that. It was `ready` in the first epoch after 3 s, and certified a second history, though the other three ran. Four restored disks of nine did the same. So does 0.6.0.
@@ -15,6 +15,7 @@
 Tidings now also go from caller to called, since it dials no joiner, and both sides of a pair redial within 1.6 s.
 
 **What remains.** With none of the three, it cannot be told from a sole founder after a power cut, which must go on.
+Another model tester got there with no reboot, twice of two times, by restoring into a new folder while the joiners were paused. `NodeFiles` names the trace after the data's path, where the network and the key might do.
 
 **Cost.** To roll a test network back past a handover, delete its `/dev/shm/tollgate-votes-*` too.
 
