@@ -9,7 +9,7 @@
 | Credit 0 to every purse in a leg | A loop of rehomings would add an index entry for each step |
 | **Credit 0 to each purse whose legs do not cancel** | Chosen. The format stays, and each such purse's holdings were already metered |
 
-Only the last was built. Its cost in throughput is unmeasured.
+Only the last was built. Since legs go [from a coin's origin](origins-of-money.md) a loop of rehomings leaves none, so every purse in a leg is now credited 0. Its cost in throughput is unmeasured.
 
 **The check.** `TrialBalance` keeps books from items alone. The ledger's test harness holds them against holdings, deposits and supplies after each cut that carries no work, so every story and generated history tests them. The simulator compares what is held for each purse of the genesis. The audit may start at any height, so it checks each receipt by itself.
 

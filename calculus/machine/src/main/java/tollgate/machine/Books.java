@@ -32,6 +32,7 @@ import tollgate.machine.state.Term;
 import tollgate.machine.state.Usage;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
+import tollgate.machine.value.Origins;
 import tollgate.machine.value.Printer;
 import tollgate.machine.value.Stack;
 import tollgate.machine.value.Value;
@@ -45,6 +46,9 @@ final class Books {
   static final Gate KEEPS_EVERY_LEG = Gate.since(7);
 
   private static final int RUN_OF_TOKENS_TICKS = 16;
+
+  /** Finding a part of a rehomed run, and its two legs. */
+  private static final int ORIGIN_TICKS = 48;
 
   /** So many runs of a stack are paid however little is left of the slice. */
   private static final int RUNS_PAID_AT_ONCE = 4;
@@ -86,8 +90,15 @@ final class Books {
   void turnTo(Hash deployment) {
     serving = null;
     if (current == null || !current.deployment().equals(deployment)) {
+      stopTracing();
       current = reportOf(deployment);
+      current.scope().setServed(true);
     }
+  }
+
+  /** The receipt that is to know the origins of what is rehomed now, if these rules trace them. */
+  Origins.@Nullable Scope tracing() {
+    return state.edition().has(Origins.ARE_TRACED) ? report().scope() : null;
   }
 
   Report report() {
@@ -166,18 +177,53 @@ final class Books {
   /**
    * Pays into a purse, or else each token's home. What the slice has no room for becomes a task.
    */
-  void pay(Stack stack, @Nullable Hash purse, boolean isDeposit) {
+  private void pay(Stack stack, @Nullable Hash purse, boolean isDeposit) {
     for (int i = 0; i < stack.runCount(); i++) {
       if (defers(stack, i, rest -> new Task.Payment(rest, purse, isDeposit && keepsEveryLeg()))) {
         return;
       }
       Stack.Tokens run = stack.run(i);
       Hash payee = purse == null ? run.home() : purse;
-      credit(payee, release(run, run.home().equals(payee) ? Fate.RETURNED : Fate.PAID));
-      note(Leg.Kind.PAYMENT, run, payee);
-      if (isDeposit) {
-        report().add(new Leg(Leg.Kind.DEPOSIT_BACK, run.home(), run.count()));
+      if (Origins.areKnownOf(run)) {
+        payRehomed(Origins.partsOf(run), run.home(), payee);
+        continue;
       }
+      credit(payee, release(run, run.home().equals(payee) ? Fate.RETURNED : Fate.PAID));
+      note(Leg.Kind.PAYMENT, run.home(), payee, run.count());
+      if (isDeposit) {
+        note(new Leg(Leg.Kind.DEPOSIT_BACK, run.home(), run.count()));
+      }
+    }
+  }
+
+  /** Pays each part as from its origin, in place of its rehoming. */
+  private void payRehomed(Stack origins, Hash home, Hash payee) {
+    Stack rest = origins;
+    for (int at = 0, done = 0; at < rest.runCount(); done++) {
+      if (done >= Origins.FEW_RUNS && serving != null && !slice.hasRoom()) {
+        queues.add(
+            serving, Task.NO_AUTHOR, new Task.Payment(runsFrom(at, rest), payee, false, home));
+        return;
+      }
+      Stack.Tokens part = rest.run(at++);
+      meter.count(ORIGIN_TICKS);
+      if (Origins.areKnownOf(part)) {
+        rest = new Stack(Origins.partsOf(part).runs().concat(runsFrom(at, rest).runs()));
+        at = 0;
+      } else {
+        changeHeld(home, -part.count());
+        credit(payee, part.count());
+        replaceRehoming(part, home, Leg.Kind.PAYMENT, payee);
+      }
+    }
+  }
+
+  void resume(Task.Payment rest) {
+    Hash home = rest.newHome();
+    if (home == null) {
+      pay(rest.stack(), rest.purse(), rest.isDeposit());
+    } else {
+      payRehomed(rest.stack(), home, Objects.requireNonNull(rest.purse()));
     }
   }
 
@@ -240,6 +286,7 @@ final class Books {
   }
 
   List<Progress> progress() {
+    stopTracing();
     List<Progress> progress = new ArrayList<>(reports.size());
     for (Report report : reports.values()) {
       progress.add(report.toProgress(state.agenda().firstRun(report.deployment()) != null));
@@ -276,16 +323,40 @@ final class Books {
         pacing);
   }
 
-  private void note(Leg.Kind kind, Stack.Tokens run, Hash payee) {
-    if (run.home().equals(payee)) {
+  private void stopTracing() {
+    if (current != null) {
+      current.scope().setServed(false);
+    }
+  }
+
+  private void note(Leg.Kind kind, Hash giver, Hash payee, long count) {
+    if (!giver.equals(payee)) {
+      note(new Leg(kind, Hash.ZERO, giver, payee, count));
+    }
+  }
+
+  private void note(Leg leg) {
+    report().add(leg, state.edition());
+  }
+
+  /** A run of a few origins goes straight from them, with no leg for the home that it passed. */
+  private void noteRehoming(Stack.Tokens run, Hash home) {
+    Stack parts = Origins.areKnownOf(run) && !run.home().equals(home) ? Origins.partsOf(run) : null;
+    if (parts == null || parts.runCount() > Origins.FEW_RUNS) {
+      note(Leg.Kind.REHOME, run.home(), home, run.count());
       return;
     }
-    Leg leg = new Leg(kind, Hash.ZERO, run.home(), payee, run.count());
-    if (keepsEveryLeg() && (kind == Leg.Kind.REHOME || run.source().equals(Stack.Tokens.REHOMED))) {
-      report().addInOrder(leg);
-    } else {
-      report().add(leg);
+    for (int i = 0; i < parts.runCount(); i++) {
+      meter.count(ORIGIN_TICKS);
+      replaceRehoming(parts.run(i), run.home(), Leg.Kind.REHOME, home);
     }
+  }
+
+  /** The receipt names the origin, so that purse counts as touched. */
+  private void replaceRehoming(Stack.Tokens origin, Hash home, Leg.Kind kind, Hash payee) {
+    changeHeld(origin.home(), 0);
+    note(Leg.Kind.REHOME, origin.home(), home, -origin.count());
+    note(kind, origin.home(), payee, origin.count());
   }
 
   private boolean keepsEveryLeg() {
@@ -303,7 +374,7 @@ final class Books {
       release(stack.run(done), fate);
     }
     while (newHome != null && done > 0) {
-      note(Leg.Kind.REHOME, stack.run(--done), newHome);
+      noteRehoming(stack.run(--done), newHome);
     }
   }
 
@@ -312,9 +383,12 @@ final class Books {
     if (from < RUNS_PAID_AT_ONCE || serving == null || slice.hasRoom()) {
       return false;
     }
-    Stack rest = new Stack(stack.runs().slice(from, stack.runCount()));
-    queues.add(serving, Task.NO_AUTHOR, work.apply(rest));
+    queues.add(serving, Task.NO_AUTHOR, work.apply(runsFrom(from, stack)));
     return true;
+  }
+
+  private static Stack runsFrom(int index, Stack stack) {
+    return new Stack(stack.runs().slice(index, stack.runCount()));
   }
 
   /** Accounts for tokens that stop being held for their home, and returns how many they are. */
@@ -322,7 +396,7 @@ final class Books {
     meter.count(RUN_OF_TOKENS_TICKS);
     changeHeld(run.home(), -run.count());
     if (fate == Fate.SPENT) {
-      report().add(new Leg(Leg.Kind.FUEL, run.home(), run.count()));
+      note(new Leg(Leg.Kind.FUEL, run.home(), run.count()));
     }
     Account account = accountOf(run.source());
     if (account != null) {

@@ -144,7 +144,7 @@ final class Evaluator {
 
   private Stack rehome(Stack stack, Hash home) {
     activation.add(new Effect.Rehome(stack, home));
-    return Stack.of(Stack.Tokens.REHOMED, home, stack.tokens());
+    return stack.rehomed(home, activation.cut().books().tracing());
   }
 
   private Value register(Value value) {

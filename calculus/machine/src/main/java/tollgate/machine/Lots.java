@@ -46,7 +46,7 @@ final class Lots {
     List<Value> runs = new ArrayList<>(payment.runCount());
     for (Value value : payment.runs()) {
       Tokens run = (Tokens) value;
-      runs.add(new Tokens(run.source(), run.home(), owner, run.count()));
+      runs.add(new Tokens(run.source(), run.home(), owner, run.count(), run.origins()));
     }
     return new Stack(Rope.of(runs));
   }

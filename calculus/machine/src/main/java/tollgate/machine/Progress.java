@@ -15,8 +15,7 @@ import tollgate.kernel.Leg;
  *
  * @param charge the fate so far of the deployment's own tokens; all zero in phase {@code LATER}
  * @param credits what these steps put into purses, each purse once: deposits, and tokens gone home
- * @param legs what those and its debits were for. Some may add up. A payment follows any rehoming
- *     that its money may have gone through
+ * @param legs what those and its debits were for. Some may add up
  * @param output what these steps sent to {@code rho:io:stdout}, {@linkplain
  *     tollgate.machine.value.Printer#escaped escaped}
  * @param errorOutput likewise for {@code rho:io:stderr}

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.kernel.Leg;
@@ -15,6 +14,7 @@ import tollgate.machine.state.Account;
 import tollgate.machine.state.Account.Fate;
 import tollgate.machine.value.Author;
 import tollgate.machine.value.Fault;
+import tollgate.machine.value.Origins;
 
 /** One deployment's {@link Progress} while the cut runs. */
 final class Report {
@@ -37,7 +37,7 @@ final class Report {
   private final @Nullable Account account;
   private final Map<Hash, long[]> credits = new LinkedHashMap<>(4);
   private final List<Leg> legs = new ArrayList<>(4);
-  private final List<Leg> ofRehomed = new ArrayList<>(0);
+  private final Origins.Scope scope = new Origins.Scope();
   private final List<String> output = new ArrayList<>(0);
   private final List<String> errorOutput = new ArrayList<>(0);
   private final List<Progress.Event> events = new ArrayList<>(0);
@@ -69,9 +69,12 @@ final class Report {
     credits.computeIfAbsent(purse, _ -> new long[1])[0] += amount;
   }
 
-  void add(Leg leg) {
+  /** The same money can be rehomed until its sum overflows, as it did before rules 7. */
+  void add(Leg leg, Edition edition) {
     for (int i = legs.size() - 1; i >= Math.max(0, legs.size() - RECENT_LEGS); i--) {
-      if (Leg.compareParties(legs.get(i), leg) == 0) {
+      if (edition.has(Books.KEEPS_EVERY_LEG)
+          ? legs.get(i).addsUpWith(leg)
+          : Leg.compareParties(legs.get(i), leg) == 0) {
         legs.set(i, legs.get(i).plus(leg.amount()));
         return;
       }
@@ -79,10 +82,8 @@ final class Report {
     legs.add(leg);
   }
 
-  /** A rehoming, or a payment of what was rehomed. These keep their order, after all others. */
-  void addInOrder(Leg leg) {
-    boolean addsUp = !ofRehomed.isEmpty() && ofRehomed.getLast().addsUpWith(leg);
-    ofRehomed.add(addsUp ? ofRehomed.removeLast().plus(leg.amount()) : leg);
+  Origins.Scope scope() {
+    return scope;
   }
 
   /** What its output, events and notices take in a receipt. */
@@ -164,7 +165,7 @@ final class Report {
         reductions,
         charge,
         credited,
-        ofRehomed.isEmpty() ? legs : Stream.concat(legs.stream(), ofRehomed.stream()).toList(),
+        legs,
         output,
         errorOutput,
         events,

@@ -207,7 +207,7 @@ final class Worker {
       case Task.Payment payment -> {
         state.remove(task);
         slice.advance();
-        cut.books().pay(payment.stack(), payment.purse(), payment.isDeposit());
+        cut.books().resume(payment);
       }
       case Task.Release release -> {
         state.remove(task);

@@ -40,6 +40,7 @@ final class Accounts {
   /** A receipt has room for 32 debits, of which the demand may take 17. */
   static final int COLLECTIONS_MAX = 15;
 
+  final Handovers handovers;
   private final ServiceCut cut;
   private final Hash deployment;
   private final Hash payer;
@@ -47,9 +48,6 @@ final class Accounts {
   private final List<Movement> movements = new ArrayList<>();
   private final List<Stack> loose = new ArrayList<>();
   private final List<Leg> legs = new ArrayList<>(4);
-
-  /** Those from one balance to another, which no rehoming can have touched. */
-  private final List<Leg> directPayments = new ArrayList<>(1);
 
   /** Copies of the stacks in hand at the savepoint, which go home if all since is undone. */
   private final List<Stack> refunds = new ArrayList<>(1);
@@ -70,6 +68,7 @@ final class Accounts {
     this.cut = cut;
     this.payer = payer;
     this.tariff = cut.services.tariff;
+    this.handovers = new Handovers(cut, deployment, this::note);
   }
 
   void debit(Hash purse, long tokens) {
@@ -86,7 +85,7 @@ final class Accounts {
 
   /** Empties a stack into a balance. A purse for tokens must be open. */
   void credit(Hash purse, Stack stack) {
-    notePayment(stack, purse);
+    handovers.pay(stack, purse);
     if (stack.isTokens()) {
       credit(purse, stack.takeAll());
     } else {
@@ -145,12 +144,14 @@ final class Accounts {
   }
 
   /** Empties the stacks of a value that has just been written to a service's state. */
-  void store(Value value, Hash service) {
+  void store(Value value, Hash service, byte[] key) {
+    handovers.store(value, service, key);
     value.forEachStack(stack -> hold(stack.asset(), stack.home(), stack.takeAll(), service));
   }
 
   /** Takes up the stacks of a value that has just been removed from there. */
-  Value release(Value value, Hash service) {
+  Value release(Value value, Hash service, byte[] key) {
+    handovers.recall(value, service, key);
     value.forEachStack(stack -> hold(stack.asset(), stack.home(), -track(stack).count(), service));
     return value;
   }
@@ -192,19 +193,6 @@ final class Accounts {
     note(new Leg(Leg.Kind.DEPOSIT_BACK, purse, tariff.tokensFor(room)));
   }
 
-  /** A stack is about to reach a balance. If it was rehomed to get there, that was a payment. */
-  private void notePayment(Stack stack, Hash payee) {
-    Hash giver = stack.giverTo(payee);
-    if (giver != null && stack.isAsDrawn() && stack.count() > 0) {
-      directPayments.add(new Leg(Leg.Kind.PAYMENT, stack.asset(), giver, payee, stack.count()));
-    } else if (giver != null) {
-      note(new Leg(Leg.Kind.PAYMENT, stack.asset(), giver, payee, stack.count()));
-      if (stack.home().equals(payee)) {
-        note(new Leg(Leg.Kind.REHOME, stack.asset(), giver, payee, -stack.count()));
-      }
-    }
-  }
-
   /** Tells the receipt what some movement was for. It moves nothing. */
   void note(Leg leg) {
     if (leg.amount() != 0) {
@@ -213,9 +201,7 @@ final class Accounts {
   }
 
   List<Leg> legs() {
-    List<Leg> all = new ArrayList<>(directPayments);
-    all.addAll(legs);
-    return all;
+    return legs;
   }
 
   void savepoint() {
@@ -223,7 +209,7 @@ final class Accounts {
     unitsAtSavepoint = units;
     legsAtSavepoint = legs.size();
     for (Stack stack : loose) {
-      refunds.add(new Stack(stack.asset(), stack.count(), stack.home()));
+      refunds.add(stack.copy());
     }
     if (assets != null) {
       assets.savepoint();
@@ -237,7 +223,7 @@ final class Accounts {
       assets.rollBack();
     }
     units = unitsAtSavepoint;
-    directPayments.clear();
+    handovers.rollBack();
     legs.subList(legsAtSavepoint, legs.size()).clear();
     loose.clear();
     loose.addAll(refunds);

@@ -40,6 +40,7 @@ record Issuer(Transaction transaction, Scope scope) {
     if (!scope.issued().contains(stack.asset()) || transaction.isFrozen(stack)) {
       return null;
     }
+    transaction.accounts.handovers.useUp(stack);
     transaction.accounts.note(
         new Leg(Leg.Kind.BURN, stack.asset(), stack.home(), stack.home(), stack.count()));
     addSupply(stack.asset(), stack.home(), -stack.takeAll());

@@ -59,7 +59,7 @@ final class Launch {
       Hash purse = instance.purses().get(declared.get(i).purse());
       draws[i] =
           transaction.accounts.track(
-              Stack.drawn(instance.drawAsset(i), instance.drawAmount(i), purse));
+              new Stack(instance.drawAsset(i), instance.drawAmount(i), purse));
     }
     return draws;
   }

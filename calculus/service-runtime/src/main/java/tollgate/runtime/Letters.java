@@ -55,7 +55,10 @@ record Letters(Transaction transaction, Scope scope, Primitives primitives) {
     Fault whyNot = transaction.cut.post(letter);
     if (whyNot == null) {
       transaction.add(letter);
-      stacks.forEach(it -> transaction.accounts.forward(it.home(), it.takeAll()));
+      for (Stack stack : stacks) {
+        transaction.accounts.handovers.useUp(stack);
+        transaction.accounts.forward(stack.home(), stack.takeAll());
+      }
       primitives.announce("sent", Value.of(letter.id()));
     }
     return whyNot;

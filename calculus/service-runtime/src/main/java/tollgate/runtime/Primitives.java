@@ -4,7 +4,6 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
-import tollgate.kernel.Leg;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Type;
@@ -167,20 +166,9 @@ record Primitives(Transaction transaction, Scope scope, @Nullable Hash caller) {
     return transaction.payHeir(asset, address, heir) ? Value.of(address) : null;
   }
 
-  private long giveTo(Hash home, Stack stack) {
-    if (!stack.home().equals(home)) {
-      transaction.accounts.note(
-          new Leg(Leg.Kind.REHOME, stack.asset(), stack.home(), home, stack.count()));
-    }
-    return stack.takeAll();
-  }
-
   /** Empties two stacks, which may be the same one, into a new one. */
   private Stack join(Stack one, Stack other, Hash home) {
-    Hash giver = (one.count() > 0 ? one : other).giverTo(home);
-    boolean isOnesGift = other.count() == 0 || Objects.equals(giver, other.giverTo(home));
-    long count = giveTo(home, one) + giveTo(home, other);
-    Stack stack = new Stack(one.asset(), count, home, isOnesGift ? giver : null);
+    Stack stack = transaction.accounts.handovers.join(one, other, home);
     transaction.prepareHome(home, stack);
     return transaction.accounts.track(stack);
   }

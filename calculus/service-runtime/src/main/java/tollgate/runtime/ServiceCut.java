@@ -62,6 +62,10 @@ public final class ServiceCut {
   final AssetCut assets;
   final long height;
   final long timeMs;
+
+  /** The rehomed stacks that this cut's timers and ends have stored. */
+  final Map<Handovers.Place, Handovers.Left> leftByTurns = new HashMap<>();
+
   private final World world;
   private final HashIndex touched = new HashIndex(16);
 

@@ -92,7 +92,7 @@ final class ServiceState {
   Value take(Service.Table table, byte[] key, Layout.Row row) {
     map.remove(key);
     freed.put(Bytes.wrap(key), new FreedDeposit(row.depositor(), Prices.rowRoom(table)));
-    return accounts.release(row.value(), deployed.id());
+    return accounts.release(row.value(), deployed.id(), key);
   }
 
   /** The stacks of a row that was there go home, and its depositor stays. */
@@ -102,20 +102,21 @@ final class ServiceState {
     Hash depositor = transaction.payer;
     if (old != null) {
       depositor = old.depositor();
-      transaction.cut.count(accounts.release(old.value(), deployed.id()).size());
+      transaction.cut.count(accounts.release(old.value(), deployed.id(), key).size());
     } else if (putBack != null) {
       depositor = putBack.depositor();
     } else {
       transaction.setAside(0, Prices.rowRoom(table), deployed.id());
     }
     map.put(key, new Layout.Row(depositor, value).toBytes());
-    accounts.store(value, deployed.id());
+    accounts.store(value, deployed.id(), key);
   }
 
   /** Its fuel and room must be held already. */
   void add(Layout.Timer timer, long askedMs) {
-    map.put(timer.key(askedMs, map.records().takeSerial()), timer.toBytes());
-    accounts.store(timer.arguments(), deployed.id());
+    byte[] key = timer.key(askedMs, map.records().takeSerial());
+    map.put(key, timer.toBytes());
+    accounts.store(timer.arguments(), deployed.id(), key);
     isToRefile = true;
   }
 
@@ -147,8 +148,10 @@ final class ServiceState {
         if (cell.value instanceof Stack stack) {
           accounts.hold(stack.asset(), cell.storedHome, -cell.storedTokens, deployed.id());
         }
-        accounts.store(cell.value, deployed.id());
+        accounts.store(cell.value, deployed.id(), Layout.cellKey(i));
         transaction.cut.count(cell.value.size());
+      } else if (cell != null && cell.value instanceof Stack) {
+        accounts.handovers.store(cell.value, deployed.id(), Layout.cellKey(i));
       }
     }
     freed.values().forEach(it -> accounts.refund(it.depositor(), 0, it.units(), deployed.id()));
@@ -165,6 +168,9 @@ final class ServiceState {
       Type type = deployed.service().cells().get(index).type();
       cell = new Cell(stored == null ? scope.blank(type) : ValueCodec.read(new Decoder(stored)));
       cells[index] = cell;
+      if (cell.value instanceof Stack) {
+        accounts.handovers.recall(cell.value, deployed.id(), Layout.cellKey(index));
+      }
       transaction.cut.count(cell.value.size());
     }
     return cell;

@@ -44,7 +44,7 @@ record Timers(Transaction transaction, Scope scope) {
         return "the stack has too few tokens to pay for the timer";
       }
       payer = fuel.home();
-      fuel.take(tokens);
+      transaction.accounts.handovers.useUp(fuel.split(tokens));
       transaction.accounts.holdFuel(payer, held.steps(), service.id());
       transaction.accounts.holdDeposit(payer, held.room(), service.id());
       transaction.accounts.note(new Leg(Leg.Kind.DEPOSIT_BACK, payer, held.steps() - tokens));

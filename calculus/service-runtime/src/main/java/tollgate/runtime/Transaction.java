@@ -249,6 +249,7 @@ final class Transaction {
     long fuelLeft = limit.steps() - steps - stepsSetAside;
     accounts.giveBack(payer, fuelLeft, limit.room() - room);
     accounts.note(new Leg(Leg.Kind.FUEL, payer, steps));
+    accounts.handovers.settle(!isSigned);
     accounts.settle(steps);
     cut.add(letters);
     long bytes = receiptBytes();

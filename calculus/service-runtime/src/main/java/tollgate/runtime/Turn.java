@@ -89,7 +89,8 @@ final class Turn {
       Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
       Transaction firing = prepaid(timer.cause(), timer.payer(), held);
       firing.dueMs = timer.dueMs();
-      return run(method, timer.arguments(), firing);
+      return run(
+          method, firing.accounts.release(timer.arguments(), service.id(), entry.key()), firing);
     }
     if (posted != null && upgradeMs <= untilMs) {
       return upgrade(posted);
@@ -112,7 +113,7 @@ final class Turn {
   }
 
   private Result run(Routine routine, Value arguments, Transaction transaction) {
-    Value[] given = ((Value.Items) transaction.accounts.release(arguments, service.id())).items();
+    Value[] given = ((Value.Items) arguments).items();
     transaction.attempt(
         () -> {
           Evaluator.call(transaction, transaction.visit(service), routine, given, null);
@@ -131,7 +132,9 @@ final class Turn {
       state.remove(entry.key());
       Layout.Kept kept = Layout.Kept.in(entry, service.service());
       transaction.accounts.refund(kept.depositor(), kept.steps(), kept.room(), service.id());
-      ticks += Prices.rowTicks(transaction.accounts.release(kept.value(), service.id()).size());
+      ticks +=
+          Prices.rowTicks(
+              transaction.accounts.release(kept.value(), service.id(), entry.key()).size());
     }
     cut.count(ticks);
     cut.countLoad(service);

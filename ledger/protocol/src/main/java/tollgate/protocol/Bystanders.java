@@ -1,8 +1,8 @@
 package tollgate.protocol;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,29 +18,16 @@ final class Bystanders {
 
   static Receipt addTo(Receipt receipt, List<Leg> legs) {
     Movements sums = receipt.movements();
-    Set<Account> missing = concernedBy(legs);
+    Set<Account> missing = new LinkedHashSet<>();
+    for (Leg leg : legs) {
+      missing.add(new Account(leg.asset(), leg.purse()));
+      missing.add(new Account(leg.asset(), leg.payee()));
+    }
     for (AssetFlow flow : sums.flows()) {
       flow.debits().forEach(it -> missing.remove(new Account(flow.asset(), it.purse())));
       flow.credits().forEach(it -> missing.remove(new Account(flow.asset(), it.purse())));
     }
     return missing.isEmpty() ? receipt : receipt.with(crediting(missing, sums), receipt.effects());
-  }
-
-  /** All but the homes that passed on just what they got. */
-  private static Set<Account> concernedBy(List<Leg> legs) {
-    Map<Account, Long> gains = new LinkedHashMap<>();
-    Set<Account> withOwnLegs = new HashSet<>();
-    for (Leg leg : legs) {
-      Account own = new Account(leg.asset(), leg.purse());
-      gains.merge(own, -leg.amount(), Long::sum);
-      if (leg.kind().hasPayee()) {
-        gains.merge(new Account(leg.asset(), leg.payee()), leg.amount(), Long::sum);
-      } else {
-        withOwnLegs.add(own);
-      }
-    }
-    gains.entrySet().removeIf(it -> it.getValue() == 0 && !withOwnLegs.contains(it.getKey()));
-    return gains.keySet();
   }
 
   private static Movements crediting(Set<Account> accounts, Movements sums) {

@@ -12,8 +12,8 @@ import tollgate.kernel.Leg;
  * One line of a purse's books. A receipt's items for a purse and an asset add up to exactly the
  * change in that balance. They are net: fuel and deposit that came back unused are in none.
  *
- * <p>A positive {@code PAYMENT} is always another's money that has reached the balance. No other
- * item is, so those alone are deposits that an exchange may credit.
+ * <p>A positive {@code PAYMENT} is money that was another's when the receipt began, and has reached
+ * the balance. No other item is, so those alone are deposits that an exchange may credit.
  *
  * @param asset {@link Movements#TOKEN}, or an asset's id
  * @param amount what it adds to the balance, or takes if it is negative. Never 0

@@ -12,13 +12,10 @@ import tollgate.kernel.Leg;
 
 /** Which {@link Leg}s a receipt stores, and which it leaves to be read from its sums. */
 public final class Legs {
-  /** Past so many, and some for each purse, the homes that money only passed count as one. */
+  /** Past so many, and some for each purse, rules 6 leave out those of purses that did not move. */
   private static final int LEGS_MAX = 64;
 
   private static final int MORE_FOR_EACH_PURSE = 4;
-
-  /** Who those then are. No one has its key. */
-  private static final Hash SEVERAL = Hash.ZERO;
 
   /** What can befall the same money any number of times in one cut. */
   private static final Set<Leg.Kind> REPEATABLE =
@@ -32,16 +29,9 @@ public final class Legs {
    * its sums imply just those legs, as a transfer's do.
    */
   public static Receipt addTo(Receipt draft, List<Leg> ofWork) {
-    List<Leg> all = withStored(new ArrayList<>(OwnMoney.unmask(ofWork)), draft);
+    List<Leg> all = withStored(new ArrayList<>(ofWork), draft);
     addUp(all);
-    Receipt receipt = Bystanders.addTo(draft, all);
-    HashIndex purses = receipt.movements().purses();
-    List<Leg> legs = concerning(receipt, purses, all);
-    if (areTooMany(legs, purses)) {
-      legs.replaceAll(leg -> unnamed(leg, purses));
-      addUp(legs);
-    }
-    return storing(legs, receipt);
+    return storing(all, Bystanders.addTo(draft, all));
   }
 
   /** The same under rules 6, which take a payment's last home at its word, and leave legs out. */
@@ -56,7 +46,7 @@ public final class Legs {
       legs.removeIf(leg -> REPEATABLE.contains(leg.kind()));
     }
     addUp(withStored(legs, receipt));
-    if (areTooMany(legs, purses)) {
+    if (legs.size() > LEGS_MAX + MORE_FOR_EACH_PURSE * purses.size()) {
       legs.removeIf(leg -> !purses.has(leg.purse()) || !purses.has(leg.payee()));
     }
     return storing(legs, receipt);
@@ -76,16 +66,6 @@ public final class Legs {
   private static List<Leg> withStored(List<Leg> legs, Receipt receipt) {
     legs.addAll(Objects.requireNonNullElse(receipt.movements().legs(), List.of()));
     return legs;
-  }
-
-  private static boolean areTooMany(List<Leg> legs, HashIndex purses) {
-    return legs.size() > LEGS_MAX + MORE_FOR_EACH_PURSE * purses.size();
-  }
-
-  private static Leg unnamed(Leg leg, HashIndex purses) {
-    Hash purse = purses.has(leg.purse()) ? leg.purse() : SEVERAL;
-    Hash payee = purses.has(leg.payee()) ? leg.payee() : SEVERAL;
-    return new Leg(leg.kind(), leg.asset(), purse, payee, leg.amount());
   }
 
   private static Receipt storing(List<Leg> legs, Receipt receipt) {

@@ -14,6 +14,7 @@ import tollgate.machine.Notice;
 import tollgate.machine.Progress;
 import tollgate.machine.edition.Edition;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.value.Origins;
 import tollgate.protocol.Amount;
 import tollgate.protocol.Call;
 import tollgate.protocol.Charge;
@@ -35,15 +36,12 @@ import tollgate.protocol.Surcharge;
 record Receipts(long height, long timeMs, DirectCalls direct, Edition edition) {
   private static final Gate ITEMISES = Gate.since(6);
 
-  /** No purse's own money is a payment to it, and no size turns one kind of item into another. */
-  private static final Gate TRUE_PAYMENTS = Gate.since(7);
-
   /** A name that is imported twice is listed twice, so a program tells where emitters begin. */
   private static final Gate REPEATS_IMPORTS = Gate.since(7);
 
   /** The receipt, which then also says what its sums were for. */
   static Receipt itemised(Receipt receipt, Progress progress, Books books) {
-    if (books.has(TRUE_PAYMENTS)) {
+    if (books.has(Origins.ARE_TRACED)) {
       return Legs.addTo(receipt, progress.legs());
     }
     return books.has(ITEMISES) ? Legs.addSomeTo(receipt, progress.legs()) : receipt;

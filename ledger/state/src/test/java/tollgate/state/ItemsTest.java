@@ -174,7 +174,7 @@ class ItemsTest {
     assertThat(
             lines(
                 story.call(1, "deposit(rehome(draw(wallet, 9), %s), %s)".formatted(to(2), to(3)))))
-        .contains("w3 payment 9 w2");
+        .contains("w3 payment 9 w1");
   }
 
   @Test
@@ -193,9 +193,6 @@ class ItemsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/program-chooses-the-counterparty.md",
-      withExceptions = AssertionError.class)
   void aPaymentNamesThePurseThatItWasDrawnFrom() {
     callOfMirror("deposit(rehome(s, other), owner)");
     assertThat(linesOf("w0 payment")).containsExactly("w0 payment 50 w1");
@@ -208,18 +205,12 @@ class ItemsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/true-payment-is-netted-away.md",
-      withExceptions = AssertionError.class)
   void soDoesOneThatWasRehomedToItsOwnHome() {
     assertThat(callOfMirror("pot = rehome(pot, caller()); deposit(rehome(s, caller()), owner)"))
         .contains("w1 payment -50 w0");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/own-money-is-a-payment-by-a-decoy.md",
-      withExceptions = AssertionError.class)
   void aPaymentBetweenOthersMakesNoPaymentOfOwnMoney() {
     ServiceStory story = new ServiceStory(exchange);
     ServiceStory.Published decoy =

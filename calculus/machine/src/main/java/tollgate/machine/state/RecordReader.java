@@ -287,6 +287,7 @@ final class RecordReader {
       case SEARCH -> delivery(true);
       case PAYMENT -> new Task.Payment(new Stack(rope()), optional(), false);
       case REFUND -> new Task.Payment(new Stack(rope()), optional(), true);
+      case HANDOVER -> new Task.Payment(new Stack(rope()), optional(), false, hash());
       case RELEASE -> new Task.Release(new Stack(rope()), in.bool(), null);
       case REHOMING -> new Task.Release(new Stack(rope()), false, optional());
       case CLEANUP -> new Task.Cleanup();

@@ -52,7 +52,9 @@ final class RecordWriter {
     /** A payment of a deposit. */
     REFUND,
     /** A release that knows the new home. */
-    REHOMING
+    REHOMING,
+    /** A payment of what was rehomed. */
+    HANDOVER
   }
 
   enum PortForm {
@@ -266,9 +268,14 @@ final class RecordWriter {
                 .bool(search.isGivenBack());
       }
       case Task.Payment payment -> {
-        out.tag(payment.isDeposit() ? WorkForm.REFUND : WorkForm.PAYMENT);
+        Hash home = payment.newHome();
+        out.tag(
+            home != null
+                ? WorkForm.HANDOVER
+                : payment.isDeposit() ? WorkForm.REFUND : WorkForm.PAYMENT);
         stack(payment.stack());
-        yield optional(payment.purse());
+        optional(payment.purse());
+        yield home == null ? out : hash(home);
       }
       case Task.Release release -> {
         Hash home = release.newHome();

@@ -215,11 +215,21 @@ public record Task(long serial, long run, long author, long call, boolean isUnde
     }
   }
 
-  /** The rest of a long stack, on its way to a purse or, if it names none, home. */
-  public record Payment(Stack stack, @Nullable Hash purse, boolean isDeposit) implements Work {
+  /**
+   * The rest of a long stack, on its way to a purse or, if it names none, home.
+   *
+   * @param newHome whose it now is, if it was rehomed and the stack tells its origins
+   */
+  public record Payment(
+      Stack stack, @Nullable Hash purse, boolean isDeposit, @Nullable Hash newHome)
+      implements Work {
+    public Payment(Stack stack, @Nullable Hash purse, boolean isDeposit) {
+      this(stack, purse, isDeposit, null);
+    }
+
     @Override
     public List<Stack> stacks() {
-      return List.of(stack);
+      return List.of(newHome == null ? stack : stack.rehomed(newHome, null));
     }
 
     @Override

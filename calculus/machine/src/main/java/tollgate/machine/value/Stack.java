@@ -20,8 +20,10 @@ public final class Stack implements Value {
    * @param source the deployment that they were debited for, or {@link #REHOMED}
    * @param home the purse that they go to if they are dropped
    * @param owner whom they were paid in for, as {@code caller()} would name that party
+   * @param origins absent unless some were rehomed in this cut
    */
-  public record Tokens(Hash source, Hash home, Hash owner, long count) implements Value {
+  public record Tokens(Hash source, Hash home, Hash owner, long count, @Nullable Origins origins)
+      implements Value {
     /** The source of tokens that were given a new home, and so count as paid. */
     public static final Hash REHOMED = Hash.ZERO;
 
@@ -30,8 +32,22 @@ public final class Stack implements Value {
       this(source, home, home, count);
     }
 
-    public Tokens withCount(long other) {
-      return new Tokens(source, home, owner, other);
+    public Tokens(Hash source, Hash home, Hash owner, long count) {
+      this(source, home, owner, count, null);
+    }
+
+    /** The first so many. */
+    public Tokens withCount(long fewer) {
+      return new Tokens(source, home, owner, fewer, origins);
+    }
+
+    private Tokens after(long first) {
+      return new Tokens(
+          source, home, owner, count - first, origins == null ? null : origins.after(first));
+    }
+
+    private Tokens followedBy(Tokens alike) {
+      return new Tokens(source, home, owner, count + alike.count, Origins.ofJoined(this, alike));
     }
 
     @Override
@@ -81,6 +97,15 @@ public final class Stack implements Value {
     return count == 0 ? EMPTY : new Stack(new Tokens(source, home, owner, count));
   }
 
+  /** The same tokens as one run with another home. A receipt may be told their origins. */
+  public Stack rehomed(Hash home, Origins.@Nullable Scope receipt) {
+    if (tokens() == 0) {
+      return EMPTY;
+    }
+    Origins origins = receipt == null ? null : Origins.of(this, receipt);
+    return new Stack(new Tokens(Tokens.REHOMED, home, home, tokens(), origins));
+  }
+
   /** The stacks among some values. */
   public static List<Stack> among(Rope values) {
     if (values.tokens() == 0) {
@@ -118,7 +143,7 @@ public final class Stack implements Value {
         || !last.owner.equals(next.owner)) {
       return new Stack(runs().concat(after.runs()));
     }
-    Rope merged = after.runs().splice(0, 1, next.withCount(last.count + next.count));
+    Rope merged = after.runs().splice(0, 1, last.followedBy(next));
     return new Stack(runs().slice(0, runCount() - 1).concat(merged));
   }
 
@@ -136,8 +161,7 @@ public final class Stack implements Value {
       return count == 0 ? new Halves(EMPTY, this) : new Halves(this, EMPTY);
     }
     if (only != null) {
-      return new Halves(
-          new Stack(only.withCount(count)), new Stack(only.withCount(only.count - count)));
+      return new Halves(new Stack(only.withCount(count)), new Stack(only.after(count)));
     }
     int whole = several.itemsWithin(count);
     Rope first = several.slice(0, whole);
@@ -146,7 +170,7 @@ public final class Stack implements Value {
     if (missing > 0) {
       Tokens cut = run(whole);
       first = first.concat(Rope.of(cut.withCount(missing)));
-      rest = rest.splice(0, 1, cut.withCount(cut.count - missing));
+      rest = rest.splice(0, 1, cut.after(missing));
     }
     return new Halves(new Stack(first), new Stack(rest));
   }

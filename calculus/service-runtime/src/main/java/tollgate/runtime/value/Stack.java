@@ -17,7 +17,9 @@ public final class Stack implements Value {
   private final Hash home;
   private final @Nullable Hash giver;
   private long count;
-  private boolean isAsDrawn;
+
+  /** Absent unless this receipt has rehomed it. */
+  private @Nullable Givers givers;
 
   public Stack(Hash asset, long count, Hash home) {
     this(asset, count, home, null);
@@ -28,17 +30,6 @@ public final class Stack implements Value {
     this.asset = asset;
     this.count = count;
     this.home = home;
-  }
-
-  public static Stack drawn(Hash asset, long count, Hash purse) {
-    Stack stack = new Stack(asset, count, purse);
-    stack.isAsDrawn = true;
-    return stack;
-  }
-
-  /** Whether this transaction took it from its home's balance, and has not rehomed it. */
-  public boolean isAsDrawn() {
-    return isAsDrawn;
   }
 
   public static Stack empty(Hash asset) {
@@ -63,27 +54,54 @@ public final class Stack implements Value {
   }
 
   /**
-   * Whose money it would have been, if it came to an address now: its home's, or at home the one
-   * that all of it had earlier in this transaction. That is never stored.
+   * Under rules 6, whose money it would have been, if it came to an address now: its home's, or at
+   * home the one that all of it had earlier in this transaction. That is never stored.
    */
   public @Nullable Hash giverTo(Hash address) {
     return address.equals(home) ? giver : home;
   }
 
+  public boolean isRehomed() {
+    return givers != null;
+  }
+
+  public Givers givers() {
+    return givers == null ? Givers.only(home, count) : givers;
+  }
+
+  public void setGivers(Givers ofAll) {
+    Invariant.check(ofAll.parts().tokens() == count, "each coin has one giver");
+    boolean isAllOwn =
+        count == 0 || (ofAll.parts().runCount() == 1 && ofAll.parts().run(0).home().equals(home));
+    givers = isAllOwn ? null : ofAll;
+  }
+
   /** Returns how many it took, which the caller must account for. */
-  public long take(long some) {
+  public long takeAll() {
+    long all = count;
+    count = 0;
+    givers = null;
+    return all;
+  }
+
+  /** Moves the first so many to a new stack with the same home. */
+  public Stack split(long some) {
     Invariant.check(some >= 0 && some <= count, "a stack gives only what it has");
     count -= some;
-    return some;
+    Stack first = new Stack(asset, some, home, giver);
+    if (givers != null) {
+      var halves = givers.parts().split(some);
+      first.setGivers(new Givers(halves.first()));
+      setGivers(new Givers(halves.rest()));
+    }
+    return first;
   }
 
-  public long takeAll() {
-    return take(count);
-  }
-
-  /** Moves so many to a new stack with the same home. */
-  public Stack split(long some) {
-    return isAsDrawn ? drawn(asset, take(some), home) : new Stack(asset, take(some), home, giver);
+  /** One like it, of which the caller must see that only one is spent. */
+  public Stack copy() {
+    Stack copy = new Stack(asset, count, home);
+    copy.givers = givers;
+    return copy;
   }
 
   @Override
