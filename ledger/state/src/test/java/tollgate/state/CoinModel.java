@@ -32,14 +32,13 @@ final class CoinModel {
   }
 
   /** Moves the first so many to the back of another place, if there are so many. */
-  boolean split(String from, int count, String to) {
+  void split(String from, int count, String to) {
     if (count > at(from).size()) {
-      return false;
+      return;
     }
     List<Coin> first = at(from).subList(0, count);
     at(to).addAll(first);
     first.clear();
-    return true;
   }
 
   void move(String from, String to) {

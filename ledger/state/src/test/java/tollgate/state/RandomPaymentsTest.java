@@ -9,7 +9,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,19 +31,14 @@ class RandomPaymentsTest {
   private static final List<Hash> WALLETS =
       IntStream.range(0, USERS).mapToObj(user -> Exchange.wallet(user).address()).toList();
 
-  /** Code with a hole for what follows, and the same on the model, which says whether to go on. */
-  private record Step(String code, BooleanSupplier play) {
+  /** Code with a hole for what follows, and the same on the model. */
+  private record Step(String code, Runnable play) {
     static Step of(String code, Runnable... acts) {
-      return new Step(
-          code,
-          () -> {
-            Stream.of(acts).forEach(Runnable::run);
-            return true;
-          });
+      return new Step(code, () -> Stream.of(acts).forEach(Runnable::run));
     }
 
     Step then(Step next) {
-      return new Step(with(next.code), () -> play.getAsBoolean() && next.play.getAsBoolean());
+      return of(with(next.code), play, next.play);
     }
 
     String with(String rest) {
@@ -100,11 +94,11 @@ class RandomPaymentsTest {
       int user = random.nextInt(USERS);
       int method = random.nextInt(4);
       model.draw("s", user, 12);
-      bodies.get(method).play().getAsBoolean();
+      bodies.get(method).play().run();
       String block = "box.m%d(draw<%s>(wallet, 12))".formatted(method, isAsset ? "usd" : "token");
       assertThat(shownBy(List.of(story.call(user, block, box)))).isEqualTo(model.endReceipt());
       model.move("b", "s");
-      bodies.get(4 + method).then(bodies.get(7 - method)).play().getAsBoolean();
+      bodies.get(4 + method).then(bodies.get(7 - method)).play().run();
       assertThat(shownBy(exchange.cut().receipts())).isEqualTo(model.endReceipt());
     }
   }
@@ -127,7 +121,7 @@ class RandomPaymentsTest {
       int user = random.nextInt(USERS);
       int count = 4 * random.nextInt(1, 6);
       model.draw("s", user, count);
-      body.play().getAsBoolean();
+      body.play().run();
       model.refund("s");
       assertThat(shownBy(exchange.cut(send(user, count, box)).receipts()))
           .isEqualTo(model.endReceipt());
