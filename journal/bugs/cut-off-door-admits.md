@@ -1,10 +1,10 @@
 # A deployment sent to a validator that has just been cut off waits past 2 s
 
 - Ids: N29, K43
-- Status: open
+- Status: no fix
 - Found by: a model developer, on real validators
-- Test: [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)
-- Exposed: clients of a region in the first 2 s after it is cut off, or about 4 s among 300 validators
+- Test: [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes
+- Exposed: clients of a region in the first second after it is cut off, or about 2.5 s among 300 validators
 - Meanwhile: use a client that sends a copy to another validator, as the Java and TypeScript ones do
 
 **How it showed.** Waits of up to 6.6 s on 300 validators, and a worst second's p99 of 2.1 s on 8.
@@ -24,5 +24,9 @@ In the simulator, one of 4, four of 8 and three of 13 admit nothing from 2 s on 
 
 **Cost.** With no vote to spare, a needed validator that pauses for over 1.7 s closes all doors until it answers. Clients send again.
 
-**What remains.** What is admitted before the door knows. Once a block has left, it may be final on the other side or lost, so for that there is no fix: only the client can go elsewhere.
-The time until the door knows could be shorter, with probes all the time. While round trips are known to be over 300 ms, it is still 5 s.
+**Sooner, in 0.7.0.** Probes begin 440 ms after the last finalization, just past an idle network's pace. The door closes 360 ms later if too many have sent nothing at all since their probe. Any frame counts until 1.7 s, so peers who are merely slow to answer do not close it.
+One of 4 now admits nothing from 1 s on. Timeouts still stretch only from 1.2 s. The cost: up to 100 probes a second from each validator at a change of leader, and with no vote to spare a pause of 0.8 s closes the doors.
+
+**What remains has no fix.** A door cannot tell a link that has just failed from one whose next frame is on its way, so it needs a round trip to know. If it asked a quorum before each admission, the links could fail just after the answer.
+And once a block has left, it may be final on the other side or lost. Only the client can go elsewhere. The promise of 2 s has always left out what is sent as a fault begins.
+While round trips are known to be over 300 ms, it is still 5 s.

@@ -22,4 +22,4 @@ It could also have 299 voters send the leader 704 KiB each. And a leader that ta
 A validator whose blocks are slow to leave it does the same in good faith. At first each member of a troubled region ended a term in turn, six in 12 s. Now those who were waiting when one objection was upheld count it as their own.
 The next term can fall to one of the victims, so a leader that lacks over five final cuts passes its term on at once.
 
-**Limits.** A second liar who picks on the same validator in one round holds it for 20 s. No one objects while over 1 MiB is ordered and not certified, since an honest leader then leaves blocks waiting too. A leader that fills its own cuts can hide behind that.
+**Limits.** A second liar who picks on the same validator in one round holds it for 20 s. Until 0.7.0 a leader could also [hide behind full cuts](leader-censors-for-its-term.md).

@@ -3,7 +3,7 @@
 - Ids: N24, N33, K36
 - Status: open
 - Found by: a model developer, on real validators and in the simulator
-- Test: [`BoundsUnderFaultsTest.soDoSevenOfThem`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 6 s. These pass: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)
+- Test: [`BoundsUnderFaultsTest.soDoThirteen`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 8 s. These pass: `soDoSevenOfThem`, [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java)
 - Exposed: networks in which over four liars are next in the order of leaders
 - Meanwhile: wait; remove liars from the committee
 
@@ -24,6 +24,18 @@ A censor's successor has 300 ms to take the blocks that wait, and voters skip at
 | are silent | 1.9, as before | 2.6 | 3.6 |
 
 **Cost.** A network that needs longer timeouts though its votes are quick gets them only after a third of its leaders have failed.
+
+**Neglect now adds up across terms.** Only a validator that had itself waited out one censor gave the next the short 300 ms. Those were often too few to end a term, so the second censor got the full 1.5 s again.
+Now any block that has waited 1.5 s of finalizing counts, under whichever leaders. The longest silence, over four seeds:
+
+| Censors in a row | Near each other | In four regions |
+|---|---|---|
+| 4 of 13 | 3.1 s, now 3.2 | 5.1, as before |
+| 7 of 22 | 6.2, now 4.5 | 7.9, now 6.8 |
+| 13 of 40 | 7.7, now 8.3 | 12.4, now 11.4 |
+
+I did not find why one case lost. Each further censor costs 0.3 to 0.75 s: a first finalization, its 300 ms and a skip.
+A lottery by each member's own signature would need no shared key. It was not built: it must be drawn a term ahead, so three liars would have led by then, and each draw still falls on a liar one time in three.
 
 **Why 5 s cannot hold for all.** A deterministic protocol can be made to take one more round than there may be faults (Fischer and Lynch's bound). For 99 of 300 that is 100 rounds, and the widest journey takes 118 ms.
 Leaders drawn by a common coin would only make long runs unlikely, and need a shared key that the committee does not have. A draw from the last cut's hash could be chosen by the last leader.

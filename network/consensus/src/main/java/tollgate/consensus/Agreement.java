@@ -159,14 +159,17 @@ final class Agreement {
     }
     lanes.takeUnshared(sender, proposal.blocks());
     if (shouldForward) {
-      // The mandate that came with it was not verified if we held one already.
-      Proposal verified = proposal.under(context.terms().mandateAt(cut.view()));
-      proposer.forward(sender, verified, lanes.rosters().onCut(cut));
+      proposer.forward(sender, verified(proposal), lanes.rosters().onCut(cut));
     }
     if (known == null) {
-      hold(cut);
+      hold(proposal);
       act();
     }
+  }
+
+  /** The mandate that came with it was not verified if we held one already. */
+  private Proposal verified(Proposal proposal) {
+    return proposal.under(context.terms().mandateAt(proposal.cut().view()));
   }
 
   void onVotes(int sender, Votes votes) {
@@ -340,12 +343,17 @@ final class Agreement {
    */
   private void lead(Proposal proposal) {
     proposer.send(proposal, lanes.rosters().onCut(proposal.cut()));
-    hold(proposal.cut());
+    hold(proposal);
     voter.voteOnProposals();
     context.loop().after(Math.max(0, proposer.microsToNext()), this::act);
   }
 
-  private void hold(Cut cut) {
+  private void hold(Proposal proposal) {
+    Cut cut = proposal.cut();
+    lanes
+        .bypass()
+        .passOn(
+            () -> verified(proposal).carrying(List.of(), proposer.verifiedBlocks(proposal), false));
     order.chain().addProposal(cut);
     lanes.onProposal(cut);
     pacemaker.onProposal(cut);
@@ -373,6 +381,7 @@ final class Agreement {
     }
     order.clocks().onVoted(certificate.votes().voters());
     relay.onCertificate(certificate);
+    lanes.bypass().passOn(() -> new Message.Vote(certificate.votes()));
     ownVotes.onCertificate(ballot);
     if (ballot.kind() == Kind.CHECKPOINT) {
       deferred.onVerified(ballot.number());

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tollgate.consensus.Message.Blocks;
@@ -33,14 +33,18 @@ final class Bundler {
 
   private final Context context;
   private final Supplier<Roster> roster;
-  private final IntSupplier leader;
+  private final LongSupplier view;
+  private final Bypass bypass;
   private final Batch outward = new Batch(this::sendOut);
   private final Batch inward = new Batch(this::sendIn);
+  private long lostTerm = -1;
+  private long lostAgainTerm = -1;
 
-  Bundler(Context context, Supplier<Roster> roster, IntSupplier leader) {
+  Bundler(Context context, Supplier<Roster> roster, LongSupplier view, Bypass bypass) {
+    this.bypass = bypass;
     this.context = context;
     this.roster = roster;
-    this.leader = leader;
+    this.view = view;
   }
 
   /** Sends blocks of ours on their way. */
@@ -58,6 +62,33 @@ final class Bundler {
   }
 
   /**
+   * Sends a small block of ours to go with a cut. If the leader keeps missing those, and our relays
+   * have failed too, a sponsor bundles it.
+   */
+  void sendToLeaders(int[] leaders, Block block) {
+    context.peers().send(leaders, new Blocks(Hop.TO_LEADER, List.of(block)));
+    if (lostAgainTerm == term() && !bypass.sponsors().isEmpty()) {
+      context
+          .peers()
+          .send(bypass.sponsors().getFirst(), new Blocks(Hop.TO_BUNDLER, List.of(block)));
+    }
+  }
+
+  /** Says that no leader has taken such a block in time. Any change of leader can do that once. */
+  void onLost() {
+    lostAgainTerm = lostTerm;
+    lostTerm = term();
+  }
+
+  private long term() {
+    return context.terms().termOf(view.getAsLong());
+  }
+
+  private int leader() {
+    return context.terms().leaderOf(view.getAsLong());
+  }
+
+  /**
    * Sends blocks of ours again, to the leader and to someone new in each group. No one passes on
    * what it already holds, so this reaches just the groups that missed them.
    */
@@ -66,7 +97,7 @@ final class Bundler {
       context.peers().sendAgainToAll(new Blocks(Hop.LAST, blocks));
       return;
     }
-    context.peers().sendAgain(new int[] {leader.getAsInt()}, new Blocks(Hop.LAST, blocks));
+    context.peers().sendAgain(new int[] {leader()}, new Blocks(Hop.LAST, blocks));
     int[] forwarders = IntStream.range(0, context.groups().count()).map(this::anyOf).toArray();
     context.peers().sendAgain(forwarders, new Blocks(Hop.TO_FORWARDER, blocks));
   }
@@ -105,7 +136,7 @@ final class Bundler {
                 otherGroups().map(group -> isSmall ? bundlerOf(group) : anyOf(group)),
                 IntStream.of(nearby))
             .toArray();
-    int leading = leader.getAsInt();
+    int leading = leader();
     if (Arrays.stream(forwarders).noneMatch(forwarder -> forwarder == leading)) {
       context.peers().send(leading, new Blocks(Hop.LAST, blocks));
     }

@@ -40,6 +40,7 @@ final class Gaps {
   private final Chain chain;
   private final BlockStore blocks;
   private final Delivery delivery;
+  private final Bypass bypass;
   private final BitSet sayHistoryIsGone = new BitSet();
   private final Fetcher<Gap> fetcher;
   private final Map<Gap, Wanted> missingBlocks = new HashMap<>();
@@ -55,7 +56,8 @@ final class Gaps {
 
   private int any;
 
-  Gaps(Context context, Chain chain, BlockStore blocks, Delivery delivery) {
+  Gaps(Context context, Chain chain, BlockStore blocks, Delivery delivery, Bypass bypass) {
+    this.bypass = bypass;
     this.context = context;
     this.chain = chain;
     this.blocks = blocks;
@@ -170,7 +172,10 @@ final class Gaps {
           currentView - view <= RECENT_VIEWS
               || (chain.isLinkedUp() && view > chain.tip().cut().view());
       boolean isBestGuess = attempt == 1 && isRecent && leader != context.self();
-      if (attempt % 2 == 0) {
+      List<Integer> sponsors = bypass.sponsors();
+      if (attempt > 0 && attempt <= sponsors.size() && view < currentView) {
+        return List.of(sponsors.get(attempt - 1));
+      } else if (attempt % 2 == 0) {
         return List.of(gap.isOfBlocks() ? nearby : pickIn(context.ownGroup()));
       } else if ((view >= currentView || isBestGuess) && context.peers().isLinked(leader)) {
         return List.of(leader);
@@ -203,6 +208,7 @@ final class Gaps {
           wanted.add(missingBlocks.get(gap));
         } else {
           context.counters().count("cut_fetches");
+          bypass.onMissed();
           context.peers().send(server, new WantCuts(gap.link(), chain.tip().height()));
         }
       }

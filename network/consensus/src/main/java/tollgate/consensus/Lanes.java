@@ -13,10 +13,14 @@ import tollgate.crypto.Signatures;
 final class Lanes {
   private static final long SWEEP_MICROS = 500_000;
 
+  /** A block that is so long past its turn goes again, in time to spare an objection. */
+  private static final long LOST_MICROS = 1_000_000;
+
   private final Context context;
   private final Application application;
   private final Order order;
   private final Rosters rosters;
+  private final Bypass bypass;
   private final Gaps gaps;
   private final Bundler bundler;
   private final OwnLane ownLane;
@@ -29,12 +33,9 @@ final class Lanes {
     this.application = application;
     this.order = order;
     rosters = new Rosters(context.groups(), order.chain().tip().cut());
-    gaps = new Gaps(context, order.chain(), order.blocks(), delivery);
-    bundler =
-        new Bundler(
-            context,
-            this::roster,
-            () -> context.terms().leaderOf(order.certificates().currentView()));
+    bypass = new Bypass(context);
+    gaps = new Gaps(context, order.chain(), order.blocks(), delivery, bypass);
+    bundler = new Bundler(context, this::roster, order.certificates()::currentView, bypass);
     ownLane = new OwnLane(context, application, order.chain(), order.blocks(), bundler);
     picker = new Picker(context, application, order, delivery);
     fitness = new Fitness(context, order, application);
@@ -46,6 +47,10 @@ final class Lanes {
 
   Rosters rosters() {
     return rosters;
+  }
+
+  Bypass bypass() {
+    return bypass;
   }
 
   Gaps gaps() {
@@ -74,13 +79,22 @@ final class Lanes {
 
   /** How long the leader has left a block of ours out without a reason that we can see. */
   long neglectedMicros() {
-    return picker.mayHoldBack(context.self()) ? 0 : ownLane.waitedMicros();
+    return isHeldBack() || picker.mayLackRoom() ? 0 : ownLane.waitedMicros();
   }
 
-  /** The same for a payload, which a leader can also pass over in block after block. */
+  /**
+   * The same for a payload, which a leader can also pass over in block after block. A leader can
+   * fill its cuts itself, so a lack of room excuses it only while our lane gets its share.
+   */
   long objectionableMicros() {
-    boolean mayBeOurOwnDoing = !fitness.hasKeptUp() || picker.mayHoldBack(context.self());
-    return mayBeOurOwnDoing ? 0 : ownLane.payloadWaitedMicros();
+    if (!fitness.hasKeptUp() || isHeldBack()) {
+      return 0;
+    }
+    return picker.mayLackRoom() ? ownLane.payloadOverdueMicros() : ownLane.payloadWaitedMicros();
+  }
+
+  private boolean isHeldBack() {
+    return application.isHeldBack(context.self());
   }
 
   void onBlocks(int sender, Blocks message) {
@@ -138,7 +152,8 @@ final class Lanes {
 
   void onTick() {
     context.pace().onLoad(application.busyShare());
-    ownLane.onTick(picker.mayHoldBack(context.self()), fitness.isFit() && fitness.isInTouch());
+    boolean awaitsTurn = picker.mayLackRoom() && ownLane.payloadOverdueMicros() < LOST_MICROS;
+    ownLane.onTick(isHeldBack() || awaitsTurn, fitness.isFit() && fitness.isInTouch());
     gaps.onTick(order.certificates().currentView(), roster());
     if (context.microsSince(sweptMicros) > SWEEP_MICROS) {
       sweptMicros = context.nowMicros();

@@ -122,6 +122,9 @@ public sealed interface Message {
 
     /** For a clock. The answer is timed. */
     static final Ask POLL = new Ask(-2, false);
+
+    /** For news, and for all that follows in the next moments: see {@link Bypass}. */
+    static final Ask FEED = new Ask(-6, false);
   }
 
   record Answer(long nonce, Standing standing, List<Votes> certificates, long clockMs)

@@ -59,6 +59,9 @@ final class Neglect {
   boolean leavesOut(long waitedMicros) {
     long heldMicros = untilLastFinalization(waitedMicros);
     wasNeglected &= heldMicros > Patience.usualMicros(NEGLECT);
+    // Skips can be so quick that no one leader has had long.
+    wasNeglected |=
+        Math.min(heldMicros, finalizedMicros - unbrokenMicros) > patience.micros(NEGLECT);
     boolean isNeglected =
         Math.min(heldMicros, steadySince(termStartMicros)) > patience.micros(NEGLECT)
             || (wasNeglected

@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes our blocks, and proposes each payload until a cut that holds it is final.
@@ -39,15 +42,33 @@ final class OwnLane {
    */
   private static final int SUCCESSOR_BYTES_MAX = 32 << 10;
 
+  /** We insist on only this part of an even share, since a leader counts from later than we do. */
+  private static final int SHARE_PART = 2;
+
+  /** A payload's wait, which goes on from block to block if it is passed over. */
+  private static final class Wait {
+    final long startMicros;
+
+    /** How much will be final when our lane's share has covered it. */
+    final long dueBytes;
+
+    long dueMicros = Long.MAX_VALUE;
+
+    Wait(long startMicros, long dueBytes) {
+      this.startMicros = startMicros;
+      this.dueBytes = dueBytes;
+    }
+  }
+
   private static final class Pending {
     final Block block;
     final long madeMicros;
-    final long firstMadeMicros;
+    final Wait wait;
     long sentMicros;
     boolean isShared;
 
-    Pending(Block block, long madeMicros, long firstMadeMicros) {
-      this.firstMadeMicros = firstMadeMicros;
+    Pending(Block block, long madeMicros, Wait wait) {
+      this.wait = wait;
       this.block = block;
       this.madeMicros = madeMicros;
       this.sentMicros = madeMicros;
@@ -64,6 +85,7 @@ final class OwnLane {
   private int[] leaders = {};
   private OptionalInt successor = OptionalInt.empty();
   private long pendingBytes;
+  private long finalBytes;
   private long lastSequence;
   private long madeMicros = Peers.LONG_AGO;
   private int madeBytes;
@@ -114,10 +136,19 @@ final class OwnLane {
 
   /** How long our oldest payload has, in whichever blocks. */
   long payloadWaitedMicros() {
+    return microsSinceOldest(wait -> wait.startMicros);
+  }
+
+  /** How long a payload has waited since our lane's share of the final cuts covered it. */
+  long payloadOverdueMicros() {
+    return microsSinceOldest(wait -> wait.dueMicros);
+  }
+
+  private long microsSinceOldest(ToLongFunction<Wait> moment) {
     long oldestMicros = context.nowMicros();
     for (Collection<Pending> some : List.of(pending.values(), passedOver)) {
       for (Pending ours : some) {
-        oldestMicros = Math.min(oldestMicros, ours.firstMadeMicros);
+        oldestMicros = Math.min(oldestMicros, moment.applyAsLong(ours.wait));
       }
     }
     return context.microsSince(oldestMicros);
@@ -174,6 +205,11 @@ final class OwnLane {
       settled.clear();
       offer();
     }
+    finalBytes += cut.cut().sizeBytes();
+    Stream.concat(pending.values().stream(), passedOver.stream())
+        .map(ours -> ours.wait)
+        .filter(wait -> wait.dueBytes <= finalBytes)
+        .forEach(wait -> wait.dueMicros = Math.min(wait.dueMicros, context.nowMicros()));
   }
 
   /**
@@ -192,6 +228,9 @@ final class OwnLane {
     List<Block> shared = pendingBlocks(/* isShared= */ true);
     if (!shared.isEmpty()) {
       bundler.publishAgain(shared);
+    }
+    if (shared.size() < pending.size()) {
+      bundler.onLost();
     }
     shareTheRest();
     for (Pending ours : pending.values()) {
@@ -230,12 +269,12 @@ final class OwnLane {
     isDue = false;
     if (hasRoom() && !passedOver.isEmpty()) {
       Pending earlier = passedOver.remove();
-      propose(earlier.block.payload(), earlier.firstMadeMicros);
+      propose(earlier.block.payload(), earlier.wait);
     }
     if (hasRoom()) {
       application
           .nextPayload((int) Math.min(Block.PAYLOAD_BYTES_MAX, roomBytes()))
-          .ifPresent(payload -> propose(payload, context.nowMicros()));
+          .ifPresent(payload -> propose(payload, null));
     }
   }
 
@@ -249,20 +288,22 @@ final class OwnLane {
     return Math.min(Cut.BYTES_MAX, blocks.laneBytesMax() / 2) - pendingBytes;
   }
 
-  private void propose(byte[] payload, long firstMadeMicros) {
+  private void propose(byte[] payload, @Nullable Wait earlier) {
     lastSequence = Math.max(lastSequence, chain.tip().sequences().of(context.self())) + 1;
     Block block =
         Block.sign(
             context.self(), lastSequence, payload, context.committee().domain(), context.signer());
     madeMicros = context.nowMicros();
     madeBytes = payload.length;
-    Pending ours = new Pending(block, madeMicros, firstMadeMicros);
-    pending.put(lastSequence, ours);
     pendingBytes += block.sizeBytes();
+    long dueBytes = finalBytes + pendingBytes * context.committee().size() * SHARE_PART;
+    Pending ours =
+        new Pending(block, madeMicros, earlier == null ? new Wait(madeMicros, dueBytes) : earlier);
+    pending.put(lastSequence, ours);
     blocks.add(block);
     if (mayGoWithCut(block)) {
       blocks.markUnshared(block);
-      context.peers().send(leaders, new Message.Blocks(Message.Hop.TO_LEADER, List.of(block)));
+      bundler.sendToLeaders(leaders, block);
     } else {
       ours.isShared = true;
       sendToSuccessor(List.of(block));

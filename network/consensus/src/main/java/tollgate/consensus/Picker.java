@@ -1,17 +1,22 @@
 package tollgate.consensus;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import tollgate.consensus.Message.WantBlocks;
 
-/** Chooses the blocks for a leader's next cut. */
+/**
+ * Chooses the blocks for a leader's next cut. Each lane that has blocks waiting gets at least an
+ * even share of the bytes, and can tell if it does not. This is virtual clock scheduling, in which
+ * the clock counts the bytes that have been ordered.
+ */
 final class Picker {
   /** When this much is ordered but not certified, cuts go empty until execution has caught up. */
   private static final long UNCERTIFIED_BYTES_PER_CAPACITY = 4 << 20;
@@ -33,12 +38,17 @@ final class Picker {
    */
   private static final int ASKERS_PART = 10;
 
+  /** A lane's next block, and how much will have been ordered when its share has paid for that. */
+  private record Turn(long dueBytes, Block block, Iterator<Block> rest) {}
+
   private final Context context;
   private final Application application;
   private final Order order;
   private final Delivery delivery;
   private final long[] fetchedMicros;
   private final Map<Integer, BitSet> askersByLane = new HashMap<>();
+  private final long[] servedUntilBytes;
+  private long orderedBytes;
   private long askersSinceMicros = Peers.LONG_AGO;
 
   Picker(Context context, Application application, Order order, Delivery delivery) {
@@ -48,14 +58,14 @@ final class Picker {
     this.delivery = delivery;
     fetchedMicros = new long[context.committee().size()];
     Arrays.fill(fetchedMicros, Peers.LONG_AGO);
+    servedUntilBytes = new long[fetchedMicros.length];
   }
 
-  /** Whether a block may be waiting through no fault of the leader's. */
-  boolean mayHoldBack(int lane) {
-    return application.isHeldBack(lane) || uncertifiedBytes() > uncertifiedBytesMax() / 4;
+  /** Whether a leader may have too little room for all the blocks that wait. */
+  boolean mayLackRoom() {
+    return uncertifiedBytes() > uncertifiedBytesMax() / 4;
   }
 
-  /** Lanes take turns, one block each, so that a full cut is shared fairly. */
   List<Block> pick(long view, List<Cut> openPath, Sequences sequences) {
     long openBytes = openPath.stream().mapToLong(Cut::sizeBytes).sum();
     long failedTerms =
@@ -64,31 +74,52 @@ final class Picker {
         failedTerms > FAILED_TERMS_MAX
             ? 0
             : Math.min(fullBytes(), uncertifiedBytesMax() - uncertifiedBytes() - openBytes);
-    Deque<Iterator<Block>> turns = new ArrayDeque<>();
+    Queue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::dueBytes));
     int lanes = context.committee().size();
     for (int i = 0; i < lanes && order.chain().backlogCuts() < Chain.LOOKAHEAD_CUTS; i++) {
       int lane = (int) ((view + i) % lanes);
       List<Block> ready = readyIn(lane, sequences.of(lane));
-      if (!ready.isEmpty() && !application.isHeldBack(lane)) {
-        turns.add(ready.iterator());
+      if (ready.isEmpty() || application.isHeldBack(lane)) {
+        servedUntilBytes[lane] = orderedBytes;
+      } else {
+        servedUntilBytes[lane] = Math.min(servedUntilBytes[lane], orderedBytes);
+        turns.add(nextTurn(ready.iterator()));
       }
     }
+    return fill(roomBytes, turns);
+  }
+
+  private List<Block> fill(long roomBytes, Queue<Turn> turns) {
     List<Block> picked = new ArrayList<>();
     long pickedBytes = 0;
+    boolean isAnyLeftOut = false;
     while (!turns.isEmpty() && picked.size() < Cut.BLOCKS_MAX) {
-      Iterator<Block> lane = turns.removeFirst();
-      Block block = lane.next();
-      // A large one may run over, or small ones would keep it out for ever.
-      boolean mayRunOver = pickedBytes < roomBytes && block.sizeBytes() > Cut.FULL_BYTES / 2;
-      if (pickedBytes + block.sizeBytes() <= (mayRunOver ? Cut.BYTES_MAX : roomBytes)) {
-        pickedBytes += block.sizeBytes();
-        picked.add(block);
-        if (lane.hasNext()) {
-          turns.add(lane);
-        }
+      Turn turn = turns.remove();
+      int sizeBytes = turn.block.sizeBytes();
+      // In its turn one may run over, or smaller ones would keep it out for ever.
+      boolean mayRunOver =
+          pickedBytes < roomBytes
+              && !isAnyLeftOut
+              && (picked.isEmpty() || sizeBytes > Cut.FULL_BYTES / 2);
+      if (pickedBytes + sizeBytes > (mayRunOver ? Cut.BYTES_MAX : roomBytes)) {
+        isAnyLeftOut = true;
+        continue;
+      }
+      pickedBytes += sizeBytes;
+      picked.add(turn.block);
+      servedUntilBytes[turn.block.lane()] = turn.dueBytes;
+      if (turn.rest.hasNext()) {
+        turns.add(nextTurn(turn.rest));
       }
     }
+    orderedBytes += pickedBytes;
     return picked;
+  }
+
+  private Turn nextTurn(Iterator<Block> lane) {
+    Block block = lane.next();
+    long costBytes = (long) context.committee().size() * block.sizeBytes();
+    return new Turn(servedUntilBytes[block.lane()] + costBytes, block, lane);
   }
 
   /** Whether a cut of ours may have left blocks out for lack of room. */

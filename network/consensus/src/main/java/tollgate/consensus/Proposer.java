@@ -139,14 +139,7 @@ final class Proposer {
     long view = proposal.cut().view();
     if (place >= 0 && forwardedViews.add(view)) {
       forwardedViews.headSet(order.chain().tip().cut().view()).clear();
-      Set<Block.Id> named = new HashSet<>(proposal.cut().blocks());
-      List<Block> held =
-          proposal.blocks().stream()
-              .map(Block::id)
-              .filter(named::remove)
-              .map(order.blocks()::get)
-              .filter(Objects::nonNull)
-              .toList();
+      List<Block> held = verifiedBlocks(proposal);
       List<Block> lacking =
           mayGroupsLackBlocks() ? held.stream().filter(order.blocks()::isUnshared).toList() : held;
       Proposal own = proposal.carrying(List.of(), lacking, false);
@@ -161,6 +154,17 @@ final class Proposer {
                 proposal.carrying(List.of(), isSmall ? held : List.of(), true));
       }
     }
+  }
+
+  /** Those that came with a proposal, that its cut names, and that we have taken. */
+  List<Block> verifiedBlocks(Proposal proposal) {
+    Set<Block.Id> named = new HashSet<>(proposal.cut().blocks());
+    return proposal.blocks().stream()
+        .map(Block::id)
+        .filter(named::remove)
+        .map(order.blocks()::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The caller may have lost our newest cut to silent relays, and so take us for late. */

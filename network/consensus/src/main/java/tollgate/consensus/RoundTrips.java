@@ -20,6 +20,12 @@ final class RoundTrips {
   /** Longer than it takes to replace a leader. */
   private static final long STALL_MICROS = 1_200_000;
 
+  /** Longer than an idle network goes between finalizations. */
+  private static final long PAUSE_MICROS = 440_000;
+
+  /** A peer that is in reach has said something by then, if only its own probe. */
+  private static final long UNHEARD_MICROS = 360_000;
+
   private static final long OVERDUE_MICROS = 500_000;
   private static final long ROUND_MICROS_MIN = 1_000_000;
   private static final long GAP_MICROS_MIN = 10_000;
@@ -58,15 +64,26 @@ final class RoundTrips {
   }
 
   /**
-   * Whether nothing is being finalized, and more peers than a quorum can spare have left a probe
-   * unanswered. Where links are known to be slow, that shows nothing.
+   * Whether nothing is being finalized, and more peers than a quorum can spare have been silent
+   * since a probe. In a long stall only an answer counts, since we may hear and not be heard. Where
+   * links are known to be slow, neither shows anything.
    */
   boolean isCutOff() {
-    if (context.microsSince(finalMicros) < STALL_MICROS + OVERDUE_MICROS
-        || quorumMicros > USUAL_MICROS) {
+    long stalledMicros = context.microsSince(finalMicros);
+    if (stalledMicros < PAUSE_MICROS + UNHEARD_MICROS || quorumMicros > USUAL_MICROS) {
       return false;
     }
-    return inReachWithin(OVERDUE_MICROS).count() < context.committee().quorum();
+    IntStream inReach =
+        stalledMicros < STALL_MICROS + OVERDUE_MICROS
+            ? inReachWithin(MICROS_MAX).filter(peer -> !isSilent(peer))
+            : inReachWithin(OVERDUE_MICROS);
+    return inReach.count() < context.committee().quorum();
+  }
+
+  private boolean isSilent(int peer) {
+    long sinceMicros = unansweredSinceMicros[peer];
+    return sinceMicros <= context.nowMicros() - UNHEARD_MICROS
+        && !context.peers().isHeardSince(peer, sinceMicros);
   }
 
   void onTick(boolean isVoting, long newestFinalView) {
@@ -74,7 +91,7 @@ final class RoundTrips {
       finalView = newestFinalView;
       finalMicros = context.nowMicros();
     }
-    if (context.microsSince(finalMicros) < STALL_MICROS && quorumMicros <= USUAL_MICROS) {
+    if (context.microsSince(finalMicros) < PAUSE_MICROS && quorumMicros <= USUAL_MICROS) {
       turnMicros = context.nowMicros();
       turns = 0;
       Arrays.fill(latestMicros, 0);
@@ -92,7 +109,9 @@ final class RoundTrips {
       turns++;
     }
     latestMicros[context.self()] = withSyncs(0, context.pace().syncMicros());
-    quorumMicros = slowestNeededMicros();
+    if (context.microsSince(finalMicros) >= STALL_MICROS || quorumMicros > USUAL_MICROS) {
+      quorumMicros = slowestNeededMicros();
+    }
   }
 
   /** Takes the nonce of any answer, and returns its round trip if it answers a probe. */

@@ -310,6 +310,7 @@ final class Run implements Recovery.Progress {
     delivery.syncIfDue(recovery.hasPassedFence());
     agreement.onTick();
     lanes.onTick();
+    lanes.bypass().onTick(recovery.mayVote());
     voteLog.retimeIfSlow();
     clockWatch.onTick(recovery.mayVote());
     if (recovery.mayVote()) {
@@ -329,6 +330,9 @@ final class Run implements Recovery.Progress {
     }
     if (ask.equals(Message.Ask.NEWS)) {
       agreement.onCalled(peer);
+    }
+    if (ask.equals(Message.Ask.FEED)) {
+      lanes.bypass().sponsor(peer);
     }
     clockWatch.onAsk(peer, ask);
     if (ask.isJoining()) {
@@ -352,9 +356,14 @@ final class Run implements Recovery.Progress {
     if (answer.nonce() == Message.Ask.NEWS.nonce()) {
       agreement.rollCall().onAnswer(peer);
     }
+    long view = certificates.finalView();
+    long height = certificates.certifiedHeight();
     if (agreement.takeCertificates(peer, answer.certificates())) {
       recovery.onAnswer(peer, answer);
     }
+    lanes
+        .bypass()
+        .onAnswer(certificates.finalView() - view, certificates.certifiedHeight() - height);
   }
 
   private void onCertified(Certificate certificate) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.crypto.FakeSignatures;
 
@@ -64,11 +63,50 @@ final class ObjectionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/leader-censors-for-its-term.md",
-      withExceptions = AssertionError.class)
   void soDoesOneThatFillsItsOwnCuts() {
     assertThat(longestWaitMsOfOneThatIsIgnored(128 << 10)).isLessThan(5_000);
+  }
+
+  @Test
+  void oneWhoseAccomplicesFillThemAddsUnderFiveSecondsToAWait() {
+    Cluster large = new Cluster(1, 10, Tuning.STANDARD);
+    large.awaitReady();
+    large.signingDelayMicros = Cluster.SECOND;
+    int leader = large.leader().index;
+    int victim = (leader + 3) % 10;
+    large.isCut = (from, to) -> from == victim && to == leader;
+    for (int step = 0; step < 400; step++) {
+      large.get((leader + step % 3) % 10).submit(64 << 10);
+      large.get(victim).submit();
+      large.world.runFor(Cluster.SECOND / 50);
+    }
+    large.isCut = (_, _) -> false;
+    large.assertAllServed();
+
+    assertThat(large.waitMs(1) - large.waitMs(0.5)).isLessThan(5_000);
+  }
+
+  /** Four lanes offer twice what can be run, in blocks of four sizes. */
+  @Test
+  void aLeaderWithTooLittleRoomGivesEachLaneItsShareAndNoOneObjects() {
+    cluster.awaitReady();
+    cluster.signingDelayMicros = Cluster.SECOND;
+    long first = term();
+    int[] kibibytes = {32, 100, 300, 600};
+    for (int step = 0; step < 600; step++) {
+      for (int lane = 0; lane < kibibytes.length; lane++) {
+        if (step % (kibibytes[lane] / 32) == 0) {
+          cluster.get(lane).submit(kibibytes[lane] << 10);
+        }
+      }
+      cluster.get(4).submit(200);
+      cluster.world.runFor(Cluster.SECOND / 50);
+    }
+    assertThat(term()).isEqualTo(first);
+    cluster.assertAllServed();
+
+    assertThat(Cluster.waitMs(1, cluster.waits.stream().filter(it -> it.member() == 4).toList()))
+        .isLessThan(3_000);
   }
 
   private long longestWaitMsOfOneThatIsIgnored(int leadersPayloadBytes) {

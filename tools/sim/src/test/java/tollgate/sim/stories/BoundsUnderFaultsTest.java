@@ -43,9 +43,14 @@ class BoundsUnderFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/leaders-in-a-row.md", withExceptions = AssertionError.class)
   void soDoSevenOfThem() {
     assertThat(silenceMsUnderCensors(7)).isLessThan(5_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/leaders-in-a-row.md", withExceptions = AssertionError.class)
+  void soDoThirteen() {
+    assertThat(silenceMsUnderCensors(13)).isLessThan(5_000);
   }
 
   private static long silenceMsUnderCensors(int inARow) {
@@ -88,11 +93,16 @@ class BoundsUnderFaultsTest {
   }
 
   @Test
+  void soIsOneThatIsSentASecondSooner() {
+    assertThat(admittedWhileCutOff(4, 1, 1)).isZero();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/cut-off-door-admits.md",
       withExceptions = AssertionError.class)
-  void soIsOneThatIsSentASecondSooner() {
-    assertThat(admittedWhileCutOff(4, 1, 1)).isZero();
+  void soIsOneThatIsSentAsTheLinksFail() {
+    assertThat(admittedWhileCutOff(4, 1, 0)).isZero();
   }
 
   @Test
@@ -231,9 +241,6 @@ class BoundsUnderFaultsTest {
 
   /** Seven of a region's ten say that only they are there, and then relay nothing. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/false-reports-of-presence.md",
-      withExceptions = AssertionError.class)
   void norDoTheyIfTheyAreMostOfOneRegion() {
     Rig rig = Rig.worldwide(1, 40);
     int leader = rig.leader();
