@@ -39,4 +39,4 @@ No one else has checked the door's `StrangersTest`, of which one case demanded t
 - Nothing deletes a dead validator's small file in `/dev/shm`.
 - By reading, `hasEpochEnded` does not stop a validator from becoming ready through the fence, and a recovery may hang if the lost disks' traces are an epoch ahead.
 - By reading, a bulk job of over 30 s, such as a large snapshot, may now make all validators drop consensus frames at once.
-- Two archives that were copied from one folder share a hold. An archive's log says "ready" before its cuts are filled.
+- Two archives that were copied from one folder share a hold. An archive's log says "ready" before its cuts are filled. Both were true, and are fixed: see [the first](bugs/lone-archive-loses-cuts.md) and [the second](bugs/ready-lags-a-hung-disk.md).

@@ -1,14 +1,19 @@
-# A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed
+# A lone archive that was away for two minutes lost deployments
 
 - Ids: K10
-- Status: open
+- Status: fixed
 - Found by: a model, reading the records of 0.6.0
-- Test: [`LastCopyTest.soDoesOneThatNoValidatorLists`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) is expected to fail
+- Test: [`LastCopyTest.soDoesOneThatNoValidatorLists`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java), [`LastCopyTest.soDoesOneWhoseFolderWasCopiedToAnotherThatKeptUp`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java), [`CutHoldTest`](../../network/validator/src/test/java/tollgate/validator/feed/CutHoldTest.java)
 
-**Seen.** A lone archive that is away over about two minutes loses those deployments for good. An upgraded network can never be replayed.
+**Seen.** A lone archive that is away over about two minutes loses those deployments for good.
 
 **Cause.** Validators keep cuts only briefly, so no one else has them. See [journal/bugs/voting-archive-keeps-its-gaps.md](voting-archive-keeps-its-gaps.md), [network/README.md](../../network/README.md), [CHANGELOG.md](../../CHANGELOG.md).
 
-**Fixed in part.** A validator [holds up to 1 GiB of cuts](../holding-cuts.md) for each listed archive that is away or has a gap, through its own restarts too.
+**Fix.** A source [holds up to 1 GiB of cuts](../holding-cuts.md) for any archive that is away or has a gap, through its own restarts too. It needs no setting.
+A follower's key now picks its eight validators. It drew them anew at each start, so in a large committee it would not have come back to those that held its cuts.
 
-**Left.** Nothing is held for an archive that is not listed, past 1 GiB, or on a short disk. Two archives that run on copies of one folder count as one, unless `holder-*` was deleted from the copy. No fix can bring back the cuts that a network pruned before its first archive.
+**A first fix fell short.** It held cuts only for listed archives, and took two archives on copies of one folder for one.
+
+**Cost.** Anyone can make a validator keep about 1 GiB more of cuts, which it reads at its next start. A short disk prunes them at once.
+
+**Limits.** [Cuts that everyone has pruned](pruned-cuts-cannot-be-replayed.md) stay lost.

@@ -47,6 +47,11 @@ public interface Loop {
         Runnable::run);
   }
 
+  /** How long a worker has been at its present job, or 0 if it has none. */
+  default long jobAgeMicros(Worker worker) {
+    return 0;
+  }
+
   /** Who shares a large cut's work with {@link Worker#EXECUTE}. Any thread may call this. */
   default Workers assistants() {
     return Workers.NONE;

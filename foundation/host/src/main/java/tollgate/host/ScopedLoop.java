@@ -54,6 +54,11 @@ public final class ScopedLoop implements Loop {
   }
 
   @Override
+  public long jobAgeMicros(Worker worker) {
+    return loop.jobAgeMicros(worker);
+  }
+
+  @Override
   public Workers assistants() {
     return loop.assistants();
   }

@@ -83,12 +83,16 @@ final class ClockWatch {
     return differing;
   }
 
-  /** The peers that have no link, have said that they do not vote, or leave a poll unanswered. */
+  /** The peers that have not shown that they vote, since they last had no link or were silent. */
   List<Integer> out() {
     return IntStream.range(0, askedMicros.length)
-        .filter(peer -> !context.peers().isLinked(peer) || clocks.abstains(peer) || isSilent(peer))
+        .filter(peer -> isAway(peer) || !clocks.isShownToVote(peer))
         .boxed()
         .toList();
+  }
+
+  private boolean isAway(int peer) {
+    return !context.peers().isLinked(peer) || isSilent(peer);
   }
 
   /** Its last frames may have come after the poll set out. */
@@ -132,6 +136,7 @@ final class ClockWatch {
       roundTrips.onSlowSync(peer, answer.clockMs());
     } else {
       clocks.onReport(peer, answer.clockMs());
+      clocks.setShown(peer, answer.standing() == Standing.READY);
       roundTrips.onAnswer(peer, answer.nonce()).ifPresent(micros -> clocks.onTimed(peer, micros));
       if (answer.nonce() == Message.Ask.POLL.nonce()) {
         clocks.onStanding(peer, answer.standing());
@@ -154,6 +159,9 @@ final class ClockWatch {
   void onTick(boolean isVoting) {
     clocks.onFinal(order.chain().tip().cut());
     retractIfCarryingEnded();
+    IntStream.range(0, askedMicros.length)
+        .filter(this::isAway)
+        .forEach(peer -> clocks.setShown(peer, false));
     roundTrips.onTick(isVoting, order.certificates().finalView());
     context.pace().onQuorumRoundTrip(roundTrips.quorumMicros());
     long gapMicros = ROUND_MICROS / askedMicros.length;

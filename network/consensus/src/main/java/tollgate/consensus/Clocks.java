@@ -55,6 +55,11 @@ final class Clocks {
   /** Those who have said that they are not ready, and have been in no certificate since. */
   private final BitSet abstaining = new BitSet();
 
+  /**
+   * Those who have said that they are ready, or been in a certificate, since they were last away.
+   */
+  private final BitSet shown = new BitSet();
+
   private @Nullable Cut lastTip;
   private long undeniedMicros = Peers.LONG_AGO;
   private boolean isDenied;
@@ -90,12 +95,17 @@ final class Clocks {
     abstaining.set(peer, standing != Standing.READY);
   }
 
-  boolean abstains(int peer) {
-    return abstaining.get(peer);
+  void setShown(int peer, boolean isShown) {
+    shown.set(peer, isShown);
+  }
+
+  boolean isShownToVote(int peer) {
+    return peer == context.self() || (shown.get(peer) && !abstaining.get(peer));
   }
 
   void onVoted(BitSet voters) {
     abstaining.andNot(voters);
+    shown.or(voters);
   }
 
   void onCarried(int peer, long timeMs) {

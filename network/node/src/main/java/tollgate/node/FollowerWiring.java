@@ -27,7 +27,7 @@ final class FollowerWiring implements Wiring {
   FollowerWiring(Parts parts) {
     this.parts = parts;
     NodeConfig.Follow follow = parts.files().follow();
-    links = new SourceLinks(parts.loop(), follow, parts.files().network());
+    links = new SourceLinks(parts.loop(), parts.files());
     boolean hasLeft = parts.files().hasHadSeat();
     following = new Following(links.apis().size(), links, follow.everyCut(), hasLeft);
   }

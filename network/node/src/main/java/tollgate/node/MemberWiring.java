@@ -130,7 +130,7 @@ final class MemberWiring implements Wiring {
       validator.presumeDiskCurrent();
     }
     detour.ifPresent(it -> it.start(validator));
-    SourceLinks sources = new SourceLinks(timers, files.follow(), files.network());
+    SourceLinks sources = new SourceLinks(timers, files);
     Host reaching = new Host(timers, sources, data.disk(), new SecureRandom());
     sources.start(validator.fillCutsFrom(reaching, sources.apis().size()));
     validator.start();

@@ -38,7 +38,7 @@ final class Pulse {
         Level.INFO,
         String.join(
             ", ",
-            Json.word(status.phase()) + ": certified " + status.height(),
+            Json.word(status.forOperators(status.phase())) + ": certified " + status.height(),
             "executed " + status.executedHeight(),
             status.mempool() + " pending here",
             cpuPercent + "% of a core"));

@@ -14,9 +14,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.codec.Bytes;
+import tollgate.codec.Hash;
 import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
 import tollgate.schema.Answer;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.Batch;
@@ -66,8 +68,8 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
     this(loop, named, named.size());
   }
 
-  SourceLinks(Loop loop, NodeConfig.Follow follow, NetworkFile network) {
-    this(loop, apisFor(follow, network), follow.sources().size());
+  SourceLinks(Loop loop, NodeFiles files) {
+    this(loop, apisFor(files), files.follow().sources().size());
   }
 
   private SourceLinks(Loop loop, List<URI> apis, int namedCount) {
@@ -76,17 +78,23 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
     this.sources = apis.stream().map(Source::new).toList();
   }
 
-  /** Those that the config names, and then, unless it forbids that, some validators at random. */
-  static List<URI> apisFor(NodeConfig.Follow follow, NetworkFile network) {
+  /**
+   * Those that the config names, and then, unless it forbids that, some validators. Its key picks
+   * them, so that it comes back to those who hold cuts for it.
+   */
+  private static List<URI> apisFor(NodeFiles files) {
+    NodeConfig.Follow follow = files.follow();
     List<URI> named = follow.sources().stream().map(BaseUrl::of).toList();
     List<URI> validators = new ArrayList<>();
     if (!follow.onlySources()) {
-      network.validators().stream()
+      files.network().validators().stream()
+          .sorted(
+              Comparator.comparing(
+                  seat -> Hash.ofText(files.key().identity() + " " + seat.member().identity())))
           .map(NetworkFile.Seat::api)
           .filter(api -> !named.contains(BaseUrl.of(api)))
           .forEach(validators::add);
     }
-    Collections.shuffle(validators);
     return Stream.concat(follow.sources().stream(), validators.stream().limit(VALIDATORS_MAX))
         .toList();
   }
@@ -102,7 +110,7 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   @Override
   public void send(int peer, byte[] frame) {
     if (HoldRequest.isFrame(frame)) {
-      remind(sources.get(peer), frame);
+      remind(sources.get(peer), HoldRequest.fromFrame(frame));
       return;
     }
     // A source takes only requests, and what consensus would say is none.
@@ -116,7 +124,8 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   }
 
   /** An older release refuses it and is still a good source, so no failure counts against one. */
-  private static void remind(Source source, byte[] frame) {
+  private static void remind(Source source, HoldRequest request) {
+    byte[] frame = request.disguisedFor(BaseUrl.of(source.api).toString()).toFrame();
     Thread.startVirtualThread(
         () -> {
           try {

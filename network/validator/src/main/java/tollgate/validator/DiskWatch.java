@@ -11,6 +11,7 @@ import tollgate.host.Loop;
 final class DiskWatch {
   private static final System.Logger LOG = System.getLogger(Validator.class.getName());
   private static final long PROBE_GAP_MICROS = 1_000_000;
+  private static final long PROMPT_JOB_MICROS = 1_000_000;
 
   private final Loop loop;
   private final Loop.Worker worker;
@@ -28,6 +29,11 @@ final class DiskWatch {
 
   boolean isStuck() {
     return isStuck;
+  }
+
+  /** Whether the disk may have hung. No one can tell that from a slow one yet. */
+  boolean isAwaited() {
+    return loop.jobAgeMicros(worker) > PROMPT_JOB_MICROS;
   }
 
   void tick() {

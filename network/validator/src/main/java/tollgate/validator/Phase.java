@@ -13,7 +13,7 @@ public enum Phase {
    * lose old receipts everywhere.
    */
   FILLING(
-      "this validator serves new deployments, and is still fetching old receipts or cuts, or checking its state"),
+      "this validator serves new deployments, and is still fetching old receipts or cuts, checking its state, or waiting for its disk"),
   READY("this validator is ready"),
   STALE("this validator has seen no certified cut for some seconds, and may be cut off"),
   DRIFTED("this validator's result differed from the network's, and it is rebuilding its state"),

@@ -88,10 +88,15 @@ final class Readiness {
     return diskWatches.stream().anyMatch(DiskWatch::isStuck);
   }
 
-  void tick() {
+  boolean awaitsDisk() {
+    return diskWatches.stream().anyMatch(DiskWatch::isAwaited);
+  }
+
+  /** Takes the phase that operators are told. */
+  void tick(Phase told) {
     diskWatches.forEach(DiskWatch::tick);
-    if (phase() != logged) {
-      logged = phase();
+    if (told != logged) {
+      logged = told;
       LOG.log(INFO, logged.meaning() + ", at height " + executor.executedHeight());
     }
   }

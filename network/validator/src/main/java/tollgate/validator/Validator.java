@@ -361,7 +361,7 @@ public final class Validator implements Network.Receiver {
       feeder.onRequest(
           guest, FeedRequest.fromFrame(frame), page -> reply.accept(Optional.of(page)));
     } else if (HoldRequest.isFrame(frame)) {
-      lasting.cutHold().onRequest(guest, HoldRequest.fromFrame(frame));
+      lasting.cutHold().onRequest(HoldRequest.fromFrame(frame));
       reply.accept(Optional.empty());
     } else {
       keeper.onGuestsFrame(guest, frame, reply);
@@ -481,7 +481,8 @@ public final class Validator implements Network.Receiver {
         epoch.forkWatch.contradicted(),
         ordering() instanceof Feed feed ? feed.sourceStates() : List.of(),
         lasting.cuts().gaps(),
-        lasting.cuts().isSeeking());
+        lasting.cuts().isSeeking(),
+        readiness.awaitsDisk());
   }
 
   public Metrics metrics() {
@@ -525,7 +526,7 @@ public final class Validator implements Network.Receiver {
     keeper.history.tick(/* mayScrub= */ freshness.isNearPresent());
     keeper.backfill.tick(/* mayAsk= */ freshness.isNearPresent(), /* mayHurry= */ lane.isEasy());
     epoch.tick();
-    readiness.tick();
+    readiness.tick(status().forOperators(phase()));
   }
 
   /** Whether it has left the committee, and cannot count on catching up. */

@@ -29,6 +29,7 @@ import tollgate.validator.rules.RulesStatus;
  * @param sources a follower's, in their order
  * @param cutGaps the heights whose cuts a following archive lacks
  * @param isSeekingCuts whether it may lack some that it can yet get
+ * @param awaitsDisk whether some work on its disk is overdue
  */
 public record ValidatorStatus(
     int index,
@@ -48,7 +49,8 @@ public record ValidatorStatus(
     Optional<Votes> falseShortCertificate,
     List<SourceState> sources,
     List<Gap> cutGaps,
-    boolean isSeekingCuts) {
+    boolean isSeekingCuts,
+    boolean awaitsDisk) {
   /** The index of one who is no member. */
   public static final int FOLLOWER = -1;
 
@@ -64,7 +66,9 @@ public record ValidatorStatus(
    * What operators are told. They take others out once it is ready, so it must be sound by then.
    */
   public Phase forOperators(Phase serving) {
-    return serving == Phase.READY && (!isStateChecked || isSeekingCuts) ? Phase.FILLING : serving;
+    return serving == Phase.READY && (!isStateChecked || isSeekingCuts || awaitsDisk)
+        ? Phase.FILLING
+        : serving;
   }
 
   /** The certified height, or 0. */

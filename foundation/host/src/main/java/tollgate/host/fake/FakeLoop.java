@@ -11,6 +11,7 @@ import tollgate.host.Loop;
 public final class FakeLoop implements Loop {
   private final World world;
   private final long[] busyUntilMicros = new long[Worker.values().length];
+  private final long[] jobBeganMicros = new long[Worker.values().length];
   private final Queue<Runnable> heldByPause = new ArrayDeque<>();
   private ToLongFunction<Worker> jobMicros;
   private Consumer<RuntimeException> onFailure =
@@ -77,13 +78,23 @@ public final class FakeLoop implements Loop {
   @Override
   public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
     long start = Math.max(world.nowMicros(), busyUntilMicros[worker.ordinal()]);
+    if (start == world.nowMicros()) {
+      jobBeganMicros[worker.ordinal()] = start;
+    }
     busyUntilMicros[worker.ordinal()] = start + jobMicros.applyAsLong(worker);
     after(
         busyUntilMicros[worker.ordinal()] - world.nowMicros(),
         () -> {
           T result = job.get();
+          jobBeganMicros[worker.ordinal()] = world.nowMicros();
           after(0, () -> done.accept(result));
         });
+  }
+
+  @Override
+  public long jobAgeMicros(Worker worker) {
+    long now = world.nowMicros();
+    return now < busyUntilMicros[worker.ordinal()] ? now - jobBeganMicros[worker.ordinal()] : 0;
   }
 
   /** Runs a task now, if the process can. */

@@ -16,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tollgate.codec.Workers;
@@ -31,6 +32,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final EventLoopGroup group;
   private final EventLoop eventLoop;
   private final Map<Worker, ExecutorService> workers = new EnumMap<>(Worker.class);
+  private final AtomicLongArray jobBeganMicros = new AtomicLongArray(Worker.values().length);
   private final WorkerPool assistants = WorkerPool.forThisMachine();
   private final Consumer<Throwable> halt;
   private final long originNanos = System.nanoTime();
@@ -82,7 +84,9 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
     Runnable task =
         () -> {
+          jobBeganMicros.set(worker.ordinal(), nowMicros());
           T result = job.get();
+          jobBeganMicros.set(worker.ordinal(), 0);
           after(0, () -> done.accept(result));
         };
     try {
@@ -90,6 +94,12 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     } catch (RejectedExecutionException e) {
       fail(e);
     }
+  }
+
+  @Override
+  public long jobAgeMicros(Worker worker) {
+    long beganMicros = jobBeganMicros.get(worker.ordinal());
+    return beganMicros == 0 ? 0 : nowMicros() - beganMicros;
   }
 
   @Override

@@ -1,19 +1,18 @@
 package tollgate.validator.feed;
 
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tollgate.host.Host;
+import tollgate.host.Loop;
 import tollgate.validator.history.Notes;
-import tollgate.validator.peers.Guest;
 
 /**
- * Puts off the pruning of cuts that an archive could get nowhere else: for each listed archive that
- * is away or has a gap, and after a switch of rules, at which every follower of an older release
- * stops. A hold outlasts restarts, and ends once a budget of newer cuts has come, so no follower
- * can fill the disk.
+ * Puts off the pruning of cuts that an archive could get nowhere else: for each archive that is
+ * away or has a gap, and after a switch of rules, at which every follower of an older release
+ * stops. A hold outlasts restarts, and ends once a budget of newer cuts has come. Anyone may ask
+ * for one, and all together keep no more than one budget.
  */
 public final class CutHold {
   static final long BYTES_MAX = 1L << 30;
@@ -21,31 +20,45 @@ public final class CutHold {
   /** Each kept cut also takes heap, so even an empty one is charged. */
   static final int CUT_OVERHEAD_BYTES = 8 << 10;
 
-  static final int HOLDS_MAX = 256;
+  /** Further archives share holds that no one can move, so a crowd takes nothing from them. */
+  static final int HOLDS_MAX = 64;
 
   /** What is left of a budget is noted in whole steps, so a restart costs it one at most. */
   static final long STEP_BYTES = 16 << 20;
 
+  /** A hold's height is noted in steps too, so that its note seldom changes. */
+  private static final long STEP_HEIGHTS = STEP_BYTES / CUT_OVERHEAD_BYTES;
+
+  /** More than can be too young to prune. */
+  private static final long YOUNG_CUTS_MAX = 4 * STEP_HEIGHTS;
+
+  private static final long NOTE_GAP_MICROS = 1_000_000;
   private static final String SWITCH = "switch";
-  private static final Pattern NOTE = Pattern.compile("(\\w+)-(\\d{1,2})");
+  private static final String SHARED = "shared";
+  private static final Pattern NOTE = Pattern.compile("(\\w+)-(\\d{1,18})-(\\d{1,2})");
 
   /** Pruning stays at a height until so many bytes of cuts have come in this run. */
   private record Stay(long height, long untilBytes) {}
 
   private final Map<String, Stay> stays = new TreeMap<>();
+  private final Loop loop;
   private final Notes notes;
   private long bytes;
   private long agedHeight;
   private long certifiedHeight;
   private int rules;
   private boolean hasFed;
+  private boolean isNoteDue;
 
   public CutHold(Host host) {
+    loop = host.loop();
     notes = new Notes(host, "hold-");
     for (String word : notes.all()) {
       Matcher note = NOTE.matcher(word);
       if (note.matches()) {
-        stays.put(note.group(1), new Stay(0, Long.parseLong(note.group(2)) * STEP_BYTES));
+        stays.put(
+            note.group(1),
+            new Stay(Long.parseLong(note.group(2)), Long.parseLong(note.group(3)) * STEP_BYTES));
       }
     }
     hasFed = !stays.isEmpty();
@@ -55,22 +68,33 @@ public final class CutHold {
   public long limit(long aged) {
     agedHeight = aged;
     stays.values().removeIf(stay -> stay.untilBytes() <= bytes);
-    if (!hasFed) {
-      return aged;
+    if (hasFed && !isNoteDue) {
+      isNoteDue = true;
+      loop.after(NOTE_GAP_MICROS, this::note);
     }
-    notes.replaceWith(words());
     return stays.values().stream().mapToLong(Stay::height).reduce(aged, Math::min);
   }
 
   /** Only an archive that lacks nothing moves its hold, and gets a new budget. */
-  public void onRequest(Guest guest, HoldRequest request) {
+  public void onRequest(HoldRequest request) {
     onFed();
-    String archive = Long.toHexString(request.archive());
-    boolean hasAll =
-        request.fromHeight() > Math.max(agedHeight, certifiedHeight - FeedPage.CUTS_MAX);
-    if (guest == Guest.LISTED
-        && (stays.containsKey(archive) ? hasAll && agedHeight > 0 : stays.size() < HOLDS_MAX)) {
-      stays.put(archive, new Stay(agedHeight, bytes + BYTES_MAX));
+    if (certifiedHeight == 0) {
+      return;
+    }
+    String run = Long.toHexString(request.run());
+    Stay held =
+        stays.containsKey(run)
+            ? stays.get(run)
+            : stays.remove(Long.toHexString(request.formerRun()));
+    Stay fresh = freshStay();
+    if (held != null) {
+      boolean hasAll =
+          request.fromHeight() > Math.max(agedHeight, certifiedHeight - FeedPage.CUTS_MAX);
+      stays.put(run, hasAll && agedHeight > 0 ? fresh : held);
+    } else if (stays.size() < HOLDS_MAX) {
+      stays.put(run, fresh);
+    } else if (!isSharedUntil(fresh.untilBytes() - STEP_BYTES)) {
+      stays.putIfAbsent(SHARED + certifiedHeight, fresh);
     }
   }
 
@@ -85,17 +109,31 @@ public final class CutHold {
   void onCertified(long height, int itsRules) {
     if (rules > 0 && itsRules > rules) {
       stays.merge(
-          SWITCH,
-          new Stay(agedHeight, bytes + BYTES_MAX),
-          (earlier, later) -> new Stay(earlier.height(), later.untilBytes()));
+          SWITCH, freshStay(), (earlier, later) -> new Stay(earlier.height(), later.untilBytes()));
     }
     rules = Math.max(rules, itsRules);
     certifiedHeight = height;
   }
 
-  private List<String> words() {
+  /** Just after a start no cut has aged. Holding all would then let each restart add a budget. */
+  private Stay freshStay() {
+    long height = agedHeight > 0 ? agedHeight : Math.max(0, certifiedHeight - YOUNG_CUTS_MAX);
+    return new Stay(height, bytes + BYTES_MAX);
+  }
+
+  private boolean isSharedUntil(long untilBytes) {
     return stays.entrySet().stream()
-        .map(it -> it.getKey() + "-" + (it.getValue().untilBytes() - bytes - 1) / STEP_BYTES)
-        .toList();
+        .anyMatch(it -> it.getKey().startsWith(SHARED) && it.getValue().untilBytes() > untilBytes);
+  }
+
+  private void note() {
+    isNoteDue = false;
+    notes.replaceWith(
+        stays.entrySet().stream().map(it -> wordOf(it.getKey(), it.getValue())).toList());
+  }
+
+  private String wordOf(String holder, Stay stay) {
+    long steps = Math.max(0, (stay.untilBytes() - bytes - 1) / STEP_BYTES);
+    return holder + "-" + stay.height() / STEP_HEIGHTS * STEP_HEIGHTS + "-" + steps;
   }
 }

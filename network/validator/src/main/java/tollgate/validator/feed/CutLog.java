@@ -134,9 +134,24 @@ final class CutLog {
         turnIntoGap(from);
       }
     }
-    if (!gaps.isEmpty()) {
-      damaged.step(this::take, filling::seal);
+    if (!gaps.isEmpty() || damaged.hasUnread()) {
+      damaged.step(
+          this::rescue,
+          () -> {
+            top.sync();
+            filling.seal();
+          });
     }
+  }
+
+  /** As {@link #take}. A file that was set aside may also reach above all the others. */
+  private boolean rescue(Chunk chunk) {
+    long end = top.endHeight();
+    if (!chunk.cuts().isEmpty()) {
+      append(chunk.fromHeight(), chunk.cuts());
+    }
+    int below = Math.clamp(end - chunk.fromHeight(), 0, chunk.cuts().size());
+    return take(new Chunk(chunk.fromHeight(), chunk.cuts().subList(0, below)));
   }
 
   /** Of its files. */

@@ -10,7 +10,8 @@ import tollgate.validator.files.FileNames;
 
 /**
  * The files of cuts that an archive has set aside. No one else may have what is still whole in
- * them, and a read error may pass. So they are read for as long as there is a gap, ever less often.
+ * them, and a read error may pass. So they are read once, and for as long as there is a gap, ever
+ * less often.
  */
 final class DamagedFiles {
   private static final FileNames NAMES = new FileNames("damaged-feed", 1);
@@ -22,6 +23,7 @@ final class DamagedFiles {
   private final Predicate<Cut> isCertified;
   private final NavigableSet<Long> numbers = new TreeSet<>();
   private long lastRead;
+  private boolean hasUnread;
   private int restSteps = 1;
   private int restStepsLeft;
 
@@ -32,6 +34,12 @@ final class DamagedFiles {
 
   void open() {
     numbers.addAll(NAMES.sealed(disk));
+    hasUnread = !numbers.isEmpty();
+  }
+
+  /** Whether this run may have yet to read one. */
+  boolean hasUnread() {
+    return hasUnread;
   }
 
   /** Returns its new name. */
@@ -40,6 +48,8 @@ final class DamagedFiles {
     disk.rename(name, NAMES.of(number));
     disk.syncNames();
     numbers.add(number);
+    lastRead = Math.min(lastRead, number - 1);
+    hasUnread = true;
     return NAMES.of(number);
   }
 
@@ -60,6 +70,7 @@ final class DamagedFiles {
       restStepsLeft--;
     } else if (next == null) {
       lastRead = 0;
+      hasUnread = false;
       restStepsLeft = restSteps;
       restSteps = Math.min(2 * restSteps, REST_STEPS_MAX);
     } else {

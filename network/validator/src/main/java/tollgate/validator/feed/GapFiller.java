@@ -80,11 +80,8 @@ final class GapFiller {
     }
   }
 
-  /** Only a source that is named with a password can list us. */
   private void askToHold() {
-    sources.honest().stream()
-        .filter(host.network()::isNamed)
-        .forEach(source -> host.network().send(source, kept.holdRequest().toFrame()));
+    sources.honest().forEach(source -> host.network().send(source, kept.holdRequest().toFrame()));
   }
 
   /** Returns whether the page was asked for here. */

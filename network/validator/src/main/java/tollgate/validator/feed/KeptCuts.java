@@ -37,8 +37,8 @@ public final class KeptCuts {
   /** The gaps that were given up, so that a restart need not hear every source again. */
   private final Notes unfilled;
 
-  /** See {@link HoldRequest#archive}. */
-  private final Notes number;
+  /** See {@link HoldRequest#run}. */
+  private final Notes lastRun;
 
   private final RandomGenerator random;
 
@@ -48,6 +48,8 @@ public final class KeptCuts {
   private volatile List<Handover> handovers = List.of();
   private CutLog.Lacks lacks = new CutLog.Lacks(List.of(), 0, /* isSurveyed= */ false, 0);
   private long findsGivenUp;
+  private long run;
+  private long formerRun;
   private long lookMicros = Long.MIN_VALUE;
   private boolean keepsAll;
   private boolean isFed;
@@ -60,7 +62,7 @@ public final class KeptCuts {
     this.executedHeight = executedHeight;
     this.log = new CutLog(host.disk(), isArchive, cut -> isCertified(cut, history));
     this.unfilled = new Notes(host, "unfilled-");
-    this.number = new Notes(host, "holder-");
+    this.lastRun = new Notes(host, "holder-");
     this.random = host.random();
     this.scrub = new CutScrub(log);
     this.keepsAll = isArchive && CutLog.isOn(host.disk());
@@ -160,15 +162,21 @@ public final class KeptCuts {
   /** Asks for every cut that it may lack, and has not given up. */
   HoldRequest holdRequest() {
     long fromHeight = firstNewGap().map(Gap::fromHeight).orElse(lacks.endHeight());
-    return new HoldRequest(ownNumber(), lacks.isSurveyed() ? fromHeight : 0);
+    if (run == 0) {
+      beginRun();
+    }
+    return new HoldRequest(run, formerRun, lacks.isSurveyed() ? fromHeight : 0);
   }
 
-  private long ownNumber() {
-    number.removeIf(word -> !word.matches("\\d{1,18}"));
-    if (number.all().isEmpty()) {
-      number.add(Long.toString(random.nextLong(1L << 59)));
-    }
-    return Long.parseLong(number.all().getFirst());
+  private void beginRun() {
+    formerRun =
+        lastRun.all().stream()
+            .filter(word -> word.matches("\\d{1,18}"))
+            .mapToLong(Long::parseLong)
+            .findFirst()
+            .orElse(0);
+    run = random.nextLong(1, 1L << 59);
+    lastRun.replaceWith(List.of(Long.toString(run)));
   }
 
   private Optional<Gap> firstNewGap() {

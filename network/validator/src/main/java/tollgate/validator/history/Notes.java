@@ -3,7 +3,9 @@ package tollgate.validator.history;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.host.Disk;
 import tollgate.host.Host;
@@ -32,30 +34,20 @@ public final class Notes {
 
   /** The new words are durable before any old one goes. */
   public void replaceWith(List<String> others) {
-    others.forEach(this::add);
-    removeIf(word -> !others.contains(word));
+    List<String> added = others.stream().filter(word -> !words().contains(word)).toList();
+    List<String> gone = words().stream().filter(word -> !others.contains(word)).toList();
+    words().addAll(added);
+    gone.forEach(words()::remove);
+    onBulk(added, name -> disk.open(name).close());
+    onBulk(gone, disk::delete);
   }
 
   public void add(String word) {
-    if (words().add(word)) {
-      onBulk(
-          () -> {
-            disk.open(prefix + word).close();
-            disk.syncNames();
-          });
-    }
+    replaceWith(Stream.concat(words().stream(), Stream.of(word)).toList());
   }
 
   public void removeIf(Predicate<String> test) {
-    for (String word : List.copyOf(words())) {
-      if (test.test(word) && words().remove(word)) {
-        onBulk(
-            () -> {
-              disk.delete(prefix + word);
-              disk.syncNames();
-            });
-      }
-    }
+    replaceWith(words().stream().filter(test.negate()).toList());
   }
 
   private Set<String> words() {
@@ -70,7 +62,15 @@ public final class Notes {
     return words;
   }
 
-  private void onBulk(Runnable job) {
-    loop.work(Loop.Worker.BULK, job, () -> {});
+  private void onBulk(List<String> changed, Consumer<String> change) {
+    if (!changed.isEmpty()) {
+      loop.work(
+          Loop.Worker.BULK,
+          () -> {
+            changed.forEach(word -> change.accept(prefix + word));
+            disk.syncNames();
+          },
+          () -> {});
+    }
   }
 }

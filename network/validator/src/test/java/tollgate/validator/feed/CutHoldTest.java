@@ -2,12 +2,12 @@ package tollgate.validator.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.host.fake.World;
-import tollgate.validator.peers.Guest;
 
 class CutHoldTest {
   private final World world = new World(1);
@@ -15,20 +15,21 @@ class CutHoldTest {
   private CutHold hold = new CutHold(host);
 
   @Test
-  void aListedFollowerHoldsCutsUntilItHasCaughtUp() {
-    feed(Guest.LISTED);
+  void anArchiveHoldsCutsUntilItHasCaughtUp() {
+    feed();
     hold.onCertified(900, 6);
-    hold.onRequest(Guest.LISTED, new HoldRequest(1, 101));
+    hold.onRequest(new HoldRequest(1, 0, 101));
     assertThat(hold.limit(800)).isEqualTo(10);
 
-    hold.onRequest(Guest.LISTED, new HoldRequest(1, 901));
+    hold.onRequest(new HoldRequest(1, 0, 901));
 
     assertThat(hold.limit(800)).isEqualTo(800);
   }
 
   @Test
-  void aStrangerHoldsThemOnlyFromASwitch() {
-    feed(Guest.STRANGER);
+  void anyOtherFollowerHoldsThemOnlyFromASwitch() {
+    hold.onFed();
+    hold.onCertified(100, 6);
     assertThat(hold.limit(50)).isEqualTo(50);
 
     hold.onCertified(101, 7);
@@ -40,7 +41,7 @@ class CutHoldTest {
 
   @Test
   void everyHoldEndsWithItsBudget() {
-    feed(Guest.LISTED);
+    feed();
     hold.onCertified(101, 7);
     hold.onFinal(CutHold.BYTES_MAX - 2L * CutHold.CUT_OVERHEAD_BYTES);
     assertThat(hold.limit(800)).isEqualTo(10);
@@ -52,11 +53,11 @@ class CutHoldTest {
 
   @Test
   void aRestartRenewsNoBudget() {
-    feed(Guest.LISTED);
+    feed();
     hold.onFinal(CutHold.BYTES_MAX - 2 * CutHold.STEP_BYTES);
     hold.limit(800);
     restart();
-    hold.onRequest(Guest.LISTED, new HoldRequest(1, 101));
+    hold.onRequest(new HoldRequest(1, 0, 101));
     assertThat(hold.limit(800)).isZero();
 
     hold.onFinal(CutHold.STEP_BYTES);
@@ -67,14 +68,42 @@ class CutHoldTest {
   }
 
   @Test
-  void onlySoManyArchivesAreNoted() {
-    for (int archive = 0; archive <= CutHold.HOLDS_MAX; archive++) {
-      hold.onRequest(Guest.LISTED, new HoldRequest(archive, 1));
-    }
-    hold.limit(0);
-    restart();
+  void aCrowdTakesFewNotesAndNoOnesHold() {
+    feed();
+    LongStream.range(0, 1_000).forEach(run -> hold.onRequest(new HoldRequest(run, run, 101)));
+    hold.limit(50);
+    LongStream.range(0, 999).forEach(run -> hold.onRequest(new HoldRequest(run, run, 101)));
+    assertThat(hold.limit(50)).isEqualTo(10);
 
-    assertThat(host.disk().names()).hasSize(CutHold.HOLDS_MAX);
+    restart();
+    assertThat(host.disk().names()).hasSize(CutHold.HOLDS_MAX + 1);
+  }
+
+  @Test
+  void anArchivesNextRunTakesItsHoldOver() {
+    feed();
+    hold.onCertified(900, 6);
+    hold.limit(800);
+    hold.onRequest(new HoldRequest(2, 1, 101));
+    assertThat(hold.limit(800)).isEqualTo(10);
+
+    hold.onRequest(new HoldRequest(2, 1, 901));
+    assertThat(hold.limit(800)).isEqualTo(800);
+  }
+
+  @Test
+  void strangersAndRestartsTogetherKeepLittleMoreThanOneBudget() {
+    long budgetCuts = CutHold.BYTES_MAX / CutHold.CUT_OVERHEAD_BYTES;
+    for (long height = 1; height < 3 * budgetCuts; height++) {
+      hold.onFinal(0);
+      if (height % 10_000 == 0) {
+        assertThat(height - hold.limit(height - 100)).isLessThan(budgetCuts * 11 / 10);
+        restart();
+        hold.onRequest(new HoldRequest(-height, 0, 0));
+        hold.onCertified(height, 6);
+        hold.onRequest(new HoldRequest(height, 0, 0));
+      }
+    }
   }
 
   private void restart() {
@@ -82,9 +111,9 @@ class CutHoldTest {
     hold = new CutHold(host);
   }
 
-  private void feed(Guest guest) {
+  private void feed() {
     hold.limit(10);
     hold.onCertified(100, 6);
-    hold.onRequest(guest, new HoldRequest(1, 101));
+    hold.onRequest(new HoldRequest(1, 0, 101));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Hash;
@@ -56,6 +57,24 @@ class CatalogsTest {
       assertFindsAll(reopened, all.subList((int) kept.low(), (int) kept.high() - 2));
     }
     assertThat(Catalog.NAMES.sealed(disk)).hasSizeBetween(1, 9);
+  }
+
+  @Test
+  void catalogsLevelOffWhileHistoryIsPruned() {
+    Shelf shelf = open(new Retention(1_280_000, 8 * 6_000), 1);
+    long[] peakBytes = new long[8];
+    for (CutRecord record : Records.upTo(8 * 1_280 - 1).all) {
+      shelf.add(record);
+      long bytes =
+          disk.names().stream()
+              .filter(it -> it.startsWith("catalog"))
+              .mapToLong(it -> disk.open(it).size())
+              .sum();
+      int turn = (int) (record.height() / 1_280);
+      peakBytes[turn] = Math.max(peakBytes[turn], bytes);
+    }
+    assertThat(LongStream.of(peakBytes)).allMatch(it -> it < 2 * peakBytes[0]);
+    assertThat(peakBytes[7]).isLessThan(peakBytes[2] * 101 / 100);
   }
 
   private static void assertFindsAll(Shelf shelf, List<CutRecord> records) {

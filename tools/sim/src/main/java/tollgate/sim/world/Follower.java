@@ -21,6 +21,7 @@ import tollgate.validator.Validator;
 import tollgate.validator.answer.Unavailable;
 import tollgate.validator.door.Admission;
 import tollgate.validator.feed.Following;
+import tollgate.validator.feed.HoldRequest;
 import tollgate.validator.metrics.Count;
 import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Message;
@@ -55,6 +56,7 @@ public final class Follower implements Machine {
   private final BitSet named = new BitSet();
   private MemoryDisk disk = new MemoryDisk();
   private Life life;
+  private boolean asksForHolds = true;
   private Guest guest = Guest.STRANGER;
 
   public Follower(
@@ -135,6 +137,11 @@ public final class Follower implements Machine {
     named.set(0, sources.size());
   }
 
+  /** From now on its sources hold no cuts for it, as those of 0.6.0 do not. */
+  public void forgoHolds() {
+    asksForHolds = false;
+  }
+
   public void losePower() {
     loop().kill();
     disk.losePower(cluster.world().random());
@@ -184,7 +191,7 @@ public final class Follower implements Machine {
 
     @Override
     public void send(int source, byte[] frame) {
-      if (frame[0] >= Message.FIRST_KIND) {
+      if (frame[0] >= Message.FIRST_KIND && (asksForHolds || !HoldRequest.isFrame(frame))) {
         reach(
             source,
             it ->

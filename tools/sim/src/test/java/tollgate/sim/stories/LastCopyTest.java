@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.host.Disk;
 import tollgate.kernel.Tariff;
 import tollgate.sim.world.Follower;
@@ -54,7 +53,7 @@ class LastCopyTest {
     restart(archive);
     rig.payFor(15);
     stop(archive);
-    write(CUTS, older);
+    write(archive, CUTS, older);
 
     restart(archive);
 
@@ -63,6 +62,7 @@ class LastCopyTest {
 
   @Test
   void aStopSavesEveryCutThatWasShown() {
+    archive.forgoHolds();
     rig.payFor(2);
     rig.world.runFor(10 * SECOND);
     long shown = status(archive).height();
@@ -84,6 +84,7 @@ class LastCopyTest {
             usual.cluster.members(),
             Settings.STANDARD.withRetention(Retention.ARCHIVE),
             false);
+    away.forgoHolds();
     usual.payFor(5);
     away.losePower();
     usual.payFor(1);
@@ -101,6 +102,7 @@ class LastCopyTest {
 
   @Test
   void cutsThatFillPartOfAGapOutliveAPowerCut() {
+    archive.forgoHolds();
     rig.payFor(3);
     stop(archive);
     Follower heir = lateHeir();
@@ -119,6 +121,7 @@ class LastCopyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anArchiveIsReadyOnceItHasItsCutsOrTheirHolderStaysAway(boolean returns) {
+    archive.forgoHolds();
     rig.payFor(3);
     stop(archive);
     Follower heir = lateHeir();
@@ -135,6 +138,7 @@ class LastCopyTest {
 
   @Test
   void aNamedSourceIsAwaitedUntilItHasAnsweredOnceForEachGap() {
+    archive.forgoHolds();
     rig.payFor(3);
     stop(archive);
     Follower heir = lateHeir();
@@ -260,11 +264,25 @@ class LastCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lone-archive-loses-cuts.md",
-      withExceptions = AssertionError.class)
   void soDoesOneThatNoValidatorLists() {
     rig.payFor(3);
+    archive.losePower();
+    outlastTheValidatorsMemory(rig);
+
+    restart(archive);
+
+    assertThat(status(archive).cutGaps()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneWhoseFolderWasCopiedToAnotherThatKeptUp() {
+    Follower copy = new Follower(rig.cluster, 8, rig.cluster.members(), ARCHIVE, false);
+    archive.beListed();
+    copy.beListed();
+    copy.wipe();
+    rig.payFor(3);
+    archive.disk().names().forEach(name -> write(copy, name, contentOf(name)));
+    restart(copy);
     archive.losePower();
     outlastTheValidatorsMemory(rig);
 
@@ -279,6 +297,7 @@ class LastCopyTest {
     Rig old = new Rig(493, 4, Rig.SETTINGS.withRulebook(Rulebook.of(both.first())));
     Follower late =
         new Follower(old.cluster, 7, old.cluster.members(), ARCHIVE.withRulebook(both), false);
+    late.forgoHolds();
     old.payFor(2);
     for (int each : old.members().toArray()) {
       old.member(each).install(Rig.SETTINGS.withRulebook(both));
@@ -348,16 +367,16 @@ class LastCopyTest {
   private void rewrite(String name, Consumer<byte[]> change) {
     byte[] bytes = contentOf(name);
     change.accept(bytes);
-    write(name, bytes);
+    write(archive, name, bytes);
   }
 
-  private void write(String name, byte[] bytes) {
-    try (Disk.File file = archive.disk().open(name)) {
+  private static void write(Follower to, String name, byte[] bytes) {
+    try (Disk.File file = to.disk().open(name)) {
       file.truncate(0);
       file.append(bytes);
       file.sync();
     }
-    archive.disk().syncNames();
+    to.disk().syncNames();
   }
 
   private byte[] contentOf(String name) {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.host.Loop.Worker;
 import tollgate.host.fake.MemoryDisk;
@@ -102,9 +101,6 @@ class StateOnDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/ready-lags-a-hung-disk.md",
-      withExceptions = AssertionError.class)
   void oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady() {
     Rig rig = new Rig(1);
     rig.payFor(2);

@@ -27,6 +27,22 @@ class WhoIsOutTest {
   }
 
   @Test
+  void oneThatIsStartingNeverCountsAsIn() {
+    rig.payFor(1);
+    int watcher = rig.leader();
+    int starting = watcher == 2 ? 3 : 2;
+    rig.kill(starting);
+    rig.world.runFor(7 * SECOND);
+    rig.start(starting);
+    rig.member(starting).loop().setJobMicros(_ -> 20 * SECOND);
+
+    for (int step = 0; step < 100; step++) {
+      rig.world.runFor(SECOND / 10);
+      assertThat(rig.at(watcher).status().warnings().out()).containsExactly(starting);
+    }
+  }
+
+  @Test
   void soIsAPausedOneWhoseLinksLookSound() {
     rig.payFor(1);
     int paused = rig.leader() == 2 ? 3 : 2;

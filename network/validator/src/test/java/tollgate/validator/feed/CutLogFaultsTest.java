@@ -1,0 +1,73 @@
+package tollgate.validator.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import tollgate.codec.Hash;
+import tollgate.consensus.Cut;
+import tollgate.consensus.WholeCut;
+import tollgate.host.Disk;
+import tollgate.validator.files.StoreFaults;
+
+class CutLogFaultsTest extends StoreFaults {
+  private final List<Hash> hashes = new ArrayList<>();
+  private final List<byte[]> all = new ArrayList<>();
+
+  CutLogFaultsTest() {
+    Cut.Link parent = new Cut.Link(0, Hash.ZERO);
+    for (int height = 0; height <= TOP; height++) {
+      Hash noise = Hash.ofText("" + height);
+      Cut cut =
+          new Cut(new Cut.Content(height, parent, height, height, List.of(), noise, new BitSet()));
+      parent = cut.link();
+      hashes.add(cut.hash());
+      all.add(new WholeCut(cut, List.of()).toBytes());
+    }
+  }
+
+  @Override
+  protected int heightsInASector() {
+    return 12;
+  }
+
+  @Override
+  protected Store open(Disk disk) {
+    CutLog log = new CutLog(disk, /* isArchive= */ true, cut -> hashes.contains(cut.hash()));
+    log.survey();
+    return new Store() {
+      @Override
+      public void add(int fromHeight, int toHeight) {
+        log.append(fromHeight, all.subList(fromHeight, toHeight + 1));
+        log.fill(new CutFile.Chunk(fromHeight, all.subList(fromHeight, toHeight + 1)));
+      }
+
+      @Override
+      public void sync() {
+        log.sync();
+      }
+
+      @Override
+      public BitSet heights() {
+        CutScrub scrub = new CutScrub(log);
+        for (int step = 0; step < 30; step++) {
+          scrub.step(0);
+          log.survey();
+        }
+        BitSet claimed = new BitSet();
+        claimed.set(1, (int) log.lacks().endHeight());
+        log.lacks()
+            .gaps()
+            .forEach(it -> claimed.clear((int) it.fromHeight(), (int) it.toHeight() + 1));
+        claimed.stream()
+            .forEach(
+                it ->
+                    assertThat(log.read(it, it))
+                        .as("%d of %s", it, disk.names())
+                        .containsExactly(all.get(it)));
+        return claimed;
+      }
+    };
+  }
+}
