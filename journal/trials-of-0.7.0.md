@@ -13,6 +13,7 @@ Their 42 rounds killed, paused, cut off, wiped, damaged, restored and handed ove
 
 About 66,000 answers over pipelined HTTP/1.1, TLS and HTTP/2, beside 24,000 abandoned requests, all matched their requests.
 A rolling switch from rules 6 to 7 under 15,917 deployments matched another tester's model, and 36 purses' books reconciled.
+Two leads were true, and are mended: an upgrade of a service with no source [swapped its columns](bugs/column-names-ignored.md), and public stakes [told a seller the bids](bugs/sealed-auction-seller-picks-the-price.md).
 
 ## Changed tests that others checked
 
@@ -30,7 +31,6 @@ No one else has checked the door's `StrangersTest`, of which one case demanded t
 
 - After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`).
 - Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes.
-- An upgrade of a `--no-source` service swapped columns, once. Public stakes may let a sealed auction's seller bid just under the winner.
 - In seven of 24,000 receipts, `charge.held` passed the purse's net change. Two were a long window's deposit.
 - `call` accepts an argument that the method lacks, `upgrade` refuses `PUBLISHER@ID`, and Java's `news` fails with a wait of `Long.MAX_VALUE`.
 - After a jar's time changed, the JVM's warnings broke `--json`. Nothing stops 0.6.0 from starting on data of rules 7.

@@ -9,6 +9,9 @@
 
 **Cause.** Compiled types have no names, and each boundary compared those.
 
-**Fix.** `ColumnNames` compares them for tuples, prefixes, patterns, upgrades and imports. Scenarios compile each value against the named type, and refuse names in an expected event, which has none. `deploy` also compares the parameters' names in a built program's bytes. Columns are known only from a source, so a service that was deployed without one gets no such check, and nor does a built program that a library sends.
+**Fix.** `ColumnNames` compares them for tuples, prefixes, patterns, upgrades and imports. Scenarios compile each value against the named type, and refuse names in an expected event, which has none. `deploy` also compares the parameters' names in a built program's bytes. Columns are known only from a source, so a service that was deployed without one gets no check of its importers, and nor does a built program that a library sends.
 
-**Cost.** An upgrade cannot rename a column.
+**What failed.** A model tester upgraded a service that had no source, and swapped its columns. An upgradable service now keeps their names in its code, as a text in a private view (`KeptNames`), and the ledger compares those under rules 7 (`ServiceUpgradeTest.columnsKeepTheirPlacesWithNoSourceAndWhateverBuiltTheCode`).
+A new field would have needed a new version of programs, which no network on rules 6 takes. A service that 0.6.0 built without its source has its names nowhere, so it is bound only from its first upgrade on.
+
+**Cost.** An upgrade cannot rename a column. An upgradable service with named columns has new bytes, and room for one method less.

@@ -1,14 +1,15 @@
 # A pause across a service's latest end drops a repeating timer's last periods
 
 - Ids: `pause-across-the-end-drops-due-periods`
-- Status: open
+- Status: fixed
 - Found by: a model tester
 - Test: [`ServiceEndTest.norDoesOneAcrossTheLatestEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java)
-- Exposed: a timer that sets itself again `from fuel`, if the network stands still from before its last period but one until the time in `ends by`
-- Meanwhile: declare a much later `ends by`, and set the true end with `endAt`; or pay what is still due in the timer's `else`
 
 **Seen.** In a test of [the fix for an earlier end](pause-across-the-end-drops-due-periods.md), a lease lost the periods after its first when the pause lasted until its latest end.
 
-**Cause.** From that time on no stack pays for a timer. Otherwise timers that set each other could keep everyone's held money past the end that signers were shown.
+**Cause.** From that time on no stack paid for a timer, for fear that timers which set each other would keep everyone's held money past the end that signers were shown.
 
-**Fix.** None yet. A small fixed number of such timers for each service, counted in its state, would bound the delay and cover short pauses.
+**Fix.** That condition is gone under rules 7. Every timer is filed later than the one that set it, and one that is filed at the end sets no more. So the chain ends, after the turns that it would have had with no pause.
+We had planned a fixed number of late turns, which would have dropped periods after any longer pause.
+
+**Cost.** `on end` waits for those turns, each of which is paid for. It always waited for timers that were set beforehand, however many.

@@ -13,4 +13,4 @@
 
 **Cost.** Such a `return` needs a `refund` before it.
 
-**What failed.** [Three other forms](return-still-keeps-goods-unpaid.md) still pass.
+**What failed.** [Three other forms](return-still-keeps-goods-unpaid.md) still passed, and their fix replaced this one.

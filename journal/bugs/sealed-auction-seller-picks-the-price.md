@@ -11,4 +11,6 @@
 
 **Fix.** It goes to the winner.
 
-**Cost.** A bidder who forgets to reveal loses its stake.
+**What failed.** Stakes are public, so a bidder who staked just its bid told the seller what to seal. Now all stake ten times the reserve. Rounding stakes up would still have told a lower bound.
+
+**Cost.** No bid is above that stake. A bidder who forgets to reveal loses its stake.

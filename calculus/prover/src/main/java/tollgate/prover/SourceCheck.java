@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -8,8 +9,10 @@ import tollgate.kernel.ChannelType;
 import tollgate.kernel.Data;
 import tollgate.kernel.Header;
 import tollgate.kernel.Program;
+import tollgate.kernel.ProgramCodec;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Direct;
+import tollgate.kernel.service.KeptNames;
 import tollgate.kernel.service.Service;
 
 /** Whether the text that a program carries is its source. No validator looks at that. */
@@ -72,19 +75,34 @@ public enum SourceCheck {
   private static boolean gives(
       Attempt attempt, VerifiedProgram built, Predicate<ImportSpec> isBound) {
     return attempt instanceof Proof proof
-        && proof.program().hash().equals(built.hash())
+        && (proof.program().hash().equals(built.hash())
+            || Arrays.equals(
+                ProgramCodec.encode(withoutNames(proof.program().program())), built.bytes()))
         && proof.imports().stream().allMatch(isBound);
   }
 
+  /** As releases before 0.7.0 built it. */
+  private static Program withoutNames(Program program) {
+    Service all = program.service();
+    return all == null || all.method(KeptNames.VIEW) == null
+        ? program
+        : withMembers(program, all.cells().size(), all.methods().size() - 1)
+            .withSource(program.source());
+  }
+
   private static Program withCells(Program program, int count) {
+    return withMembers(program, count, Objects.requireNonNull(program.service()).methods().size());
+  }
+
+  private static Program withMembers(Program program, int cells, int methods) {
     Direct code = Objects.requireNonNull(program.direct());
     Service all = Objects.requireNonNull(code.service());
     Service some =
         new Service(
             all.assets(),
-            all.cells().subList(0, count),
+            all.cells().subList(0, cells),
             all.tables(),
-            all.methods(),
+            all.methods().subList(0, methods),
             all.ending(),
             all.upgrading());
     return new Program(

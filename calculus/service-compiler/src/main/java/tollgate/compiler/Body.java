@@ -34,7 +34,7 @@ final class Body {
     this.globals = globals;
     this.errors = globals.errors;
     this.result = result;
-    this.frame = new Frame(globals, effects, firstSlot);
+    this.frame = new Frame(globals, firstSlot);
   }
 
   Value value(Node node) {

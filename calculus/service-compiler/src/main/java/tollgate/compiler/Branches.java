@@ -49,7 +49,6 @@ final class Branches {
         body.errors.attempt(() -> body.expressions.of(node.list(), Kind.LIST, "a list"));
     SourceType hint = use.hint() != null && use.hint().is(Kind.LIST) ? use.hint().item() : null;
     var before = body.frame.moves.snapshot();
-    int declines = body.frame.moves.declines();
     boolean mayDraw = body.mayDraw;
     body.mayDraw = false;
     List<Binder> binder = new ArrayList<>();
@@ -72,14 +71,11 @@ final class Branches {
     } finally {
       body.mayDraw = mayDraw;
     }
-    boolean commits = !turn.exits() && body.effects.hasCommitted;
     if (!turn.exits()) {
-      body.frame.moves.repeat(declines);
       body.frame.moves.requireNoneSince(before);
       body.frame.moves.snapshot().unsettled().forEach(before.unsettled()::putIfAbsent);
     }
     body.frame.moves.restore(before);
-    body.effects.hasCommitted |= commits;
     body.frame.unread.clear(); // The next turn may read them.
     Value items = list.filter(_ -> !binder.isEmpty()).orElseThrow(Rejected::silently);
     int limit = items.type().bound();

@@ -228,7 +228,7 @@ final class Builtins {
   }
 
   private Value emit() {
-    body.effects.act(call, "`emit`");
+    body.effects.change(call, "`emit`");
     if (arguments.size() == 1) {
       return apply(
           Primitive.ANNOUNCE,

@@ -36,16 +36,7 @@ final class Effects {
   /** The assets that it collects, as a stack's type numbers them. */
   final Set<Integer> collects = new HashSet<>();
 
-  /** Whether the code so far has stored or paid anything, which a {@code return} would keep. */
-  boolean hasCommitted;
-
   void change(Node node, String what) {
-    hasCommitted = true;
-    act(node, what);
-  }
-
-  /** For what no view may do, though it commits the service to nothing. */
-  void act(Node node, String what) {
     changes.add(new Site(node.at(), what, ""));
   }
 

@@ -24,24 +24,6 @@ final class Expressions {
   }
 
   Value compile(Node node, Statements.Use use) {
-    Moves moves = body.frame.moves;
-    Position inHand = moves.inHand;
-    int takings = moves.takings();
-    if (node instanceof Node.Return) {
-      body.errors.passes(() -> moves.requireEmptyHands(node.at()));
-    }
-    try {
-      Value value = byRule(node, use);
-      if (value.type().has(Kind.STACK) && moves.hasTakenSince(takings)) {
-        inHand = node.at();
-      }
-      return value;
-    } finally {
-      moves.inHand = inHand;
-    }
-  }
-
-  private Value byRule(Node node, Statements.Use use) {
     SourceType hint = use.hint();
     return switch (node) {
       case Node.Numeral it -> Value.of(it.value(), it.at());

@@ -20,7 +20,7 @@ import tollgate.syntax.service.Node.Name;
 final class Frame {
   private record Local(Variable variable, int depth) {}
 
-  final Moves moves;
+  final Moves moves = new Moves();
 
   /** The locals that hold a stack whose home is the service. */
   final Set<Variable> ownStacks = new HashSet<>();
@@ -43,8 +43,7 @@ final class Frame {
   private int depth;
   private int slots;
 
-  Frame(Globals globals, Effects effects, int firstSlot) {
-    this.moves = new Moves(effects);
+  Frame(Globals globals, int firstSlot) {
     this.globals = globals;
     this.slots = firstSlot;
   }
@@ -68,6 +67,7 @@ final class Frame {
     Variable.Single local = new Variable.Single(name, type, at, newSlot(at), access);
     if (type.is(Kind.STACK)) {
       stacks.add(local);
+      globals.payments.name(local);
     }
     return local;
   }

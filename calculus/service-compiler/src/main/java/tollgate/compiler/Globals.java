@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Service;
+import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
 import tollgate.syntax.Position;
 import tollgate.syntax.service.Node.Name;
@@ -32,6 +33,7 @@ final class Globals {
   final Map<String, Table> tables = new LinkedHashMap<>();
   final Map<String, ImportedService> imports = new LinkedHashMap<>();
   final List<Service.Asset> assets = new ArrayList<>();
+  final Payments payments = new Payments(this);
   final Methods methods = new Methods(this);
   final WayOut wayOut = new WayOut(this);
   final Deadlines deadlines = new Deadlines(this);
@@ -145,5 +147,9 @@ final class Globals {
         name.at(),
         "`payer` pays only the fuel, since it may be a sponsor",
         "Declare `purse wallet`, which is the first signer's by default, and use that.");
+  }
+
+  boolean isView(Term.Invoke call) {
+    return List.copyOf(imports.values()).get(call.service()).assumed().get(call.method()).isView();
   }
 }

@@ -76,6 +76,10 @@ final class Methods {
     declared.values().forEach(it -> globals.errors.passes(() -> get(it, it.name().at())));
   }
 
+  Compiled at(int index) {
+    return List.copyOf(compiled.values()).get(index);
+  }
+
   /** Of no use in the first pass. */
   int indexToBe(String name) {
     return order.indexOf(name);
@@ -91,6 +95,10 @@ final class Methods {
       Compiled method = compiled.get(name);
       if (method != null && timed.add(name)) {
         method.effects().refuseCallers(globals.errors, where, "Pass the address as an argument.");
+        if (globals.errors.rejections() == 0) {
+          globals.payments.check(
+              method.routine().body(), method.type().parameters().size(), Moves.Origin.ARGUMENT);
+        }
       }
       if (method != null && !timer.mayAbort() && timedWithoutTry.add(name)) {
         method
@@ -157,12 +165,17 @@ final class Methods {
           "this service is given a method `" + name + "` of its own",
           "Choose another name.");
     }
+    Signature signature = new Signature(name, true, false, parameters, Type.UNIT, Cost.ZERO);
+    supply(new Routine(Terms.at(at), signature, 0, body), at);
+  }
+
+  void supply(Routine routine, Position at) {
+    String name = routine.signature().name();
     Globals.requireRoom(
         compiled.size(), ServiceLimits.MEMBERS_MAX, "methods and views, with `" + name + "`", at);
-    Signature signature = new Signature(name, true, false, parameters, Type.UNIT, Cost.ZERO);
-    Routine routine = new Routine(Terms.at(at), signature, 0, body);
     compiled.put(
-        name, new Compiled(compiled.size(), MethodType.of(signature), routine, new Effects()));
+        name,
+        new Compiled(compiled.size(), MethodType.of(routine.signature()), routine, new Effects()));
   }
 
   MethodType typeOf(Declaration.Method method) {

@@ -2,14 +2,12 @@ package tollgate.compiler;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type.Kind;
@@ -17,15 +15,12 @@ import tollgate.syntax.Position;
 
 /**
  * Which stacks have been moved, as the code is read from top to bottom. The machine lets an emptied
- * place be used and an unused stack go home, but code that does either seldom means to.
+ * place be used and an unused stack go home, but code that does either seldom means to. {@link
+ * Payments} judges the paths of the finished routine.
  */
 final class Moves {
   /** What is known at one point of one path. */
-  record Path(
-      Map<Variable.Single, Position> moved,
-      Map<Variable.Single, Taking> unsettled,
-      @Nullable Position inHand,
-      boolean hasCommitted) {}
+  record Path(Map<Variable.Single, Position> moved, Map<Variable.Single, Taking> unsettled) {}
 
   /**
    * Tokens that the code has taken up.
@@ -56,6 +51,17 @@ final class Moves {
       this.result = result;
       this.advice = advice;
     }
+
+    /** The name is empty for an operand. */
+    Rejected dropped(String name, Position at) {
+      return Rejected.stack(
+          at,
+          "on this path %s, and %s would go back to its home"
+              .formatted(result, name.isEmpty() ? "a stack with no name" : "`" + name + "`"),
+          name.isEmpty()
+              ? advice
+              : "%s If you mean it, write `refund(%s)`.".formatted(advice, name));
+    }
   }
 
   private Map<Variable.Single, Position> moved = new LinkedHashMap<>();
@@ -66,22 +72,7 @@ final class Moves {
   /** One for each place so far that takes up such tokens. */
   private final List<Taking> takings = new ArrayList<>();
 
-  /** An operand with such tokens, whose operation is yet to come. */
-  @Nullable Position inHand;
-
   private final Set<Variable.Single> used = new HashSet<>();
-
-  /** Change that a {@code return} has sent home. It was no change if later code spends it. */
-  private final Map<Variable.Single, Rejected> skipped = new HashMap<>();
-
-  /** The same before anything was done, which in a loop may hold only for the first turn. */
-  private final List<Map.Entry<Variable.Single, Rejected>> declined = new ArrayList<>();
-
-  private final Effects effects;
-
-  Moves(Effects effects) {
-    this.effects = effects;
-  }
 
   void read(Variable.Single stack, Position at) {
     Position where = moved.get(stack);
@@ -106,15 +97,9 @@ final class Moves {
     moved.put(stack, at);
   }
 
-  /** Before a refund, which does what an earlier {@code return} did. */
-  void allowHome(Variable.Single stack) {
-    skipped.remove(stack);
-  }
-
   private void use(Variable.Single stack, Position at) {
     read(stack, at);
     used.add(stack);
-    requireUnskipped(stack);
     if (stack.isCell()) {
       take(Origin.CELL);
     }
@@ -124,7 +109,6 @@ final class Moves {
   /** For a move that is known to be allowed, though an {@code else} may have made it too. */
   void spend(Variable.Single stack, Position at) {
     moved.remove(stack);
-    allowHome(stack);
     move(stack, at);
   }
 
@@ -145,19 +129,9 @@ final class Moves {
     unsettled.put(parameter, new Taking(origin, true));
   }
 
-  /** Whether a {@code return} must not drop what was taken up after so many takings. */
-  boolean hasTakenSince(int takingsBefore) {
-    return since(takingsBefore).filter(this::matters).isPresent();
-  }
-
   private Optional<Taking> since(int takingsBefore) {
     return takings.subList(takingsBefore, takings()).reversed().stream()
         .min(Comparator.comparingInt(Taking::rank));
-  }
-
-  /** A call that has done nothing yet may just decline its caller's stack. */
-  private boolean matters(Taking taking) {
-    return taking.origin() != Origin.CALLER || effects.hasCommitted;
   }
 
   int takings() {
@@ -173,70 +147,12 @@ final class Moves {
     }
   }
 
-  void requireEmptyHands(Position exit) {
-    if (inHand != null) {
-      throw Rejected.stack(
-          exit,
-          "on this path the stack of " + inHand + " is taken, and would go back to its home",
-          "Work this out before you take the stack: `let x = ... else return`.");
-    }
-  }
-
   /** Where its scope ends, kept tokens must not go home unsaid. */
   void requireSettled(Variable.Single stack, Position at) {
     Taking taking = unsettled.remove(stack);
     if (taking != null && !taking.isChange()) {
-      throw dropped(stack, taking.origin(), at);
+      throw taking.origin().dropped(stack.name(), at);
     }
-  }
-
-  /** The same at a {@code return}. */
-  void leave(Variable.Single stack, Position exit) {
-    Taking taking = unsettled.get(stack);
-    requireSettled(stack, exit);
-    if (taking != null && matters(taking)) {
-      skipped.putIfAbsent(stack, dropped(stack, taking.origin(), exit));
-    } else if (taking != null) {
-      declined.add(Map.entry(stack, dropped(stack, taking.origin(), exit)));
-    }
-  }
-
-  int declines() {
-    return declined.size();
-  }
-
-  /** After a loop's body that can run again, and began after so many declines. */
-  void repeat(int declinesBefore) {
-    if (effects.hasCommitted) {
-      declined
-          .subList(declinesBefore, declines())
-          .forEach(it -> skipped.putIfAbsent(it.getKey(), it.getValue()));
-    }
-  }
-
-  /**
-   * After the {@code else} of a split, which may have returned for want of the caller's payment.
-   */
-  void requirePaid(Variable.Single stack) {
-    Taking taking = unsettled.get(stack);
-    if (taking != null && taking.origin() == Origin.CALLER) {
-      requireUnskipped(stack);
-    }
-  }
-
-  private void requireUnskipped(Variable.Single stack) {
-    Rejected unpaid = skipped.remove(stack);
-    if (unpaid != null) {
-      throw unpaid;
-    }
-  }
-
-  private static Rejected dropped(Variable.Single stack, Origin origin, Position at) {
-    return Rejected.stack(
-        at,
-        "on this path %s, and `%s` would go back to its home"
-            .formatted(origin.result, stack.name()),
-        "%s If you mean it, write `refund(%s)`.".formatted(origin.advice, stack.name()));
   }
 
   /** After the {@code else} of a payment that failed, the code goes on as if it had been made. */
@@ -277,20 +193,16 @@ final class Moves {
   }
 
   Path snapshot() {
-    return new Path(
-        new LinkedHashMap<>(moved), new LinkedHashMap<>(unsettled), inHand, effects.hasCommitted);
+    return new Path(new LinkedHashMap<>(moved), new LinkedHashMap<>(unsettled));
   }
 
   void restore(Path path) {
     moved = path.moved();
     unsettled = path.unsettled();
-    inHand = path.inHand();
-    effects.hasCommitted = path.hasCommitted();
   }
 
   /** Where two paths meet, a local is moved if either moved it, and a cell if both did. */
   void meet(Path other) {
-    effects.hasCommitted |= other.hasCommitted();
     other
         .unsettled()
         .forEach((stack, it) -> unsettled.merge(stack, it, (a, b) -> a.rank() < b.rank() ? a : b));

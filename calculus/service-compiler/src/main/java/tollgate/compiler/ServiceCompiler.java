@@ -180,6 +180,9 @@ public final class ServiceCompiler {
                 service.at(),
                 heir == null ? null : lifecycle.given(heir, SourceType.ADDRESS),
                 birth));
+    if (upgrading != null) {
+      errors.passes(upgradability::keepNames);
+    }
     lifecycle.check(service);
     globals.pools.check(errors);
     earlier.forEach(it -> globals.methods.checkTimersOf(it, globalsIn(it.source()).methods));

@@ -30,10 +30,9 @@ final class Stacks {
 
   Value compile() {
     if (!List.of("count", "home").contains(call.name())) {
-      body.effects.act(call, "`" + call.name() + "`");
+      body.effects.change(call, "`" + call.name() + "`");
     }
     Value value = body.frame.scoped(this::operation);
-    body.effects.hasCommitted |= List.of("deposit", "burn").contains(call.name());
     return new Value(Terms.sequence(temporaries, value.term()), value.type());
   }
 
@@ -103,7 +102,6 @@ final class Stacks {
 
   private Value refund() {
     Variable.Single stack = place(0);
-    body.frame.moves.allowHome(stack);
     return Value.statement(Terms.dropped(Terms.apply(call, Primitive.MOVE, moved(stack, 0))));
   }
 
@@ -111,14 +109,8 @@ final class Stacks {
     Variable.Single stack = named();
     Term amount = body.expressions.matching(arguments.getLast(), SourceType.NAT).term();
     body.frame.moves.takeFrom(stack, arguments.getFirst().at());
-    Value part =
-        fallback.required(
-            call,
-            "the stack has too few",
-            stack.type(),
-            apply(Primitive.SPLIT, stack.place(), amount));
-    body.frame.moves.requirePaid(stack);
-    return part;
+    return fallback.required(
+        call, "the stack has too few", stack.type(), apply(Primitive.SPLIT, stack.place(), amount));
   }
 
   private Value join() {

@@ -32,6 +32,7 @@ final class Statements {
     SourceType result = body.result;
     boolean hasResult = result != null && !result.isUnit();
     rejectionsBefore = body.errors.rejections();
+    Moves.Origin origin = body.isPublic ? Moves.Origin.CALLER : Moves.Origin.ARGUMENT;
     Value value =
         body.frame.scoped(
             () -> {
@@ -41,12 +42,7 @@ final class Statements {
                           name,
                           body.frame.newLocal(
                               name.text(), type, name.at(), Variable.Access.CONSTANT)));
-              body.frame
-                  .stacks()
-                  .forEach(
-                      it ->
-                          body.frame.moves.enter(
-                              it, body.isPublic ? Moves.Origin.CALLER : Moves.Origin.ARGUMENT));
+              body.frame.stacks().forEach(it -> body.frame.moves.enter(it, origin));
               return sequence(result == null || hasResult ? returning(block) : block, Use.NONE);
             });
     boolean givesValue = hasResult || body.returned.stream().anyMatch(it -> !it.isUnit());
@@ -56,6 +52,9 @@ final class Statements {
               block.at(),
               "this block can end without giving its result",
               "End every path with `return value`."));
+    }
+    if (body.errors.rejections() == rejectionsBefore) {
+      body.globals.payments.check(value.term(), parameters.size(), origin);
     }
     return value.term();
   }
@@ -134,14 +133,8 @@ final class Statements {
   /** Whether a term is there for more than its value. */
   private boolean acts(Term term) {
     return switch (term) {
-      case Term.Call it ->
-          !List.copyOf(body.globals.methods.compiled.values()).get(it.method()).effects().isPure();
-      case Term.Invoke it ->
-          !List.copyOf(body.globals.imports.values())
-              .get(it.service())
-              .assumed()
-              .get(it.method())
-              .isView();
+      case Term.Call it -> !body.globals.methods.at(it.method()).effects().isPure();
+      case Term.Invoke it -> !body.globals.isView(it);
       case Term.Apply it when it.op() == Primitive.ESTATE -> true;
       default -> Rows.isTaking(term);
     };
@@ -174,7 +167,7 @@ final class Statements {
     if (body.errors.rejections() == rejectionsBefore) {
       body.frame
           .stacks()
-          .forEach(it -> body.errors.passes(() -> body.frame.moves.leave(it, exit.at())));
+          .forEach(it -> body.errors.passes(() -> body.frame.moves.requireSettled(it, exit.at())));
     }
     return Value.exit(new Term.Return(Terms.at(exit), result));
   }

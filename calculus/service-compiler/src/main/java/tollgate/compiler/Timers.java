@@ -3,7 +3,6 @@ package tollgate.compiler;
 import java.util.List;
 import tollgate.kernel.service.Term;
 import tollgate.kernel.service.Type;
-import tollgate.syntax.Position;
 import tollgate.syntax.service.Declaration;
 import tollgate.syntax.service.Node;
 
@@ -35,14 +34,11 @@ final class Timers {
     body.effects.runs.add(call.name());
     body.effects.change(timer, "setting a timer");
 
-    Position inHand = body.frame.moves.inHand;
     List<Term> arguments = body.calls.arguments(call, methods.typeOf(declared));
     Term time =
         body.globals.hasEnd || timer.fuel() != null
             ? body.expressions.matching(timer.time(), SourceType.INT).term()
             : body.expect(timer.time(), SourceType.INT);
-    // A timer that is not set sends its stacks home, whatever its `else` does.
-    body.frame.moves.inHand = inHand;
     Term.Place fuel = timer.fuel() == null ? null : fuel(timer.fuel());
     Fallback.Operation operation =
         otherwise -> new Term.Schedule(Terms.at(timer), method, arguments, time, fuel, otherwise);

@@ -1,11 +1,13 @@
 package tollgate.compiler;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tollgate.kernel.service.Cost;
 import tollgate.kernel.service.Field;
+import tollgate.kernel.service.KeptNames;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
@@ -93,6 +95,27 @@ final class Upgradability {
                         place,
                         "in `" + name + "`, " + how,
                         "Keep each column's name and place.")));
+  }
+
+  /** Puts those names in the program, for the ledger to compare, and in case it has no source. */
+  void keepNames() {
+    Map<String, SourceType> types = namedTypes(globals);
+    globals.methods.compiled.forEach((name, it) -> types.put(name + "()", it.type().asTuple()));
+    List<String> lines = new ArrayList<>();
+    types.forEach((name, type) -> addNames(name, type, lines));
+    if (!lines.isEmpty()) {
+      globals.methods.supply(KeptNames.view(Terms.at(at), lines), at);
+    }
+  }
+
+  private static void addNames(String path, SourceType type, List<String> lines) {
+    for (int i = 0; i < type.parts().size(); i++) {
+      // A signature has its parameters' names.
+      if (type.is(Type.Kind.TUPLE) && !path.endsWith("()") && !type.names().get(i).isEmpty()) {
+        lines.add("`%s` at %s.%s".formatted(type.names().get(i), path, i));
+      }
+      addNames(path + "." + i, type.parts().get(i), lines);
+    }
   }
 
   private static Map<String, SourceType> namedTypes(Globals of) {

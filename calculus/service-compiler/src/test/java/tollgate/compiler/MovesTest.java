@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens that have left a row or a cell do not go home unless the code says so. */
 class MovesTest {
@@ -89,26 +88,17 @@ class MovesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/return-still-keeps-goods-unpaid.md",
-      withExceptions = AssertionError.class)
   void aReturnInALaterBranchKeepsNoUnpaidSale() {
     assertThatASaleIsRefused(
         "sold.put(1, to); if (count(pay) >= 200) { deposit(pay, to) } else { return }");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/return-still-keeps-goods-unpaid.md",
-      withExceptions = AssertionError.class)
   void norDoesOneInAPrivateMethod() {
     assertThatASaleIsRefused("sold.put(1, to); charge(to, pay)");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/return-still-keeps-goods-unpaid.md",
-      withExceptions = AssertionError.class)
   void norOneThatDropsWhatEarlierTurnsGathered() {
     assertThatASaleIsRefused(
         "var due: Stack = (); each s in [1, 2] { let part = pay.split(100) else return; due = join(due, part, caller()); sold.put(s, to) }; deposit(due, to)");

@@ -66,7 +66,8 @@ record Timers(Transaction transaction, Scope scope) {
 
   /**
    * Timers due by the end come before it, so one that set itself again would hold it off. But one
-   * that is only late counts as on time, until the latest end, which nothing may hold off.
+   * that is only late counts as on time. Each that it sets is filed later than itself, so they
+   * reach the end.
    */
   private boolean hasEnded() {
     Deployed service = scope.state().deployed;
@@ -74,7 +75,6 @@ record Timers(Transaction transaction, Scope scope) {
     long endMs = service.endMs();
     boolean mayRenew =
         transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)
-            && nowMs < service.charter().latestMs()
             && (scope.state().endMs() > endMs || transaction.dueMs < endMs);
     return nowMs >= endMs && !mayRenew;
   }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -215,9 +214,6 @@ class ServiceEndTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/pause-across-the-latest-end-drops-periods.md",
-      withExceptions = AssertionError.class)
   void norDoesOneAcrossTheLatestEnd() {
     assertThat(periodsOfALease("()", 2_000_000)).isEqualTo(5);
   }

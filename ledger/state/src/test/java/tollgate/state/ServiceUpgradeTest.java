@@ -90,6 +90,27 @@ class ServiceUpgradeTest {
   }
 
   @Test
+  void columnsKeepTheirPlacesWithNoSourceAndWhateverBuiltTheCode() {
+    String deals =
+        FIRST.replace("cell pot", "table deals: Nat -> (%s: Address, %s: Address)\n cell pot");
+    String swapped = deals.formatted("seller", "buyer");
+    Published desk = story.deploy("desk", deals.formatted("buyer", "seller"));
+    String source = story.sourceOf("desk", swapped);
+    assertThat(Prover.proveUpgrade(source, Options.DEFAULT, story.running(desk).withSource("")))
+        .isInstanceOf(Unproved.class);
+
+    Program twin = Prover.prove(source).orThrow().program().program();
+    byte[] code = Prover.proveUpgrade(source, Options.DEFAULT, twin).orThrow().program().bytes();
+    assertThat(Exchange.faults(story.post(0, desk, code))).containsExactly("wrong-type");
+    String grown =
+        deals
+            .formatted("buyer", "seller")
+            .replace("view version", "table more: Nat -> (a: Nat, b: Nat)\n view version");
+    byte[] fit = story.successor(desk, grown).orThrow().program().bytes();
+    assertThat(Exchange.faults(story.post(0, desk, fit))).isEmpty();
+  }
+
+  @Test
   void onlyThePresentAdminPostsAndMayWithdraw() {
     byte[] second = successor(SECOND).bytes();
     assertThat(Exchange.faults(post(1, second))).containsExactly("no-right");

@@ -56,7 +56,12 @@ public final class Succession {
    */
   public static @Nullable String harm(
       Program last, List<Map<String, Boolean>> timed, Program next) {
-    int cells = Objects.requireNonNull(last.service()).cells().size();
+    Service was = Objects.requireNonNull(last.service());
+    String column = KeptNames.lost(was, Objects.requireNonNull(next.service()));
+    if (column != null) {
+      return "each column must keep its name and its place, and this has no " + column;
+    }
+    int cells = was.cells().size();
     if (!fillsOnly(Objects.requireNonNull(next.direct()).entry().body(), cells)) {
       return "it does more than give new cells their first values, so it was not built to follow the code in force";
     }

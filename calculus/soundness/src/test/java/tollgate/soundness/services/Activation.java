@@ -400,9 +400,7 @@ final class Activation {
     long dueMs = Values.clamp(time, Long.MAX_VALUE);
     long price = Model.tokens(Prices.timer(method.signature()));
     long endMs = frame.party().committedEndMs;
-    boolean mayRenew =
-        model.timeMs < frame.party().latestMs()
-            && (frame.party().endMs > endMs || model.dueMs < endMs);
+    boolean mayRenew = (frame.party().endMs > endMs || model.dueMs < endMs);
     if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
         || (timer.fuel() != null && model.timeMs >= endMs && !mayRenew)

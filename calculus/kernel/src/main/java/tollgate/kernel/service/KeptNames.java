@@ -1,0 +1,41 @@
+package tollgate.kernel.service;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tollgate.kernel.Data;
+
+/**
+ * The names of an upgradable service's columns, which its types do not hold. They are the lines of
+ * a text in one private view, so that such a program runs under any rules.
+ */
+public final class KeptNames {
+  /** No source can declare or call it. */
+  public static final String VIEW = "column names";
+
+  private KeptNames() {}
+
+  /** Each line gives a column's place and its name. */
+  public static Routine view(int at, List<String> lines) {
+    Term text = new Term.Literal(new Data.Text(String.join("\n", lines)));
+    Signature signature = new Signature(VIEW, false, true, List.of(), Type.UNIT, Cost.ZERO);
+    return new Routine(at, signature, 0, new Term.Block(List.of(text, Term.UNIT)));
+  }
+
+  /** The first line that the next code lacks, or null. */
+  static @Nullable String lost(Service last, Service next) {
+    Set<String> kept = new TreeSet<>(in(next));
+    return in(last).stream().filter(it -> !kept.contains(it)).findFirst().orElse(null);
+  }
+
+  private static List<String> in(Service service) {
+    Routine view = service.method(VIEW);
+    return view != null
+            && view.body() instanceof Term.Block(List<Term> terms)
+            && !terms.isEmpty()
+            && terms.getFirst() instanceof Term.Literal(Data.Text(String text))
+        ? text.lines().toList()
+        : List.of();
+  }
+}

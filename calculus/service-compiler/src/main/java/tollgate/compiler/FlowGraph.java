@@ -1,0 +1,264 @@
+package tollgate.compiler;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tollgate.compiler.Moves.Origin;
+import tollgate.kernel.service.Binder;
+import tollgate.kernel.service.Primitive;
+import tollgate.kernel.service.Subterms;
+import tollgate.kernel.service.Term;
+
+/** A routine's paths, as {@link Step}s. It is built from the end, so each is given its next. */
+final class FlowGraph {
+  /** Each comes after those that follow it, unless that is by a loop's next turn. */
+  final List<Step> steps = new ArrayList<>();
+
+  final Step end;
+  final Step start;
+
+  private final Globals globals;
+  private int lastTemporary = Step.FIRST_TEMPORARY;
+  private boolean isInRequirement;
+
+  FlowGraph(Globals globals, Term routine) {
+    this.globals = globals;
+    end = pass();
+    start = flow(routine, Step.RESULT, end);
+    steps.forEach(Step::findUsesInLastTurn);
+    boolean hasGrown = true;
+    while (hasGrown) {
+      hasGrown = false;
+      for (Step step : steps) {
+        hasGrown |= step.findUses();
+      }
+    }
+  }
+
+  /** The steps of a term whose value goes to a place. */
+  private Step flow(Term term, int to, Step next) {
+    return switch (term) {
+      case Term.Block it -> {
+        Step first = next;
+        int place = to;
+        for (Term each : it.terms().reversed()) {
+          first = flow(each, place, first);
+          place = Step.REFUNDED; // No other statement gives a stack.
+        }
+        yield first;
+      }
+      case Term.Let it -> store(it.value(), slotsOf(it.binder()).toList(), next);
+      case Term.Assign it ->
+          it.place() instanceof Term.Local(int slot)
+              ? store(it.value(), List.of(slot), next)
+              : operands(it, all -> pay(all, next));
+      case Term.Fit it ->
+          flow(it.value(), to, fallible(it.at(), next, it.otherwise(), to, next, false));
+      case Term.If it -> conditional(it, to, pass(next));
+      case Term.Each it -> {
+        Step again = pass(next);
+        Step turn = flow(it.body(), to, again);
+        again.next.add(turn);
+        yield operands(List.of(it.list()), _ -> pass(turn, next));
+      }
+      case Term.Return it -> flow(it.value(), Step.RESULT, step(new Step.Return(it.at()), end));
+      case Term.Abort it -> operands(it, _ -> pass());
+      case Term.Apply it -> apply(it, to, next);
+      case Term.Put it -> operands(it, all -> pay(all, next));
+      case Term.Lookup it -> {
+        Step found =
+            switch (it.mode()) {
+              case TAKE -> take(Origin.ROW, to, next);
+              case REMOVE -> change(next);
+              case GET, HAS -> next;
+            };
+        yield operands(
+            List.of(it.key()), _ -> fallible(it.at(), found, it.otherwise(), to, next, false));
+      }
+      case Term.Scan it -> {
+        Step found = it.mode() == Term.Scan.Mode.TAKE_FIRST ? take(Origin.ROW, to, next) : next;
+        yield operands(
+            Stream.concat(it.under().stream(), Stream.ofNullable(it.after())).toList(),
+            _ -> fallible(it.at(), found, it.otherwise(), to, next, false));
+      }
+      case Term.Call it -> {
+        Step result = step(new Step.Take(Origin.CALL, to), next);
+        yield operands(it, all -> step(new Step.Call(it.method(), all, to), result));
+      }
+      case Term.Invoke it -> operands(it, all -> globals.isView(it) ? next : pay(all, next));
+      case Term.Send it -> {
+        Step sent = move(it.fields(), Step.PAID, true, change(next));
+        yield fallible(it.at(), sent, it.otherwise(), to, next, false);
+      }
+      case Term.Schedule it -> operands(it.arguments(), all -> schedule(it, all, to, next));
+      case Term.Select it -> operands(it, _ -> next);
+      case Term.Given _, Term.Place _, Term.WideLiteral _, Term.Blank _, Term.AddressOf _ -> next;
+    };
+  }
+
+  private Step apply(Term.Apply it, int to, Step next) {
+    List<Term> places = it.operands().subList(0, it.op().places());
+    return operands(
+        it.operands().subList(places.size(), it.operands().size()),
+        values -> {
+          Step done =
+              switch (it.op()) {
+                case TUPLE -> gather(values, to, next);
+                case COUNT ->
+                    places.getFirst() instanceof Term.Local(int slot) && !isInRequirement
+                        ? step(new Step.Count(slot, to), next)
+                        : next;
+                case MOVE, JOIN, REHOME -> move(places, to, true, next);
+                case SPLIT -> move(places, to, false, next);
+                case DEPOSIT, BURN -> move(places, Step.PAID, true, change(next));
+                case MINT -> take(Origin.MINT, to, next);
+                case COLLECT, END_AT, FREEZE, ESTATE, UPGRADE -> change(next);
+                default -> next;
+              };
+          return fallible(it.at(), done, it.otherwise(), to, next, it.op() == Primitive.SPLIT);
+        });
+  }
+
+  private Step schedule(Term.Schedule it, List<Integer> arguments, int to, Step next) {
+    List<Term> fuel = Stream.<Term>ofNullable(it.fuel()).toList();
+    Step set = move(fuel, Step.PAID, false, pay(arguments, next));
+    return operand(it.timeMs(), _ -> fallible(it.at(), set, it.otherwise(), to, next, true));
+  }
+
+  private Step fallible(
+      int at, Step done, @Nullable Term otherwise, int to, Step next, boolean isShortfall) {
+    return otherwise == null
+        ? done
+        : pass(done, step(new Step.Branch(at, done, next, isShortfall), flow(otherwise, to, next)));
+  }
+
+  private Step conditional(Term.If it, int to, Step meeting) {
+    Step then = flow(it.then(), to, meeting);
+    Step otherwise = flow(it.otherwise(), to, meeting);
+    Step yes = branch(it.at(), then, otherwise, completes(it.otherwise()) ? meeting : null);
+    Step no = branch(it.at(), otherwise, then, completes(it.then()) ? meeting : null);
+    boolean wasInRequirement = isInRequirement;
+    isInRequirement = (aborts(it.then()) || aborts(it.otherwise())) && isPlain(it.condition());
+    isInRequirement |= wasInRequirement;
+    Step first = test(it.condition(), yes, no);
+    isInRequirement = wasInRequirement;
+    return first;
+  }
+
+  private Step branch(int at, Step own, Step other, @Nullable Step meeting) {
+    return step(new Step.Branch(at, other, meeting, false), own);
+  }
+
+  private Step test(Term condition, Step yes, Step no) {
+    if (!(condition instanceof Term.Apply it)
+        || !List.of(Primitive.EQUAL, Primitive.NOT_EQUAL, Primitive.GREATER).contains(it.op())
+        || !it.operands().getLast().equals(Value.of(0).term())) {
+      return operand(condition, _ -> pass(yes, no));
+    }
+    IntFunction<Step> fork =
+        number ->
+            it.op() == Primitive.EQUAL
+                ? pass(step(new Step.Zero(number), yes), no)
+                : pass(yes, step(new Step.Zero(number), no));
+    Term number = it.operands().getFirst();
+    return number instanceof Term.Local(int slot) ? fork.apply(slot) : operand(number, fork);
+  }
+
+  /** Whether it only works out a value, and keeps no part of that. */
+  private static boolean isPlain(Term term) {
+    return Subterms.of(term).stream()
+        .noneMatch(it -> it instanceof Term.Block || it instanceof Term.Call);
+  }
+
+  private static boolean completes(Term term) {
+    return switch (term) {
+      case Term.Return _, Term.Abort _ -> false;
+      case Term.Block it -> it.terms().stream().allMatch(FlowGraph::completes);
+      case Term.If it -> completes(it.then()) || completes(it.otherwise());
+      default -> true;
+    };
+  }
+
+  private static boolean aborts(Term term) {
+    return !completes(term) && Subterms.of(term).stream().noneMatch(Term.Return.class::isInstance);
+  }
+
+  private Step store(Term value, List<Integer> slots, Step next) {
+    return operand(
+        value,
+        from -> {
+          List<Integer> to = slots.isEmpty() ? List.of(Step.REFUNDED) : slots;
+          return step(new Step.Clear(slots), step(new Step.Move(from, "", to, true), next));
+        });
+  }
+
+  private static Stream<Integer> slotsOf(Binder binder) {
+    return switch (binder) {
+      case Binder.Skip _ -> Stream.empty();
+      case Binder.Bind it -> Stream.of(it.slot());
+      case Binder.Fields it -> it.fields().stream().flatMap(FlowGraph::slotsOf);
+    };
+  }
+
+  private Step move(List<Term> places, int to, boolean isWhole, Step next) {
+    Step first = next;
+    for (Term place : places) {
+      String name = globals.payments.nameOf(place);
+      first =
+          place instanceof Term.Local(int slot)
+              ? step(new Step.Move(slot, name, List.of(to), isWhole), first)
+              : take(Origin.CELL, to, first);
+    }
+    return first;
+  }
+
+  private Step pay(List<Integer> values, Step next) {
+    return gather(values, Step.PAID, change(next));
+  }
+
+  private Step gather(List<Integer> values, int to, Step next) {
+    Step first = next;
+    for (int value : values) {
+      first = step(new Step.Move(value, "", List.of(to), true), first);
+    }
+    return first;
+  }
+
+  private Step operand(Term term, IntFunction<Step> rest) {
+    return operands(List.of(term), places -> rest.apply(places.getFirst()));
+  }
+
+  private Step operands(Term of, Function<List<Integer>, Step> rest) {
+    return operands(Subterms.parts(of), rest);
+  }
+
+  /** Works some terms out in turn, each into a temporary. */
+  private Step operands(List<Term> terms, Function<List<Integer>, Step> rest) {
+    List<Integer> places = Stream.generate(() -> lastTemporary--).limit(terms.size()).toList();
+    Step first = rest.apply(places);
+    for (int i = terms.size() - 1; i >= 0; i--) {
+      first = flow(terms.get(i), places.get(i), first);
+    }
+    return step(new Step.Clear(places), first);
+  }
+
+  private Step take(Origin origin, int to, Step next) {
+    return change(step(new Step.Take(origin, to), next));
+  }
+
+  private Step change(Step next) {
+    return step(new Step.Change(), next);
+  }
+
+  private Step pass(Step... next) {
+    return step(new Step.Pass(), next);
+  }
+
+  private Step step(Step.Action action, Step... next) {
+    steps.add(new Step(action, List.of(next)));
+    return steps.getLast();
+  }
+}

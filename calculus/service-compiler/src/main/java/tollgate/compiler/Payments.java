@@ -1,0 +1,226 @@
+package tollgate.compiler;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tollgate.compiler.Moves.Origin;
+import tollgate.kernel.service.Term;
+import tollgate.syntax.Position;
+
+/**
+ * Refuses code that skips a payment without saying so. It follows one token of each stack along
+ * every path, round loops and through calls. A branch <b>skips</b> the token if only its other way
+ * can pay it, and then a {@code refund} or an abort must follow. There are two exceptions:
+ *
+ * <ul>
+ *   <li>A call that changes nothing may decline its caller's stack.
+ *   <li>Where the two ways meet again, the payment was plainly optional. That does not hold for a
+ *       caller's stack whose amount may have chosen the way of an {@code if}.
+ * </ul>
+ */
+final class Payments {
+  /**
+   * A payment that a path has passed by.
+   *
+   * @param isOptional whether it is forgotten where the branch's two ways meet
+   * @param returnAt the first {@code return} since, or 0
+   */
+  private record Skip(Step.Branch branch, String name, boolean isOptional, int returnAt) {}
+
+  /**
+   * A token on one path.
+   *
+   * @param count a place with a count that includes it, and so is not 0
+   * @param isCounted whether the path may depend on how much the caller gave
+   */
+  private record Token(
+      Origin origin,
+      int place,
+      int count,
+      boolean isCounted,
+      boolean hasChanged,
+      @Nullable Skip skip) {
+    Token(Origin origin, int place) {
+      this(origin, place, Step.AWAY, false, origin != Origin.CALLER, null);
+    }
+
+    Token in(int other) {
+      return new Token(origin, other, count, isCounted, hasChanged, skip);
+    }
+
+    Token countIn(int other) {
+      return new Token(origin, place, other, isCounted, hasChanged, skip);
+    }
+
+    Token counted() {
+      return new Token(origin, place, count, isCallers(), hasChanged, skip);
+    }
+
+    Token changed() {
+      return new Token(origin, place, count, isCounted, true, skip);
+    }
+
+    Token with(@Nullable Skip other) {
+      return new Token(origin, place, count, isCounted, hasChanged, other);
+    }
+
+    boolean isCallers() {
+      return origin == Origin.CALLER;
+    }
+  }
+
+  private record Visit(Step step, Token token) {}
+
+  private final Globals globals;
+  private final IdentityHashMap<Term, String> names = new IdentityHashMap<>();
+  private final IdentityHashMap<Term, FlowGraph> graphs = new IdentityHashMap<>();
+  private final Map<Visit, List<Token>> outcomes = new HashMap<>();
+  private final Set<Integer> reported = new HashSet<>();
+
+  Payments(Globals globals) {
+    this.globals = globals;
+  }
+
+  void name(Variable.Single stack) {
+    names.put(stack.place(), stack.name());
+  }
+
+  String nameOf(Term place) {
+    return names.getOrDefault(place, "");
+  }
+
+  /** Reports what a routine skips, whose first so many locals have one origin. */
+  void check(Term routine, int parameters, Origin origin) {
+    FlowGraph graph = graphOf(routine);
+    List<Visit> sources = new ArrayList<>();
+    for (int slot = 0; slot < parameters; slot++) {
+      sources.add(new Visit(graph.start, new Token(origin, slot)));
+    }
+    for (Step step : graph.steps.reversed()) {
+      if (step.action instanceof Step.Take it) {
+        sources.add(new Visit(step, new Token(it.origin(), it.to())));
+      }
+    }
+    sources.removeIf(it -> it.step().use(it.token().place(), false).equals(Step.Use.NONE));
+    follow(graph, sources).forEach(this::judge);
+  }
+
+  private FlowGraph graphOf(Term routine) {
+    return graphs.computeIfAbsent(routine, it -> new FlowGraph(globals, it));
+  }
+
+  /** The states in which some tokens can reach a routine's end, neither paid nor refunded. */
+  private List<Token> follow(FlowGraph graph, List<Visit> sources) {
+    Set<Visit> seen = new HashSet<>(sources);
+    Queue<Visit> open = new ArrayDeque<>(sources);
+    List<Token> left = new ArrayList<>();
+    while (!open.isEmpty()) {
+      Visit visit = open.remove();
+      Step step = visit.step();
+      Token token = visit.token();
+      if (token.skip() != null
+          && step.equals(token.skip().branch().meeting())
+          && token.skip().isOptional()) {
+        token = token.with(null);
+      }
+      if (step.equals(graph.end)) {
+        left.add(token);
+      }
+      after(step, token)
+          .flatMap(it -> step.next.stream().map(next -> new Visit(next, it)))
+          .filter(seen::add)
+          .forEach(open::add);
+    }
+    return left;
+  }
+
+  private Stream<Token> after(Step step, Token token) {
+    Skip skip = token.skip();
+    return switch (step.action) {
+      case Step.Change _ -> Stream.of(token.changed());
+      case Step.Move it when it.from() == token.place() ->
+          Stream.concat(
+              it.to().stream().filter(to -> to != Step.PAID && to != Step.REFUNDED).map(token::in),
+              it.isWhole() ? Stream.empty() : Stream.of(token));
+      case Step.Move it when it.from() == token.count() && it.to().getFirst() >= 0 ->
+          Stream.of(token.countIn(it.to().getFirst()));
+      case Step.Clear(List<Integer> places) ->
+          Stream.of(
+              token
+                  .in(places.contains(token.place()) ? Step.AWAY : token.place())
+                  .countIn(places.contains(token.count()) ? Step.AWAY : token.count()));
+      case Step.Count it when it.stack() == token.place() ->
+          Stream.of(token.counted().countIn(it.to()));
+      case Step.Zero it when it.number() == token.count() -> Stream.empty();
+      case Step.Call it -> call(it, token);
+      case Step.Branch it when skip == null -> Stream.of(branch(step, it, token));
+      case Step.Return it when skip != null && skip.returnAt() == 0 ->
+          Stream.of(token.with(new Skip(skip.branch(), skip.name(), skip.isOptional(), it.at())));
+      default -> Stream.of(token);
+    };
+  }
+
+  private static Token branch(Step own, Step.Branch branch, Token token) {
+    // That the service's own stack has too few for a split skips only the payments after it.
+    Step other =
+        branch.isShortfall() && !token.isCallers()
+            ? Objects.requireNonNull(branch.meeting())
+            : branch.other();
+    for (boolean isLastTurn : List.of(true, false)) {
+      Step.Use here = own.use(token.place(), isLastTurn);
+      Step.Use there = other.use(token.place(), isLastTurn);
+      boolean getsChange = token.isCallers() && here.share() == Step.Share.PART;
+      if (there.exceeds(here) && !getsChange) {
+        boolean isOptional = branch.isShortfall() || !token.isCounted();
+        return token.with(new Skip(branch, there.name(), isOptional, 0));
+      }
+    }
+    return token;
+  }
+
+  private Stream<Token> call(Step.Call call, Token token) {
+    FlowGraph graph = graphOf(globals.methods.at(call.method()).routine().body());
+    int slot = call.arguments().indexOf(token.place());
+    int rest = slot < 0 ? token.place() : Step.AWAY;
+    Token given = token.in(slot < 0 ? Step.AWAY : slot).countIn(Step.AWAY).with(null);
+    Visit entry = new Visit(graph.start, given);
+    List<Token> left = outcomes.get(entry);
+    if (left == null) {
+      left = follow(graph, List.of(entry));
+      outcomes.put(entry, left);
+    }
+    return left.stream()
+        .map(
+            it ->
+                it.in(it.place() == Step.RESULT ? call.to() : rest)
+                    .countIn(token.count())
+                    .with(token.skip() == null && isFault(it) ? it.skip() : token.skip()));
+  }
+
+  /** What is left of the service's own stacks at the end of their scope is for {@link Moves}. */
+  private static boolean isFault(Token token) {
+    return token.skip() != null && (token.isCallers() || token.skip().returnAt() != 0);
+  }
+
+  private void judge(Token token) {
+    if (!isFault(token) || !token.hasChanged() || token.place() == Step.RESULT) {
+      return;
+    }
+    Skip skip = Objects.requireNonNull(token.skip());
+    int at = skip.returnAt() == 0 ? skip.branch().at() : skip.returnAt();
+    if (reported.add(at)) {
+      Position position =
+          new Position(tollgate.kernel.Position.line(at), tollgate.kernel.Position.column(at), 0);
+      globals.errors.report(token.origin().dropped(skip.name(), position));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package tollgate.compiler;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A point of a {@link FlowGraph}. A place is a local's slot, or one of the negative numbers. */
+final class Step {
+  /** A payee, a cell, a row, a timer or another service. */
+  static final int PAID = -1;
+
+  static final int REFUNDED = -2;
+  static final int RESULT = -3;
+
+  /** Out of the routine's reach. */
+  static final int AWAY = -4;
+
+  static final int FIRST_TEMPORARY = -5;
+
+  sealed interface Action {}
+
+  record Pass() implements Action {}
+
+  /** Does what only an abort would undo. */
+  record Change() implements Action {}
+
+  /** Takes up tokens that the service has kept. */
+  record Take(Moves.Origin origin, int to) implements Action {}
+
+  /** Moves a place's tokens, or a part of them, to any of some others. */
+  record Move(int from, String name, List<Integer> to, boolean isWhole) implements Action {}
+
+  record Clear(List<Integer> places) implements Action {}
+
+  /** Counts a stack, for more than to abort. */
+  record Count(int stack, int to) implements Action {}
+
+  /** Is reached only if a number is 0 or less. */
+  record Zero(int number) implements Action {}
+
+  record Call(int method, List<Integer> arguments, int to) implements Action {}
+
+  /**
+   * Starts one of two ways.
+   *
+   * @param meeting where the other way joins this one, if it can
+   * @param isShortfall whether this is the {@code else} of a split or a timer, which cannot be made
+   */
+  record Branch(int at, Step other, @Nullable Step meeting, boolean isShortfall)
+      implements Action {}
+
+  record Return(int at) implements Action {}
+
+  enum Share {
+    NONE,
+    PART,
+    ALL
+  }
+
+  /** The most of a place's tokens that any path pays, and what the source calls the place. */
+  record Use(Share share, String name) {
+    static final Use NONE = new Use(Share.NONE, "");
+
+    boolean exceeds(Use other) {
+      return share.compareTo(other.share) > 0;
+    }
+
+    Use or(Use other) {
+      return other.exceeds(this) ? other : this;
+    }
+  }
+
+  final Action action;
+  final List<Step> next;
+
+  private Map<Integer, Use> uses = Map.of();
+  private Map<Integer, Use> usesInLastTurn = Map.of();
+
+  Step(Action action, List<Step> next) {
+    this.action = action;
+    this.next = new ArrayList<>(next);
+  }
+
+  /** What is paid from here on of the tokens that are now in a place. */
+  Use use(int place, boolean isLastTurn) {
+    return (isLastTurn ? usesInLastTurn : uses).getOrDefault(place, Use.NONE);
+  }
+
+  /** The first round, in which nothing is known yet of any loop's next turn. */
+  void findUsesInLastTurn() {
+    findUses();
+    usesInLastTurn = uses;
+  }
+
+  /** Works them out from those of the next steps, and returns whether any has grown. */
+  boolean findUses() {
+    Map<Integer, Use> found = new HashMap<>();
+    next.forEach(it -> it.uses.forEach((place, use) -> found.merge(place, use, Use::or)));
+    if (action instanceof Clear it) {
+      it.places().forEach(found::remove);
+    } else if (action instanceof Call it) {
+      it.arguments().forEach(place -> found.put(place, new Use(Share.ALL, "")));
+    } else if (action instanceof Move it) {
+      if (it.isWhole()) {
+        found.remove(it.from());
+      }
+      for (int to : it.to()) {
+        Share share =
+            to == PAID || to == RESULT ? Share.ALL : found.getOrDefault(to, Use.NONE).share();
+        if (share != Share.NONE) {
+          found.merge(it.from(), new Use(it.isWhole() ? share : Share.PART, it.name()), Use::or);
+        }
+      }
+    }
+    boolean hasGrown =
+        found.entrySet().stream().anyMatch(it -> it.getValue().exceeds(use(it.getKey(), false)));
+    uses = found;
+    return hasGrown;
+  }
+}
