@@ -18,11 +18,13 @@ import tollgate.schema.Problem;
 public final class Feed {
   private static final int FEW_HEIGHTS = 16;
   private static final long PAUSE_MS = 200;
+  private static final int UNREAD_PAGES_MAX = 256;
 
   /** All the receipts of one height. */
   public record Cut(Checkpoint checkpoint, List<Receipt> receipts) {}
 
   private final Client client;
+  private Unread<Cut> unread = new Unread<>();
   private Step last;
 
   /** It grows while pages come, and shrinks if one does not, so that a thin link gets on too. */
@@ -43,18 +45,30 @@ public final class Feed {
    * has not moved: try again, unless the problem {@linkplain tollgate.schema.Problem#needsArchive
    * needs an archive}. It also fails once a wait for it times out or is interrupted, and if this is
    * called again first.
+   *
+   * <p>Cuts that the caller never saw are not lost: when a list is first read, it takes over the cuts
+   * of earlier lists that are still unread, and those become empty.
    */
   public synchronized CompletableFuture<List<Cut>> next() {
     last.result.cancel(false);
-    return next(last.reached());
+    if (last.isTaken()) {
+      unread.onHandedOut(last.offered);
+    }
+    if (unread.count() >= UNREAD_PAGES_MAX) {
+      return CompletableFuture.failedFuture(new ApiException(new Problem(ErrorCode.BUSY,
+          "too many lists of cuts are unread: read them, or call next(height) with the last height that you handled")));
+    }
+    return begin(last.reached());
   }
 
-  /**
-   * The same, above the last height that the caller has handled. Use this if the cuts pass through
-   * other futures, since the feed cannot see that one of those has dropped them.
-   */
+  /** The same, above the last height that the caller has handled, whatever it was given before. */
   public synchronized CompletableFuture<List<Cut>> next(long afterHeight) {
     last.result.cancel(false);
+    unread = new Unread<>();
+    return begin(afterHeight);
+  }
+
+  private CompletableFuture<List<Cut>> begin(long afterHeight) {
     last = new Step(afterHeight);
     client.dispatch().open(last);
     return last.result;
@@ -64,7 +78,9 @@ public final class Feed {
   private final class Step implements Dispatch.Job {
     final CompletableFuture<List<Cut>> result = new Offer<>();
     private final long afterHeight;
-    private volatile List<Cut> offered = List.of();
+    private final Unread<Cut> earlier = unread;
+    private volatile Unread<Cut>.Page offered = earlier.pageOf(List.of());
+    private volatile int offeredHeights;
 
     Step(long afterHeight) {
       if (afterHeight < 0) {
@@ -73,10 +89,13 @@ public final class Feed {
       this.afterHeight = afterHeight;
     }
 
+    @SuppressWarnings("ReferenceEquality") // To compare the items would be to read them.
+    boolean isTaken() {
+      return result.state() == Future.State.SUCCESS && result.resultNow() == offered;
+    }
+
     long reached() {
-      boolean isTaken =
-          result.state() == Future.State.SUCCESS && offered.equals(result.resultNow());
-      return afterHeight + (isTaken ? result.resultNow().size() : 0);
+      return afterHeight + (isTaken() ? offeredHeights : 0);
     }
 
     @Override
@@ -105,10 +124,11 @@ public final class Feed {
 
     private void offer(Cuts cuts) {
       limit = Math.clamp(2L * cuts.receipts().size(), limit, Cuts.HEIGHTS_MAX);
-      offered =
-          IntStream.range(0, cuts.receipts().size())
+      offeredHeights = cuts.receipts().size();
+      offered = earlier.pageOf(
+          IntStream.range(0, offeredHeights)
               .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
-              .toList();
+              .toList());
       end(() -> result.complete(offered));
     }
 

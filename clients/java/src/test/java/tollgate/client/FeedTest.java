@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 
@@ -24,6 +23,7 @@ class FeedTest {
   private static final Duration HUNG = Duration.ofMinutes(1);
 
   private final MockNetwork network = new MockNetwork(1);
+  private final MockLedger ledger = new MockLedger(network, 1, 0, 2);
   private final Client client = network.open(Options.DEFAULT);
   private final Feed feed = client.feed(0);
   private volatile boolean haveCutsCome;
@@ -31,7 +31,7 @@ class FeedTest {
   @BeforeEach
   void serve() {
     MockNetwork.Mock mock = network.get(0);
-    new MockLedger(network, 1, 0, 2).serve(mock, identity());
+    ledger.serve(mock, identity());
     var all = mock.routes;
     mock.refuseReads(new Problem(ErrorCode.BEHIND, "not yet"));
     mock.routes =
@@ -72,12 +72,27 @@ class FeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/java-feed-skips-after-timeout.md",
-      withExceptions = AssertionError.class)
   void cutsThatAnOuterFutureDroppedAreGivenAgain() {
+    ledger.cutsMax = 1;
     dropInAnOuterFuture();
-    assertThat(feed.height()).isZero();
+    assertThat(heightsOf(feed.next().join())).containsExactly(1L, 2L);
+    assertThat(heightsOf(feed.next().join())).containsExactly(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"012", "021", "102", "120", "201", "210"})
+  void queuedPagesGiveEachCutOnceInWhateverOrderTheyAreRead(String order) {
+    ledger.cutsMax = 1;
+    haveCutsCome = true;
+    var pages = Stream.generate(() -> feed.next().join()).limit(3).toList();
+    assertThat(feed.height()).isEqualTo(3);
+    assertThat(order.chars().mapToObj(it -> pages.get(it - '0')))
+        .flatMap(FeedTest::heightsOf)
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  private static List<Long> heightsOf(List<Feed.Cut> cuts) {
+    return cuts.stream().map(it -> it.checkpoint().height()).toList();
   }
 
   @Test
