@@ -3,7 +3,7 @@
 - Ids: K42, `api/K42-large-reads-hold-small-pages`
 - Status: open
 - Found by: a model developer, on real processes
-- Test: [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java)
+- Test: [`FloodTest.aSearchOvertakesACrowdThatKeepsComing`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java)
 - Exposed: readers of history who ask only a validator that is flooded
 - Meanwhile: use the clients, which ask another after a second. Limit connections for each source in front of the API
 
@@ -20,13 +20,14 @@
 Pieces of a large answer were priced at a twentieth of their cost, and so always came before searches; what they overrun now moves the line too.
 And a connection whose answer found no room came straight back as a cheap one. Its `busy` now waits in line as the answer would have.
 
-**What is left.** Until it has run, a flooder's first request looks like any other, and 2,000 turns take 8 s or more. Taking turns by subject fails too, since one large cut serves any number of subjects.
+**What was left in 0.6.0.** Until it has run, a flooder's first request looks like any other, and 2,000 turns take 8 s or more. Taking turns by subject fails too, since one large cut serves any number of subjects.
 The later seconds are probably spent behind pieces, which still go first. Pricing those in full would starve large answers beside any crowd of cheap reads.
-`aSearchOvertakesACrowdThatHasJustCome` shows the first part, and is marked as expected to fail. No test shows the second.
 
 **Seen again on 0.6.0.** A model tester asked for twelve receipts of 300 KB on each of 3,000 connections. A small page got `busy` after 5 s, and came after about 7.5 s. By reading, `HistoryReader` prices every search at 1 ms, and a retry starts at the back.
 
-**Thought through, and not built.** To serve the newest first would help only until the flooders reconnect, and would starve honest readers in a plain crowd. Credit for a connection's earlier small pages would not help a newcomer, and a flooder can earn it.
-Turns by address would need to know the proxies in front. So a fix may well exist, but none of these is small and safe.
+**Built for 0.7.0.** A quarter of the reads' time goes to the newest cheap read whose connection never gave up a turn. So a page passes a crowd that has come, whatever subjects that asks for, and those who ask again after `busy`. To serve only the newest would starve honest readers in a plain crowd.
+
+**Still open.** A crowd that keeps coming on new connections, faster than about 60 a second, looks just like so many honest readers until its searches have run. Credit for earlier small pages would not help a newcomer, and a flooder can earn it.
+Turns by address would need to know the proxies in front. `aSearchOvertakesACrowdThatKeepsComing` is marked as expected to fail.
 
 **Cost.** Under such a flood, `busy` for a large answer can take over a minute to come.

@@ -1,7 +1,7 @@
 # Java's feed skips cuts, and their deposits, after a `next()` that timed out
 
 - Ids: `clients/java-feed-skips-after-timeout`
-- Status: open
+- Status: fixed
 - Found by: a model tester, on 0.6.0
 - Test: [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java)
 
@@ -19,4 +19,9 @@
 
 **Cost.** A program that polls one future with `get(timeout)` now sees it fail, and must call `next()` again.
 
-**What remains.** A model tester broke the fix in two ways: by a timeout on `ready.thenCompose(_ -> feed.next())`, and by one on a later stage after the cuts had come. The feed is not told of the first, and in the second cannot know whether that stage will still use them. `next(afterHeight)` takes the height from the caller, and so is safe in both. For plain `next()` a test is marked as expected to fail.
+**Broken.** A model tester broke that fix in two ways: by a timeout on `ready.thenCompose(_ -> feed.next())`, and by one on a later stage after the cuts had come. The feed is not told of the first, and in the second cannot know whether that stage will still use them. `next(afterHeight)` takes the height from the caller, and so is safe in both.
+
+**Second fix.** The future cannot know whether the caller has the cuts, but the list can. When a list is first read, it takes over the cuts of all earlier lists that are unread (`Unread`).
+To give them again at the next call would credit deposits twice in a program that queues lists for a worker. To leave `height()` behind would do so in one that saves it before reading. So the test that was expected to fail, which asserted a height of 0, now asserts that the cuts come.
+
+**Its cost.** Workers that read lists out of order can find one empty. With 256 lists unread, `next()` fails as `busy`.

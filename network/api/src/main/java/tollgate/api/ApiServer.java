@@ -65,9 +65,9 @@ public final class ApiServer implements AutoCloseable {
       this(listen, transport, tls, limits, List.of(), Optional.empty());
     }
 
-    /** With no list, whatever runs on this machine counts as one. */
+    /** Loopback too must be listed, since it may be a relay of strangers' TCP. */
     boolean isProxy(InetAddress client) {
-      return proxies.map(all -> all.contains(client)).orElseGet(client::isLoopbackAddress);
+      return proxies.orElse(List.of()).contains(client);
     }
   }
 

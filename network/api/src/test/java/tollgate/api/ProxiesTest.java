@@ -17,8 +17,9 @@ class ProxiesTest {
   private static final InetAddress AWAY = InetAddress.ofLiteral("192.0.2.7");
 
   @Test
-  void aListTakesThePlaceOfLoopback() {
-    assertThat(proxiesGiven(Optional.empty())).containsExactly(HERE);
+  void onlyWhoIsListedIsAProxy() {
+    assertThat(proxiesGiven(Optional.empty())).isEmpty();
+    assertThat(proxiesGiven(Optional.of(List.of(HERE)))).containsExactly(HERE);
     assertThat(proxiesGiven(Optional.of(List.of(AWAY)))).containsExactly(AWAY);
     assertThat(proxiesGiven(Optional.of(List.of()))).isEmpty();
   }

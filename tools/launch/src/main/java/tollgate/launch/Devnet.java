@@ -1,5 +1,6 @@
 package tollgate.launch;
 
+import java.net.InetAddress;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -209,7 +210,8 @@ public final class Devnet {
   }
 
   private static NodeConfig onFreePort(NodeConfig config, LoopbackPorts ports) {
-    return config.following(
+    List<InetAddress> local = List.of(InetAddress.ofLiteral(LoopbackPorts.HOST));
+    return config.withProxies(config.listen().apiProxies().orElse(local)).following(
         config.follow().orElse(NodeConfig.Follow.VALIDATORS),
         Addresses.parse(LoopbackPorts.HOST + ":" + ports.take(1)));
   }

@@ -1,12 +1,17 @@
 package tollgate.api.http;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import tollgate.validator.pace.FairQueue;
 import tollgate.validator.pace.TokenBucket;
 
-/** A share of the core, handed out in turns. Cheap turns overtake dear ones, but not for ever. */
+/**
+ * A share of the core, handed out in turns. Cheap turns overtake dear ones, but not for ever. A
+ * quarter goes to the latest newcomers, who would otherwise wait out a whole crowd of their own price.
+ */
 final class Budget {
   /** A quiet budget saves up this much of its share. */
   private static final long SAVED_MICROS_MAX = 100_000;
@@ -14,13 +19,20 @@ final class Budget {
   /** Turns are granted in groups, since each timer costs a wake-up. */
   private static final long TICK_MICROS = 5_000;
 
-  private record Turn(long costMicros, Runnable proceed) {}
+  /** So no dearer turn than this ever passes the line. */
+  private static final long NEWCOMERS_MICROS_MAX = 2_000;
+
+  private record Turn(long number, long costMicros, Runnable proceed) {}
+
+  private record Newcomer(Turn turn, Runnable leaveLine) {}
 
   private final TokenBucket micros;
   private final ScheduledExecutorService loop;
   private final LongSupplier clockMicros;
   private final FairQueue<Long, Turn> waiting = new FairQueue<>(Long.MAX_VALUE);
+  private final SequencedMap<Long, Newcomer> newcomers = new LinkedHashMap<>();
 
+  private long newcomersMicros;
   private long turns;
   private boolean ticking;
 
@@ -51,8 +63,24 @@ final class Budget {
    * @param handicapMicros counts for its place in line, and is not taken
    */
   Runnable await(long costMicros, long handicapMicros, Runnable proceed) {
-    Runnable giveUp =
-        waiting.add(turns++, costMicros + handicapMicros, new Turn(costMicros, proceed));
+    return join(new Turn(turns++, costMicros, proceed), handicapMicros);
+  }
+
+  /** The same, for one of whom nothing bad is known. */
+  Runnable awaitAsNewcomer(long costMicros, Runnable proceed) {
+    Turn turn = new Turn(turns++, costMicros, proceed);
+    Runnable leaveLine = join(turn, 0);
+    if (costMicros <= NEWCOMERS_MICROS_MAX) {
+      newcomers.put(turn.number(), new Newcomer(turn, leaveLine));
+    }
+    return () -> {
+      leaveLine.run();
+      newcomers.remove(turn.number());
+    };
+  }
+
+  private Runnable join(Turn turn, long handicapMicros) {
+    Runnable giveUp = waiting.add(turn.number(), turn.costMicros() + handicapMicros, turn);
     scheduleTick();
     return giveUp;
   }
@@ -66,6 +94,25 @@ final class Budget {
   void takeOverrun(long costMicros) {
     take(costMicros);
     waiting.pass(costMicros);
+    saveForNewcomers(costMicros);
+  }
+
+  private void saveForNewcomers(long othersMicros) {
+    newcomersMicros = Math.min(NEWCOMERS_MICROS_MAX, newcomersMicros + othersMicros / 3);
+  }
+
+  private Turn nextTurn() {
+    var latest = newcomers.lastEntry();
+    if (latest != null && latest.getValue().turn().costMicros() <= newcomersMicros) {
+      Newcomer newcomer = newcomers.pollLastEntry().getValue();
+      newcomer.leaveLine().run();
+      newcomersMicros -= newcomer.turn().costMicros();
+      return newcomer.turn();
+    }
+    Turn turn = waiting.take();
+    newcomers.remove(turn.number());
+    saveForNewcomers(turn.costMicros());
+    return turn;
   }
 
   private long microsUntilPaidUp() {
@@ -79,7 +126,7 @@ final class Budget {
     while (!waiting.isEmpty()
         && microsUntilPaidUp() == 0
         && clockMicros.getAsLong() < untilMicros) {
-      Turn turn = waiting.take();
+      Turn turn = nextTurn();
       take(turn.costMicros());
       turn.proceed().run();
     }

@@ -1,5 +1,6 @@
 package tollgate.api.http;
 
+import java.util.function.UnaryOperator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -57,6 +58,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long refusedMicros;
   private long owedMicros;
   private int openStreams;
+
+  /** Whether it ever gave up a turn, as a crowd's connections do before they ask again. */
+  private boolean hasLeftLine;
+
   private boolean isSkippingBody;
   private boolean isMultiplexed;
   private boolean reading;
@@ -165,8 +170,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     long handicapMicros = refusedMicros;
     refusedMicros = 0;
     long dueMicros = costMicros + owedMicros;
+    boolean isNewcomer = handicapMicros == 0 && !hasLeftLine;
     owedMicros = 0;
-    pay(reads, dueMicros, handicapMicros, proceed);
+    pay(reads, dueMicros, proceed, onTurn -> isNewcomer ? reads.awaitAsNewcomer(dueMicros, onTurn) : reads.await(dueMicros, handicapMicros, onTurn));
   }
 
   void owe(long micros) {
@@ -260,6 +266,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void leaveQueue() {
     if (giveUpTurn != null) {
+      hasLeftLine = true;
       giveUpTurn.run();
       giveUpTurn = null;
     }
@@ -267,10 +274,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** An answer can come while a read waits for its turn, and then takes that read's place. */
   void pay(Budget budget, long costMicros, Runnable proceed) {
-    pay(budget, costMicros, 0, proceed);
+    pay(budget, costMicros, proceed, onTurn -> budget.await(costMicros, 0, onTurn));
   }
 
-  private void pay(Budget budget, long costMicros, long handicapMicros, Runnable proceed) {
+  private void pay(Budget budget, long costMicros, Runnable proceed, UnaryOperator<Runnable> joinLine) {
     leaveQueue();
     if (costMicros == 0 || budget.tryTake(costMicros)) {
       proceed.run();
@@ -278,9 +285,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       Phase before = phase;
       enter(Phase.HELD);
       giveUpTurn =
-          budget.await(
-              costMicros,
-              handicapMicros,
+          joinLine.apply(
               () -> {
                 giveUpTurn = null;
                 enter(before);

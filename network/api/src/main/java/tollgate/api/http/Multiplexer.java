@@ -27,13 +27,13 @@ final class Multiplexer extends ChannelDuplexHandler {
   static final int STREAMS_MAX = 1024;
 
   /** A frame and a head that have partly come, the tables of headers, and what is unsent. */
-  static final int HELD_BYTES = 192 << 10;
+  static final int HELD_BYTES = 320 << 10;
 
   /** Flow control holds back bodies, but not heads or acknowledgements. */
   private static final int UNSENT_BYTES_MAX = 128 << 10;
 
   /** Netty ends all the streams at a head well past this, so it is more than proxies pass on. */
-  private static final int DECODED_HEAD_BYTES_MAX = 32 << 10;
+  private static final int DECODED_HEAD_BYTES_MAX = 128 << 10;
 
   /** The part of the preface that reads as a head of HTTP/1.1. */
   private static final int PREFACE_HEAD_BYTES = 18;

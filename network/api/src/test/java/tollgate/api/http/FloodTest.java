@@ -155,13 +155,23 @@ class FloodTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/history-reads-under-flood.md",
-      withExceptions = AssertionError.class)
   void aSearchOvertakesACrowdThatHasJustCome() {
     Stream.generate(bench::connect).limit(2_000).forEach(each -> each.get("/wait"));
     search(exchange -> exchange.replyJson("large"));
     assertASearchIsServedSoon();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/history-reads-under-flood.md",
+      withExceptions = AssertionError.class)
+  void aSearchOvertakesACrowdThatKeepsComing() {
+    Stream.generate(bench::connect).limit(1_000).forEach(each -> each.get("/wait"));
+    Socket reader = bench.connect().get("/wait");
+    Stream.generate(bench::connect).limit(1_000).forEach(each -> each.get("/wait"));
+    search(exchange -> exchange.replyJson("found"));
+    keepFlooding(List.of(), 1_000);
+    assertThat(reader.received()).contains("200 OK");
   }
 
   @Test

@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.api.http.Bench.Socket;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.schema.MediaType;
@@ -21,15 +20,22 @@ class MultiplexerTest {
   private static final String ENDED = "<ended>";
   private static final String RESET = "<reset>";
   private static final int CANCEL = 8;
-  private static final int BYTES_MAX = 400_000;
+  private static final int SPARE_BYTES = 203_392;
 
-  private final Bench bench =
-      new Bench(new Limits(20, 2, 40_000, BYTES_MAX, 10_000, 60_000, 2, 25, 40, 3));
+  private final Bench bench = withRoomFor(1);
   private final Crowd crowd = bench.server.crowd();
   private final Proxy proxy = new Proxy(bench.connect(true));
 
+  private static Bench withRoomFor(int sockets) {
+    int bytesMax = sockets * Multiplexer.HELD_BYTES + SPARE_BYTES;
+    return new Bench(new Limits(20, 2, 40_000, bytesMax, 10_000, 60_000, 2, 25, 40, 3));
+  }
+
   @Test
   void aSocketWithNoStreamIsDropped() {
+    Bench bench = withRoomFor(2);
+    Crowd crowd = bench.server.crowd();
+    Proxy proxy = new Proxy(bench.connect(true));
     var silent = bench.connect(true).send(PREFACE.substring(0, 18));
     int stream = proxy.ask("GET", "/stream");
     bench.advanceMs(9_000);
@@ -131,9 +137,6 @@ class MultiplexerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/long-head-ends-shared-streams.md",
-      withExceptions = AssertionError.class)
   void aHeadOfSeveralFramesEndsNoOtherStream() {
     int staying = proxy.ask("GET", "/stream");
     String head =

@@ -132,6 +132,11 @@ public record NodeConfig(
     return with(network, data, at, Optional.of(whom), listedFollowers);
   }
 
+  public NodeConfig withProxies(List<InetAddress> all) {
+    var at = new Listen(listen.host(), listen.peers(), listen.api(), listen.apiTls(), Optional.of(all));
+    return with(network, data, at, follow, listedFollowers);
+  }
+
   public NodeConfig withNetwork(Path other) {
     return with(other, data, listen, follow, listedFollowers);
   }

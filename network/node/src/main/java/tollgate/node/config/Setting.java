@@ -31,7 +31,7 @@ public enum Setting {
   API_TLS("apiTls"),
   /**
    * The IP addresses to which a follower speaks HTTP/2, so that many streams share a connection. By
-   * default, loopback. Each must limit its own clients' streams.
+   * default none, but a devnet lists loopback. Each must limit its own clients' streams.
    */
   API_PROXIES("apiProxies"),
   /**
