@@ -46,8 +46,8 @@ public final class Feed {
    * needs an archive}. It also fails once a wait for it times out or is interrupted, and if this is
    * called again first.
    *
-   * <p>Cuts that the caller never saw are not lost: when a list is first read, it takes over the cuts
-   * of earlier lists that are still unread, and those become empty.
+   * <p>Cuts that the caller never saw are not lost: when a list is first read, it takes over the
+   * cuts of earlier lists that are still unread, and those become empty.
    */
   public synchronized CompletableFuture<List<Cut>> next() {
     last.result.cancel(false);
@@ -55,8 +55,11 @@ public final class Feed {
       unread.onHandedOut(last.offered);
     }
     if (unread.count() >= UNREAD_PAGES_MAX) {
-      return CompletableFuture.failedFuture(new ApiException(new Problem(ErrorCode.BUSY,
-          "too many lists of cuts are unread: read them, or call next(height) with the last height that you handled")));
+      return CompletableFuture.failedFuture(
+          new ApiException(
+              new Problem(
+                  ErrorCode.BUSY,
+                  "too many lists of cuts are unread: read them, or call next(height) with the last height that you handled")));
     }
     return begin(last.reached());
   }
@@ -125,10 +128,11 @@ public final class Feed {
     private void offer(Cuts cuts) {
       limit = Math.clamp(2L * cuts.receipts().size(), limit, Cuts.HEIGHTS_MAX);
       offeredHeights = cuts.receipts().size();
-      offered = earlier.pageOf(
-          IntStream.range(0, offeredHeights)
-              .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
-              .toList());
+      offered =
+          earlier.pageOf(
+              IntStream.range(0, offeredHeights)
+                  .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
+                  .toList());
       end(() -> result.complete(offered));
     }
 

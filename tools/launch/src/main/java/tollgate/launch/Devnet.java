@@ -1,10 +1,10 @@
 package tollgate.launch;
 
-import java.net.InetAddress;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -211,9 +211,11 @@ public final class Devnet {
 
   private static NodeConfig onFreePort(NodeConfig config, LoopbackPorts ports) {
     List<InetAddress> local = List.of(InetAddress.ofLiteral(LoopbackPorts.HOST));
-    return config.withProxies(config.listen().apiProxies().orElse(local)).following(
-        config.follow().orElse(NodeConfig.Follow.VALIDATORS),
-        Addresses.parse(LoopbackPorts.HOST + ":" + ports.take(1)));
+    return config
+        .withProxies(config.listen().apiProxies().orElse(local))
+        .following(
+            config.follow().orElse(NodeConfig.Follow.VALIDATORS),
+            Addresses.parse(LoopbackPorts.HOST + ":" + ports.take(1)));
   }
 
   /** Starts one validator unless it runs, and does not wait. */

@@ -1,7 +1,7 @@
 package tollgate.api.http;
 
-import java.util.SequencedMap;
 import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -10,7 +10,8 @@ import tollgate.validator.pace.TokenBucket;
 
 /**
  * A share of the core, handed out in turns. Cheap turns overtake dear ones, but not for ever. A
- * quarter goes to the latest newcomers, who would otherwise wait out a whole crowd of their own price.
+ * quarter goes to the latest newcomers, who would otherwise wait out a whole crowd of their own
+ * price.
  */
 final class Budget {
   /** A quiet budget saves up this much of its share. */

@@ -1,6 +1,5 @@
 package tollgate.api.http;
 
-import java.util.function.UnaryOperator;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,6 +23,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tollgate.api.http.Crowd.Phase;
 import tollgate.schema.ErrorCode;
@@ -172,7 +172,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     long dueMicros = costMicros + owedMicros;
     boolean isNewcomer = handicapMicros == 0 && !hasLeftLine;
     owedMicros = 0;
-    pay(reads, dueMicros, proceed, onTurn -> isNewcomer ? reads.awaitAsNewcomer(dueMicros, onTurn) : reads.await(dueMicros, handicapMicros, onTurn));
+    pay(
+        reads,
+        dueMicros,
+        proceed,
+        onTurn ->
+            isNewcomer
+                ? reads.awaitAsNewcomer(dueMicros, onTurn)
+                : reads.await(dueMicros, handicapMicros, onTurn));
   }
 
   void owe(long micros) {
@@ -277,7 +284,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     pay(budget, costMicros, proceed, onTurn -> budget.await(costMicros, 0, onTurn));
   }
 
-  private void pay(Budget budget, long costMicros, Runnable proceed, UnaryOperator<Runnable> joinLine) {
+  private void pay(
+      Budget budget, long costMicros, Runnable proceed, UnaryOperator<Runnable> joinLine) {
     leaveQueue();
     if (costMicros == 0 || budget.tryTake(costMicros)) {
       proceed.run();

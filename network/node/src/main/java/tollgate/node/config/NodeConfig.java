@@ -133,7 +133,8 @@ public record NodeConfig(
   }
 
   public NodeConfig withProxies(List<InetAddress> all) {
-    var at = new Listen(listen.host(), listen.peers(), listen.api(), listen.apiTls(), Optional.of(all));
+    var at =
+        new Listen(listen.host(), listen.peers(), listen.api(), listen.apiTls(), Optional.of(all));
     return with(network, data, at, follow, listedFollowers);
   }
 
