@@ -21,3 +21,13 @@ A first flood of the default mix lifted the p99 to about 1.1 s for two seconds, 
 **Not tried.** The room is 1.2 s of work for every rank, and what is admitted is served in order, so a full room slows everyone. Giving worse ranks less room would turn their payers away sooner, which is [a promise of its own](floods-get-more-in.md).
 
 **With the whole flood sent,** [the figures](../surges.md#a-whole-flood) are worse. [Later changes](../strangers-in-a-flood.md) shortened them. The test cannot pass while payers are ranked by their rate: the freight's busiest users send more than any of the flood's keys, and over one deployment in a hundred is theirs.
+
+**Tried in 0.7.0, and not kept:** giving up the queue once a door has been shedding for half a second, since under a lasting flood it only makes everyone wait. In the test's model, in ms:
+
+| The part given up | Freight's p50 | p99 | p99 in the first 4 s | Capacity used |
+|---|---|---|---|---|
+| As it is | 1,018 | 1,232 | 1,019 | 0.99 |
+| 0.7 | 563 | 1,372 | 1,991 | 1.0 |
+| All | 437 | 829 | 3,842 | 0.81, and 0.68 in an honest overload |
+
+None reaches the test's 540. The flood asks for a quarter more than the network has, so a fair door must turn the busiest payers away, and some of those are honest. A shorter queue turns them away more often, and no queue at all wastes room.

@@ -3,7 +3,7 @@
 - Ids: N23, N28, K33
 - Status: open
 - Found by: a model developer, on real validators
-- Test: [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java)
+- Test: [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes
 - Exposed: validators with little spare CPU or a large ledger
 - Meanwhile: leave CPU to spare, and take the next validator down only when the last is ready
 
@@ -17,5 +17,18 @@ Neither was measured again at that size. The test models the first, with a cost 
 **Tried.** On four real validators with 6 million purses, at a load average of 74 on 32 cores, one that had missed 2,048 heights served after 4.4 s, and a wiped one after 8.3 s. The fetch of changes took 153 ms for 1,025 chunks.
 So a round trip for each chunk matters only with hundreds of thousands of them, and the slow cases that were seen lacked CPU for the replay. No change can give them that: every validator must run every cut after its snapshot.
 Skipping unchanged chunks would not help either, since a minute of the peak changes nearly all. Checking several chunks in one job would pass the test, and gain nothing real.
+
+**Fetches without end are mended.** [On 300 validators](../300-validators.md), those who took up to 104 s had fetched again and again. A fetch replaces the ledger, and a new ledger is cold, so it loses ground at first. That called for the next fetch.
+The simulator shows it if each ledger runs at a third of the network's pace for 15 s. That coldness is assumed, and the fix was not tried on 300. There were two faults:
+
+| The validator | Fault | In 60 s, before | Now |
+|---|---|---|---|
+| is wiped | A fetch counted as progress if it halved the gap, though it only won back what the last ledger had lost | At least five fetches, and not ready | At most two, and it keeps up |
+| falls behind | Each fetch ended within the 100 heights in which it may serve, which made it forget that it had fetched | Seven or eight, and not ready | The same |
+
+A fetch must now leave half the gap that the last one left, or its ledger gets 600 more heights in which to warm up. That is forgotten only within 32 heights of the network, and 10 s after the fetch.
+The cost: a validator that can never keep up stays out for longer between fetches, where it had served for moments.
+
+**What remains** is a core that is too slow for even one fetch in 60 s.
 
 [Slow liars](slow-liars-hold-a-fetch.md) and [slow links](slow-links-never-fetch.md) are mended.

@@ -24,3 +24,14 @@ On four real validators, 3 s after 40 s of 40,000 a second, waits were 386 ms at
 
 **What is left of it.** Retries may fill the network after a short overload, so that a burst is served whole. In the model, 3 s after five times the limit, the next 5 s should have a p99 under 540 ms.
 After 5 s of it they have 546, and after 10 s, which is the test, 599. After 20 and 60 s they have 491 and 496. N27 and N39 have no test, since they have no known cause and did not show again. Nor have the lost leaders, which only real machines have shown.
+
+**Tried in 0.7.0, and not kept:** telling an overload from a burst by how much was shed for each that was served, and not by how long. In the model, over three seeds:
+
+| An overload is | The test's p99 | Retries beside 10 s of 2.3 times the limit |
+|---|---|---|
+| 24 s of work shed, counting at most 4 for each served | 562 to 640 | All served |
+| 30 s, and 8 | 491 to 492 | Some expire, in every seed |
+| 40 s, and 10 or 20 | 491 to 492 | Some expire, in one seed |
+
+So each setting that passed the test left honest retries unserved while there was room, to spare others about 100 ms for a few seconds.
+The lost leaders did not show in `tools/forecast 64 8000 12 1.5 standard none 1`: its cores are full and waits reach 20 s, but no one objects and no term is skipped.

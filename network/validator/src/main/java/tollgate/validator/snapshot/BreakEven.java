@@ -26,6 +26,7 @@ final class BreakEven {
   private long heightsPerUsualFetch = UNTRIED_HEIGHTS;
   private long trialMicros = NO_TRIAL;
   private long trialHeight;
+  private long lastGapAfter = Long.MAX_VALUE;
 
   long heights() {
     return Math.max(heightsMin, heightsPerUsualFetch * fetchMicros / USUAL_FETCH_MICROS);
@@ -51,16 +52,21 @@ final class BreakEven {
   /**
    * The network moves on during a fetch. If that has at least halved the gap, the next has less to
    * bring. If not, another is of use only once the gap has grown, or they would never end.
+   *
+   * <p>A new ledger is cold, and loses ground before it gains. So a fetch that only wins back what
+   * the last one's ledger lost is no progress, and the next ledger is given far longer.
    */
   void onFetched(long tookMicros, long gapBefore, long gapAfter) {
+    boolean isNoProgress = 2 * gapAfter >= lastGapAfter;
     // One that starts empty fetches before it knows the network's height, and ends up beyond that.
-    if (gapBefore > 0 && 2 * gapAfter < gapBefore) {
+    if (gapBefore > 0 && 2 * gapAfter < gapBefore && !isNoProgress) {
       fetchMicros = Math.max(REFETCH_MICROS_MIN, tookMicros * gapAfter / gapBefore);
       heightsMin = 2 * HEIGHTS_MIN;
     } else {
       fetchMicros = Math.max(USUAL_FETCH_MICROS, tookMicros);
-      heightsMin = 2 * Math.max(HEIGHTS_MIN, gapAfter);
+      heightsMin = 2 * Math.max(HEIGHTS_MIN, gapAfter) + (isNoProgress ? UNTRIED_HEIGHTS : 0);
     }
+    lastGapAfter = gapAfter;
   }
 
   /** Another ledger has a pace of its own. */
@@ -73,5 +79,6 @@ final class BreakEven {
   void onPresentReached() {
     fetchMicros = USUAL_FETCH_MICROS;
     heightsMin = HEIGHTS_MIN;
+    lastGapAfter = Long.MAX_VALUE;
   }
 }

@@ -69,6 +69,7 @@ public final class Recovery {
   private @Nullable Transfer transfer;
   private long goneAboveHeight = -1;
   private long wantedHeightMin;
+  private long fetchedMicros;
   private long nextWarningMicros = Long.MIN_VALUE;
   private boolean isRepairingDrift;
   private boolean hasEpochEnded;
@@ -155,7 +156,12 @@ public final class Recovery {
   public void onPresentReached() {
     search.forgetFailures();
     snapshots.saved().setUnfinished(null);
-    breakEven.onPresentReached();
+    // A fetch can end near enough to the present to serve, with a cold ledger that then falls
+    // behind.
+    if (patient.networkHeight() - patient.executedHeight() <= BreakEven.HEIGHTS_MIN / 2
+        && host.loop().nowMicros() - fetchedMicros > BreakEven.USUAL_FETCH_MICROS) {
+      breakEven.onPresentReached();
+    }
   }
 
   /** Says whether there is time to spare for checking the state on the disk. */
@@ -387,8 +393,9 @@ public final class Recovery {
     if (isFetched) {
       search.end();
       Snapshot fetched = snapshots.saved().newest().orElseThrow();
+      fetchedMicros = host.loop().nowMicros();
       breakEven.onFetched(
-          host.loop().nowMicros() - begunMicros,
+          fetchedMicros - begunMicros,
           fetched.height() - patient.executedHeight(),
           patient.networkHeight() - fetched.height());
       open(fetched, () -> metrics.count(Count.SNAPSHOTS_FETCHED));

@@ -113,6 +113,35 @@ class SlowFetchTest {
     assertIsBackAfterOneFetch(rig);
   }
 
+  /** For its first 15 s each new ledger runs cuts at a third of the network's pace. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain(boolean isWiped) {
+    Rig rig = new Rig(1, 4, Settings.STANDARD, LARGE);
+    rig.payFor(1);
+    if (isWiped) {
+      rig.wipe(0);
+    }
+    long[] restoredMs = {rig.cluster.nowMs()};
+    rig.member(0)
+        .loop()
+        .setJobMicros(
+            by -> {
+              if (by != Worker.EXECUTE) {
+                return 1_000;
+              } else if (rig.at(0).phase() == Phase.RESTORING) {
+                restoredMs[0] = rig.cluster.nowMs();
+                return 40_000;
+              }
+              return rig.cluster.nowMs() - restoredMs[0] < 15_000 ? 150_000 : 15_000;
+            });
+    rig.payFor(60);
+
+    assertThat(rig.at(0).isReady()).isTrue();
+    assertThat(rig.at(1).status().height() - rig.at(0).status().height()).isLessThan(20);
+    assertThat(rig.count(0, Count.SNAPSHOTS_FETCHED)).isLessThanOrEqualTo(2);
+  }
+
   /** Peers announce that snapshot, and by then no longer offer the live one. */
   @Test
   void aLongFetchOutlastsThePeersNextSnapshot() {
