@@ -35,7 +35,7 @@ Now all stop at the reserve.
 The last run had 2,000 MiB, on busy cores that could not carry the load. A base again met the limit, and waited. The free space never fell under 95 MiB, the longest silence was 2.5 s, and a later snapshot brought it back to 280.
 No audit of these runs was completed. The first found no violation in what it could check, and the others ran out of time.
 
-**What is left.** The fall from the full rate to a few a second is abrupt, and a base that waits frees nothing until an operator makes room, or the cuts' log does.
+**What is left.** The rate now [falls evenly](bugs/nearly-full-disk-stays-slow.md), but a base that waits frees nothing until an operator makes room, or the cuts' log does.
 
 ## What was not done
 

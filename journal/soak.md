@@ -39,3 +39,4 @@ From minute 18 to 36 the follower took 896 to 1,235 MiB of memory, and at most 4
 
 The same commit ran again with new seeds, and the tool passed. None went unserved, all twelve audits were clean, and all five nodes pruned. The legs' p99s were 566 to 1,019 ms, though another test shared its cores for the first quarter of an hour.
 A validator's resident memory peaked at 1,960 MiB, and was 958 to 1,577 from minute 24 on. Its disk then stayed between 2,982 and 3,702 MiB. The catalogs again grew a little, and ended near 150.
+That is no leak. A catalog keeps a pruned volume's entries until it is merged again or all its volumes have gone. In `CatalogsTest.catalogsLevelOffWhileHistoryIsPruned`, their peak in eight turns of a history of about 128 volumes was 33, 46 and then always 63 KB.

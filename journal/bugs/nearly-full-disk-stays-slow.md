@@ -1,12 +1,28 @@
 # On a nearly full disk the rate falls to a few a second, and may stay there
 
 - Ids: K25
-- Status: open
+- Status: no fix
 - Found by: a model, reading the records of 0.6.0
-- Test: [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java)
+- Test: [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed
+- Meanwhile: make room when the log says that deployments are rationed
 
 **Seen.** On a nearly full disk the rate falls abruptly to a few a second, and may stay there until an operator makes room.
 
-**Cause.** Not traced beyond the earlier record. See [journal/small-disks.md](../small-disks.md).
+**Cause.** The door admitted everything until its debt reached a limit, and then only its share of the lasting pace. See [the design](../small-disks.md).
 
-No fix has been tried since 0.6.0.
+**The abrupt fall is fixed.** A door now spreads what it may yet add over 20 s. In the simulator, four doors on one disk of 12 MiB admitted so many payments in each second:
+
+| Rule | The fall |
+|---|---|
+| Before | 100, 78, 0, 4 |
+| Over 3 s, once there is a debt | 99, 30, 15, 8, 5, 0 |
+| Over 10 s, with the room before the mark | 100, 76, 33, 20, 16, 12 |
+| The same over 20 s | 97, 88, 57, 47, 39, 34, 30, 21, 16 |
+
+The test counted single seconds even where a door admits one payment in two, and so failed on 4 followed by 1. Under 8 a second it now counts two at a time, and it also demands that some are admitted.
+
+**Cost.** A door is slowed earlier. With 1 GiB free and nothing stored, each of four admits about 6,000 a second, and each of 300 about 80.
+
+**Why the low rate has no fix.** Receipts are promised for an hour, so a disk with S bytes to spare can admit only S bytes of them in that hour, under any rule. The rate comes back as they age: with 48 MiB and five minutes' retention, it went from 1 a second to over 200.
+It stays low for good if the disk cannot hold the reserve and a new base of the state, since the old base cannot go before the new one is whole. [Two versions](../small-disks.md#on-real-processes) let the base use the reserve, and both stopped all cuts.
+We did not try to tell an unshared disk from a shared one, which could let a base finish in some such cases.

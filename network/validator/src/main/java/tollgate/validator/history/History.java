@@ -117,7 +117,7 @@ public final class History {
       scrubOn();
     }
     // An operator may make room while no height comes.
-    if (!ration.admitsDear() && loop.nowMicros() >= nextMeasureMicros) {
+    if (ration.isDeepInDebt() && loop.nowMicros() >= nextMeasureMicros) {
       nextMeasureMicros = loop.nowMicros() + MEASURE_MICROS;
       extend(List.of());
     }

@@ -22,6 +22,8 @@ public final class Ration {
   /** No less than a usual deployment adds to all files together. */
   private static final double ORDINARY_BYTES = 2048;
 
+  private static final double BRAKING_SECONDS = 20;
+  private static final long BURST_MICROS = 1_000_000;
   private static final long WARNING_GAP_MICROS = 60_000_000;
 
   /** What all our files take, history's part of that, and what the disk has left. */
@@ -34,6 +36,10 @@ public final class Ration {
 
     long spareBytes() {
       return freeBytes - reserveBytes();
+    }
+
+    long bytesToMark() {
+      return Math.max(0, freeBytes - 2 * reserveBytes());
     }
 
     long bytesPastMark() {
@@ -76,7 +82,7 @@ public final class Ration {
   }
 
   public boolean admitsDear() {
-    return debt() <= usage.freeBytes / 8.0;
+    return !isDeepInDebt() && admitsOrdinary();
   }
 
   /**
@@ -84,13 +90,16 @@ public final class Ration {
    * It still admits its share of the pace, or a long run could shut out all payments.
    */
   public boolean admitsOrdinary() {
-    return debt() <= usage.freeBytes / 6.0
-        || (takesCuts() && loop.nowMicros() >= nextOrdinaryMicros);
+    return takesCuts() && loop.nowMicros() >= nextOrdinaryMicros;
   }
 
+  /** The door spreads what it may yet add over some seconds, so that its rate falls evenly. */
   public void onAdmitted() {
-    double gapSeconds = doors * ORDINARY_BYTES / usage.bytesPerSecond();
-    nextOrdinaryMicros = loop.nowMicros() + (long) (1e6 * gapSeconds);
+    double creditBytes = Math.max(0, usage.bytesToMark() + usage.freeBytes / 6.0 - debt());
+    double gapSeconds =
+        doors * ORDINARY_BYTES / (usage.bytesPerSecond() + creditBytes / BRAKING_SECONDS);
+    long earliestMicros = loop.nowMicros() - (creditBytes > 0 ? BURST_MICROS : 0);
+    nextOrdinaryMicros = Math.max(nextOrdinaryMicros, earliestMicros) + (long) (1e6 * gapSeconds);
   }
 
   /**
@@ -98,7 +107,7 @@ public final class Ration {
    * about the same free space, or the last would shrink it until the others' debts stop the cuts.
    */
   public boolean isCramped() {
-    return !hasSpareSpace() && !admitsDear();
+    return !hasSpareSpace() && isDeepInDebt();
   }
 
   /**
@@ -128,13 +137,17 @@ public final class Ration {
     allDebtBytes += Math.min(now.allBytes - usage.allBytes - excusedBytes, now.bytesPastMark());
     historyDebtBytes += Math.min(grownBytes - excusedBytes, now.bytesPastMark());
     usage = now;
-    if (!(admitsDear() && hasSpareSpace()) && loop.nowMicros() >= nextWarningMicros) {
+    if ((isDeepInDebt() || !hasSpareSpace()) && loop.nowMicros() >= nextWarningMicros) {
       nextWarningMicros = loop.nowMicros() + WARNING_GAP_MICROS;
       LOG.log(
           WARNING,
           "the disk has only %d MiB free, so deployments are rationed. Make room"
               .formatted(usage.freeBytes >> 20));
     }
+  }
+
+  boolean isDeepInDebt() {
+    return debt() > usage.freeBytes / 8.0;
   }
 
   /** Brings both debts up to date, and returns the greater. */

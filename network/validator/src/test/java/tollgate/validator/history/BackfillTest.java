@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -459,16 +460,55 @@ class BackfillTest {
     runUntilDone(60);
   }
 
+  @Test
+  void oneThatDripsTrueRecordsGivesWayToo() {
+    joinAll(records, 99, 0);
+    dripTruthFrom(3);
+    links.setConditions((from, _, _) -> from % 3 == 0 ? 1_000 : FakeLinks.LinkConditions.LOST);
+    runSeconds(10);
+    links.setConditions((_, _, _) -> 1_000);
+
+    runUntilDone(20);
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  /** No format could tell it from an honest peer, and whoever stopped waiting would lose these. */
+  @Test
+  void butIsWaitedForIfNoOneElseHasThem() {
+    joinAll(records, 40, 40);
+    dripTruthFrom(3);
+
+    runSeconds(60);
+    assertThat(backfills.getFirst().isDone()).isFalse();
+    runUntilDone(60);
+    assertThat(histories.getFirst().coverage().isWhole()).isTrue();
+  }
+
+  private void dripTruthFrom(int liar) {
+    drip(
+        liar,
+        asked -> {
+          byte[] one = Encoder.bytesOf(records.all.get((int) asked.top())::encode);
+          return new Message.HistorySlice(asked.top(), 0, one.length, Bytes.wrap(one));
+        });
+  }
+
   private void dripFrom(int liar) {
-    FakeLoop loop = new FakeLoop(world);
     Bytes junk = Bytes.wrap(new byte[HistoryServer.SLICE_BYTES_MAX]);
+    drip(
+        liar,
+        asked ->
+            new Message.HistorySlice(asked.top(), asked.offset(), Backfill.BATCH_BYTES_MAX, junk));
+  }
+
+  private void drip(int liar, Function<Message.HistoryRequest, Message> answer) {
+    FakeLoop loop = new FakeLoop(world);
     links.attach(
         liar,
         loop,
         (peer, frame) -> {
-          var asked = (Message.HistoryRequest) Decoder.whole(frame, Message::decode);
           Message slice =
-              new Message.HistorySlice(asked.top(), asked.offset(), Backfill.BATCH_BYTES_MAX, junk);
+              answer.apply((Message.HistoryRequest) Decoder.whole(frame, Message::decode));
           loop.after(1_900_000, () -> links.networkOf(liar).send(peer, slice.toFrame()));
         });
   }

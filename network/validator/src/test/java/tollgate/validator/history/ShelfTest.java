@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.MalformedException;
@@ -159,6 +161,40 @@ class ShelfTest {
     assertThat(onlyOne.get(0L)).isNull();
 
     assertThat(first.read(7, true)).isEqualTo(all.get(7));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/archive-heap-grows-with-age.md",
+      withExceptions = AssertionError.class)
+  void nothingOfAVolumeThatIsLongUnusedStaysInTheHeap() {
+    Shelf shelf = withManyVolumes();
+    var oldest = new WeakReference<>(shelf.volumes().getFirst());
+
+    System.gc();
+
+    assertThat(oldest.get()).isNull();
+    assertThat(shelf.holds(0)).isTrue();
+  }
+
+  @Test
+  void aShelfKeepsOnlyTheDirectoriesThatItLastUsed() {
+    Shelf shelf = withManyVolumes();
+    for (long serial : List.of(0L, 2_000L)) {
+      String name = Volume.NAMES.of(serial);
+      disk.corrupt(name, (int) disk.open(name).size() - 20);
+    }
+
+    assertThat(shelf.read(2_000, true).height()).isEqualTo(2_000);
+    assertThatThrownBy(() -> shelf.read(0, true)).isInstanceOf(MalformedException.class);
+    assertThat(shelf.read(0, true)).isEqualTo(all.getFirst());
+  }
+
+  /** Each has one height. */
+  private Shelf withManyVolumes() {
+    Shelf shelf = open(disk, new Retention(Long.MAX_VALUE, 8));
+    Records.upTo(2_100).all.forEach(shelf::add);
+    return shelf;
   }
 
   @Test

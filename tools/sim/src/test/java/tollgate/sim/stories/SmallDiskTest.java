@@ -5,7 +5,6 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Deployment;
@@ -175,20 +174,21 @@ class SmallDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/nearly-full-disk-stays-slow.md",
-      withExceptions = AssertionError.class)
   void theRateFallsByNoMoreThanHalfInASecond() {
     long capacityBytes = usedBytes() + ROOM_BYTES;
-    for (int second = 0, rate = 0; second < 40; second++) {
+    for (int second = 0, rate = 100; second < 40; ) {
+      // A slow door admits one in two seconds, so in one it may well admit none.
+      int seconds = rate < 8 ? 2 : 1;
       int before = rig.admittedCount;
-      for (int i = 0; i < 100; i++) {
+      for (int i = 0; i < 100 * seconds; i++) {
         rig.pay();
         rig.world.runFor(SECOND / 100);
         shareDisk(capacityBytes);
       }
-      assertThat(rig.admittedCount - before).isGreaterThanOrEqualTo(rate / 2);
-      rate = rig.admittedCount - before;
+      int next = (rig.admittedCount - before) / seconds;
+      assertThat(next).isPositive().isGreaterThanOrEqualTo(rate / 2);
+      rate = next;
+      second += seconds;
     }
   }
 
