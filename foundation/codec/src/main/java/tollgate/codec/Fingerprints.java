@@ -24,12 +24,12 @@ public final class Fingerprints {
   }
 
   public boolean has(Hash key) {
-    return heads[cellFor(headOf(key), part(key, 2))] != 0;
+    return heads[cellFor(headOf(key), tailOf(key))] != 0;
   }
 
   /** Returns whether it is new. */
   public boolean add(Hash key) {
-    boolean isNew = put(headOf(key), part(key, 2));
+    boolean isNew = put(headOf(key), tailOf(key));
     if (isNew && ++size > heads.length / 8 * 7) {
       grow();
     }
@@ -47,6 +47,25 @@ public final class Fingerprints {
   /** What it takes of the heap. */
   public long bytes() {
     return (long) heads.length * (Long.BYTES + Integer.BYTES);
+  }
+
+  interface Visitor {
+    void accept(long head, int tail);
+  }
+
+  int cells() {
+    return heads.length;
+  }
+
+  /** Visits at least all whose search would begin in so many cells. */
+  void forEachNear(int firstCell, int count, Visitor visitor) {
+    for (int i = 0, at = firstCell;
+        i < count || heads[at] != 0;
+        i++, at = (at + 1) % heads.length) {
+      if (heads[at] != 0) {
+        visitor.accept(heads[at], tails[at]);
+      }
+    }
   }
 
   private boolean put(long head, int tail) {
@@ -82,7 +101,11 @@ public final class Fingerprints {
     return (int) Math.unsignedMultiplyHigh(head, heads.length);
   }
 
-  private static long headOf(Hash key) {
+  static int tailOf(Hash key) {
+    return part(key, 2);
+  }
+
+  static long headOf(Hash key) {
     return (long) part(key, 0) << Integer.SIZE | Integer.toUnsignedLong(part(key, 1)) | 1;
   }
 

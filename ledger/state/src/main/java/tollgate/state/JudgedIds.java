@@ -1,16 +1,19 @@
 package tollgate.state;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
-import tollgate.codec.Fingerprints;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
 import tollgate.codec.Prefetch;
 import tollgate.protocol.Window;
 import tollgate.state.store.RecordKind;
+import tollgate.state.store.Scratch;
 import tollgate.state.store.Store;
 
 /**
@@ -20,6 +23,8 @@ import tollgate.state.store.Store;
  * <p>An id covers its window, so each id has one shelf: that of the time when its window closes. A
  * shelf is thrown away whole, and only once any copy of its ids would be dropped as stale. What a
  * cut adds to a shelf is one record, so an id costs the state root 32 bytes of hashing, not a path.
+ *
+ * <p>Other validators' lanes can bring any number. Past a ceiling they are looked up on disk.
  */
 public final class JudgedIds {
   static final long SHELF_MS = 4096;
@@ -28,24 +33,31 @@ public final class JudgedIds {
   private static final int RING_SIZE = 256;
 
   private static final long BYTES_ALLOWED_MIN = 32 << 20;
+  private static final long HEAP_BYTES_MIN = 4 << 20;
+
+  /** A shelf that grows is in the heap twice, so none may take over this part of the ceiling. */
+  private static final int SHELF_SHARE = 8;
+
+  /** The filters of what is on disk may take this part of the ceiling besides. */
+  private static final int FILTERS_SHARE = 4;
 
   private final Store store;
   private final List<Shelf> shelves = new ArrayList<>();
   private final @Nullable Shelf[] byNumber = new Shelf[RING_SIZE];
   private long firstNeeded;
 
-  /** Of the heap, after the last cut. */
+  /** In the heap or on disk, after the last cut. */
   private long bytes;
 
   private static final class Shelf {
     final long number;
-    final Fingerprints ids;
+    final IdSet ids;
     final List<Long> recordHeights = new ArrayList<>();
     List<Hash> unsaved = new ArrayList<>();
 
-    Shelf(long number, int expectedIds) {
+    Shelf(long number, @Nullable Shelf before) {
       this.number = number;
-      this.ids = new Fingerprints(expectedIds);
+      this.ids = new IdSet(before == null ? null : before.ids);
     }
 
     Hash recordKey(long height) {
@@ -68,6 +80,10 @@ public final class JudgedIds {
       }
     }
     shelves.removeIf(shelf -> shelf.number < firstNeeded);
+    Scratch scratch = store.scratch();
+    if (scratch != null) {
+      scratch.deleteBefore(firstNeeded);
+    }
   }
 
   public boolean contains(Hash id, long untilMs) {
@@ -98,18 +114,18 @@ public final class JudgedIds {
   }
 
   int size() {
-    return shelves.stream().mapToInt(shelf -> shelf.ids.size()).sum();
+    return (int) sum(IdSet::size);
   }
 
-  /** Whether they take more of the heap than the store's cache may. Validators differ in that. */
+  /** Whether they take more room than the store's cache may. Validators differ in that. */
   boolean areTooMany() {
     return bytes > Math.max(BYTES_ALLOWED_MIN, store.cacheBytesMax());
   }
 
   public void endCut(long height) {
-    bytes = 0;
+    bytes = sum(IdSet::bytes);
     for (Shelf shelf : shelves) {
-      bytes += shelf.ids.bytes();
+
       if (!shelf.unsaved.isEmpty()) {
         List<Hash> added = shelf.unsaved;
         Encoder out = new Encoder(32 + added.size() * Hash.BYTES).nat(shelf.number).nat(height);
@@ -119,6 +135,7 @@ public final class JudgedIds {
         shelf.unsaved = new ArrayList<>();
       }
     }
+    keepToCeiling();
   }
 
   void restore(byte[] record) {
@@ -126,6 +143,27 @@ public final class JudgedIds {
     Shelf shelf = shelf(in.nat());
     shelf.recordHeights.add(in.nat());
     in.list(in.remaining(), Decoder::hash).forEach(shelf.ids::add);
+    keepToCeiling();
+  }
+
+  /** The largest shelves go to disk first. */
+  private void keepToCeiling() {
+    Scratch scratch = store.scratch();
+    long ceilingBytes = Math.max(HEAP_BYTES_MIN, store.cacheBytesMax());
+    while (scratch != null && !shelves.isEmpty()) {
+      Shelf largest =
+          Collections.max(shelves, Comparator.comparingLong(it -> it.ids.newestBytes()));
+      if (largest.ids.newestBytes() <= ceilingBytes / SHELF_SHARE
+          && sum(IdSet::newestBytes) <= ceilingBytes) {
+        return;
+      }
+      largest.ids.spill(
+          scratch, largest.number, ceilingBytes / FILTERS_SHARE - sum(IdSet::indexBytes));
+    }
+  }
+
+  private long sum(ToLongFunction<IdSet> measure) {
+    return shelves.stream().mapToLong(shelf -> measure.applyAsLong(shelf.ids)).sum();
   }
 
   private Shelf shelf(long number) {
@@ -133,7 +171,7 @@ public final class JudgedIds {
     if (shelf == null) {
       // A steady load fills each about as much as the one before.
       Shelf before = byNumber[slot(number - 1)];
-      shelf = new Shelf(number, before == null ? 0 : before.ids.size() / 8 * 9);
+      shelf = new Shelf(number, before);
       byNumber[slot(number)] = shelf;
       shelves.add(shelf);
     }

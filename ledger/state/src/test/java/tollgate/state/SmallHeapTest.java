@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.kernel.ChannelType;
 import tollgate.kernel.Expr;
@@ -46,6 +45,7 @@ import tollgate.machine.edition.Edition;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.state.store.NodeLog;
+import tollgate.state.store.Scratch;
 import tollgate.state.store.Storage;
 import tollgate.state.store.Store;
 
@@ -88,6 +88,22 @@ class SmallHeapTest {
     }
   }
 
+  private record OneScratchFile(FileLog log) implements Scratch {
+    @Override
+    public long append(long file, byte[] bytes) {
+      log.append(bytes, bytes.length);
+      return log.end() - bytes.length;
+    }
+
+    @Override
+    public byte[] read(long file, long offset, int length) {
+      return log.read(offset, length);
+    }
+
+    @Override
+    public void deleteBefore(long file) {}
+  }
+
   /** The checkpoints are those of a build that kept everything in memory, and was given 8 GiB. */
   @ParameterizedTest
   @CsvSource({"writes, a0e98f8939f36c0d4cacee8a", "programs, 46e279ebeca0259ca2217986"})
@@ -104,9 +120,6 @@ class SmallHeapTest {
 
   /** Its own door closes at 32 MiB of them, but other lanes go on. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/remembered-ids-fill-the-heap.md",
-      withExceptions = AssertionError.class)
   void idsThatOtherLanesBringPastTheCeilingTakeNoMoreHeap(@TempDir Path folder)
       throws IOException, InterruptedException {
     assertPrints("ids", 48, " 4096000 ", folder);
@@ -126,8 +139,15 @@ class SmallHeapTest {
   }
 
   public static void main(String[] args) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(args[1], "rw")) {
-      Storage storage = new Storage(new FileLog(file), 4 << 20, 64 << 20);
+    try (RandomAccessFile file = new RandomAccessFile(args[1], "rw");
+        RandomAccessFile scratch = new RandomAccessFile(args[1] + "-scratch", "rw")) {
+      Storage storage =
+          new Storage(
+              new FileLog(file),
+              4 << 20,
+              64 << 20,
+              false,
+              new OneScratchFile(new FileLog(scratch)));
       if (args[0].equals("ids")) {
         Store store = new Store(storage);
         System.out.print(rememberManyIds(store).areTooMany());

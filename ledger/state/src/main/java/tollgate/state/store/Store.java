@@ -101,6 +101,10 @@ public final class Store {
     return storage.cacheBytes();
   }
 
+  public @Nullable Scratch scratch() {
+    return storage.scratch();
+  }
+
   public long balance(Hash address) {
     Hash key = StateTree.purseKey(address);
     return balanceIn(tree.pageOf(PURSES, key), key);

@@ -32,6 +32,7 @@ public final class SavedSnapshots {
   private final Rulebook rulebook;
   private final StateSizes sizes;
   private final StateLog log;
+  private final ScratchFiles scratch;
   private final Storage storage;
   private final NavigableMap<Long, Snapshot> byHeight = new TreeMap<>();
   private @Nullable Restorer unfinished;
@@ -44,7 +45,9 @@ public final class SavedSnapshots {
     this.rulebook = rulebook;
     this.sizes = sizes;
     this.log = new StateLog(disk, sizes);
-    this.storage = new Storage(log, sizes.cacheBytes(), sizes.slackBytes(), /* isWarmed= */ true);
+    this.scratch = new ScratchFiles(disk);
+    this.storage =
+        new Storage(log, sizes.cacheBytes(), sizes.slackBytes(), /* isWarmed= */ true, scratch);
   }
 
   public static boolean existOn(Disk disk) {
@@ -54,6 +57,7 @@ public final class SavedSnapshots {
   /** Finds what the disk has, and clears away what a crash left half written. */
   void open(Committee committee, Runnable done) {
     log.open();
+    scratch.deleteLeftovers();
     loop.work(
         Loop.Worker.EXECUTE,
         () -> readAll(committee),
