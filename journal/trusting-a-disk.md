@@ -36,7 +36,22 @@ These are within the fault limit, or already have the operators' word. They keep
 Most restarts of many are crashes and upgrades, so we tried to spare those the operators. Before a vote left, its place in the log went to shared memory, and a log whose last vote lay there waited only 10 s for the silent.
 It worked, and was undone. A model tester stopped two validators of four, took images, ran them on 0.6.0, which leaves no trace, and restored the images. They fitted their traces, and forked history with no `resume`. A key that runs on another machine meanwhile does the same, and no memory of one machine can see that.
 
-So a trace may only speak against a disk. It now holds the epoch, [to bar ended ones](bugs/one-restored-founder-forks.md), and [the time that has passed](bugs/slow-clock-after-all-processes-stop.md).
+So a trace may only speak against a disk. It holds the last vote, and [the time that has passed](bugs/slow-clock-after-all-processes-stop.md).
+
+## What speaks against a disk
+
+**Proof makes it lost.** A disk that lacks a vote of its key's is lost, whoever shows the vote: a peer, `KEY.voted`, or the trace. A vote in a later epoch is such a vote, unless the disk has noted its move there.
+
+**Suspicion makes it no witness.** A copy may be current, so it is not lost. But it needs the answers of all, and of more originals than a quorum leaves out, or else its operator's word. It says in its answers that it is a copy.
+
+| Tried or weighed | Why not |
+|---|---|
+| A trace of the epoch alone, which barred that epoch | It missed restores within an epoch, and [had no way out](bugs/mended-fork-leaves-a-mute-validator.md) |
+| No trace, only marks on disks | `rsync -c` of a whole folder takes them along |
+| A trace on the machine's own disk | An image takes it along, and a key on another volume already gives as much |
+| A copy answers that it is lost | It needs no new frame, but one moved folder of four would then need operators after a blackout |
+| Every restart of all needs operators | It alone stops [images](bugs/restored-disks-can-still-fork.md), and gives up power cuts |
+| Deleting a trace when its validator stops or leaves | That is when it is needed. A key has one, of 4 KiB, until the next reboot. Only throwaway networks delete theirs |
 
 ## The operator's word
 
@@ -49,4 +64,4 @@ A socket in the data folder limits its path to 108 bytes, and trips tools that c
 
 ## What remains
 
-Over half restored at once and unnoticed, while all who saw more are silent. Operators who resume restored disks. Only memory outside the disk, such as a signer that keeps its last vote, could stop those.
+[Images on rebooted machines](bugs/restored-disks-can-still-fork.md), and operators who resume them.

@@ -1,17 +1,29 @@
-# Restored disks can fork history if over half are restored, or a third and operators `resume`
+# Images of over half the disks, on rebooted machines, can fork history
 
 - Ids: K4
-- Status: open
+- Status: no fix
 - Found by: a model, reading the records of 0.6.0
-- Test: [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java)
+- Test: [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) and [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) are expected to fail. [`RestoredDisksTest.norDoTheyOnMachinesThatStayedUp`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) holds what was mended
+- Exposed: over half of a present or past committee, restored from images on rebooted or other machines, while all who saw more are silent. A third, if operators `resume` them or set `outwaitSilence`
+- Meanwhile: never restore a validator's disk. Keep its key on another volume than its data
 
-**Seen.** Restored disks fork history if over half are restored while the rest are silent, or if a third are and operators `resume` or set `outwaitSilence`. Images and `rsync -c` restores go unnoticed.
+**Why there is no fix.** A process acts only on its files, its machine's memory, its clock and the messages that reach it. Take a quorum Q of the committee at a moment t, and two runs:
 
-**Cause.** A restored validator has forgotten its later votes, and cannot always tell. See [journal/trusting-a-disk.md](../trusting-a-disk.md), [docs/promises.md](../../docs/promises.md).
+1. At t the power fails everywhere. Q comes back at time u, and nobody else has anything to tell it.
+2. At t an image is taken of all that Q has on its disks. The network goes on, certifies a payment, and perhaps hands over. At u the images are started on rebooted machines, and whoever remembers more is silent.
 
-**Why there is no fix.** Images of every disk, started on rebooted machines, are byte for byte a power cut at the moment of the images. A network that survives a power cut must go on from them. Only memory that outlasts both, such as a signer that keeps its last vote, could tell.
-`resume` and `outwaitSilence` exist to accept that risk, [in exchange for going on](restart-of-many-needs-resume.md).
+Q has the same files, with the same times of birth and marks, the same empty memory, the same clocks and the same messages. So it does the same in both.
+If Q is the whole committee, the promise that it survives a power cut makes it go on in the first run, and so it forks in the second. The founders of a committee that has since grown are such a Q.
+Members that were merely down since t need no image, which is why over half is enough. Only memory that no image holds and no reboot clears could tell, such as a signer that keeps its last vote.
 
-A folder that a moved key left behind, on a machine that has stayed up, now counts as resumed if it is started again.
+For a smaller Q we can choose, and [choose to wait](restart-of-many-needs-resume.md). `resume` and `outwaitSilence` are the operator's word that this is the first run.
 
-**Reopened.** A model reviewer found that the argument against any fix falls short: it holds for images of every disk, but not for `rsync -c` on machines that stayed up.
+**What lay outside that argument, and is fixed.** A model reviewer found that we had claimed it for too much. [Each difference between the runs](../trusting-a-disk.md#what-speaks-against-a-disk) now stops the vote:
+
+| Restore | What differs |
+|---|---|
+| By any tool, to any path, with no reboot | The trace holds a vote that the disk lacks |
+| Of the data, but not of the key's folder | `KEY.voted`, of this epoch or a later one |
+| File by file, even of every validator | The files' births |
+
+A key that voted meanwhile on another machine, under another user or in 0.6.0 left no trace here, so that is as a reboot.

@@ -26,6 +26,7 @@ public final class Consensus implements Ordering {
   private @Nullable Run run;
   private VoteTrace trace = VoteTrace.NONE;
   private long votedView;
+  private @Nullable String proofOfAge;
   private boolean isUnbroken;
   private final BitSet survivors = new BitSet();
 
@@ -77,9 +78,11 @@ public final class Consensus implements Ordering {
   @Override
   public void start(Anchor anchor) {
     trace.read().ifPresent(it -> inheritTime(it.passedMs()));
-    run = new Run(host, context, application, anchor, clocks, trust);
-    run.traceVotesIn(trace);
+    run = new Run(host, context, application, anchor, clocks, trust, trace);
     run.begin(votedView, survivors, isUnbroken);
+    if (proofOfAge != null) {
+      run.onOldDisk(proofOfAge);
+    }
   }
 
   /**
@@ -90,9 +93,14 @@ public final class Consensus implements Ordering {
     votedView = view;
   }
 
+  /** Before the start: takes proof that the disk is old, and so lost. */
+  public void onOldDisk(String proof) {
+    proofOfAge = proof;
+  }
+
   /**
    * Before the start: says that the disk is a copy, and so may be old. In a stall, nothing then
-   * stands in for the answers of silent peers.
+   * stands in for the answers of silent peers, and it bears out no other copy.
    */
   public void doubtDisk() {
     trust.setCopy(true);

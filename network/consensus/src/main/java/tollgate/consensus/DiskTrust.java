@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.function.IntPredicate;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,9 +18,12 @@ import java.util.stream.IntStream;
  *       validator has forgotten nothing. This holds however many disks were restored.
  *   <li><b>Nine-tenths of all have answered, and are not lost.</b> They share over 2/3 - 1/10 =
  *       17/30 of the committee with every quorum, all of whom would have to be restored unnoticed,
- *       or lie. A lost disk remembers nothing, so its answer is no better than silence. A disk that
- *       is known to be a copy makes a wide restore likely, and so also waits for the last tenth.
+ *       or lie. A lost disk remembers nothing, so its answer is no better than silence.
  * </ul>
+ *
+ * <p>A disk that is known to be a copy makes a wide restore likely. So it also waits for the last
+ * tenth, and for more <i>originals</i> than a quorum leaves out: disks that are neither lost nor
+ * copies. Copies alone cannot even show that their committee is still the network's.
  *
  * <p>Within the fault limit over two-thirds are ready, so the first holds, except where no one is
  * ready yet: at a launch, after a handover, and in a recovery. There the process has a reason of
@@ -37,6 +41,7 @@ final class DiskTrust {
   /** By each one's latest answer, since a peer may find out that its disk is old. */
   private final BitSet unlost = new BitSet();
 
+  private final BitSet originals = new BitSet();
   private boolean isCopy;
   private boolean isUnvoted;
   private boolean isPresumed;
@@ -50,6 +55,10 @@ final class DiskTrust {
   void setCopy(boolean isCopy) {
     this.isCopy = isCopy;
   }
+
+  boolean isCopy() {
+ return isCopy;
+}
 
   /** See {@link Consensus#presumeDiskCurrent}. */
   void presumeCurrent() {
@@ -75,9 +84,10 @@ final class DiskTrust {
     return isVouchedFor;
   }
 
-  void onAnswer(int peer, Standing standing) {
+  void onAnswer(int peer, Standing standing, boolean isFromCopy) {
     answered.set(peer);
     unlost.set(peer, standing != Standing.LOST);
+ originals.set(peer, unlost.get(peer) && !isFromCopy);
     if (standing == Standing.READY) {
       ready.set(peer);
     }
@@ -85,7 +95,7 @@ final class DiskTrust {
 
   /** Another process has voted with our key, so nothing that was said of this disk still holds. */
   void onTwin() {
-    List.of(answered, ready, unlost).forEach(BitSet::clear);
+    List.of(answered, ready, unlost, originals).forEach(BitSet::clear);
     isUnvoted = false;
     isPresumed = false;
     isVouchedFor = false;
@@ -108,17 +118,25 @@ final class DiskTrust {
   boolean isBorneOut() {
     return ready.cardinality() > context.committee().faultsMax()
         || (hasHeardAll() && mayOutwait())
-        || (10 * (unlost.cardinality() + 1) >= 9 * context.committee().size() && !isUnheardCopy());
+        || (10 * (unlost.cardinality() + 1) >= 9 * context.committee().size()
+ && (!isCopy || (hasHeardAll() && originals.cardinality() > context.committee().faultsMax())));
   }
 
-  /** The peers that are silent or lost, or none if time alone will end the wait. */
+  /** See {@link Warnings#awaited}. It is empty if time alone will end the wait. */
   List<Integer> awaited() {
-    return holdsAfter(Long.MAX_VALUE)
-        ? List.of()
-        : IntStream.range(0, context.committee().size())
-            .filter(peer -> peer != context.self() && !unlost.get(peer))
-            .boxed()
-            .toList();
+    if (holdsAfter(Long.MAX_VALUE)) {
+      return List.of();
+    }
+    List<Integer> missing = members(it -> it != context.self() && !unlost.get(it));
+    return missing.isEmpty() ? members(it -> !originals.get(it)) : missing;
+  }
+
+  List<Integer> lostPeers() {
+    return members(it -> answered.get(it) && !unlost.get(it));
+  }
+
+  private List<Integer> members(IntPredicate test) {
+    return IntStream.range(0, context.committee().size()).filter(test).boxed().toList();
   }
 
   private boolean mayOutwait() {

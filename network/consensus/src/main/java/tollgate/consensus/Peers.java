@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.List;
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -207,6 +208,10 @@ final class Peers {
       forgivenUntilMicros[peer] = Math.max(forgivenUntilMicros[peer], now) + IGNORE_MICROS;
     }
   }
+
+  List<Integer> blamed() {
+ return Arrays.stream(everyone).filter(this::isBlamed).boxed().toList();
+}
 
   boolean isBlamed(int peer) {
     return host.loop().nowMicros() - blamedMicros[peer] < IGNORE_MICROS;

@@ -24,6 +24,7 @@ final class Recovery {
   private static final int REPEATED_ASKS_MAX = 32;
 
   private static final long STALL_MICROS = 2_000_000;
+  private static final long WARNING_MICROS = 10_000_000;
   private static final long NO_FENCE = Long.MAX_VALUE;
 
   /** At an epoch's start, how long a quorum waits for a leader that has yet to move on. */
@@ -64,6 +65,7 @@ final class Recovery {
   private boolean reliesOnSurvivors;
   private long firstVotableView;
   private long askedMicros = Peers.LONG_AGO;
+  private long warnedMicros = Peers.LONG_AGO;
   private long finalizedMicros;
   private long quorumMicros;
 
@@ -96,6 +98,14 @@ final class Recovery {
 
   boolean mayVote() {
     return standing == Standing.READY || (standing == Standing.INTACT && isTrustingDisk);
+  }
+
+  /**
+   * A checkpoint's vote is true however old the disk. In a stall it lets an epoch that has run its
+   * last cut end, so that the wait for silent peers is spent where they can answer.
+   */
+  boolean maySignCheckpoints() {
+    return mayVote() || (standing == Standing.INTACT && isStalled());
   }
 
   /** We cast no new vote below this view. */
@@ -191,11 +201,11 @@ final class Recovery {
   }
 
   /** Counts an answer whose certificates we have already taken in. */
-  void onAnswer(int peer, Answer answer) {
+  void onAnswer(int peer, Answer answer, boolean isFromCopy) {
     if (answer.nonce() != nonce) {
       return;
     }
-    trust.onAnswer(peer, answer.standing());
+    trust.onAnswer(peer, answer.standing(), isFromCopy);
     if (answer.standing() != Standing.LOST) {
       answeredUnlost.set(peer);
       unheardSurvivors.clear(peer);
@@ -254,7 +264,7 @@ final class Recovery {
     if (standing == Standing.INTACT && hasWaitedForReadyPeers()) {
       raiseFence();
     }
-    if (passingView != null && progress.hasSettled(passingView)) {
+    if (passingView != null && !hasEpochEnded && progress.hasSettled(passingView)) {
       becomeReady();
     } else if (standing == Standing.INTACT && !isTrustingDisk && isNeeded(progress)) {
       LOG.log(Level.INFO, "nothing is being finalized, so voting resumes from the log on disk");
@@ -263,6 +273,7 @@ final class Recovery {
       raiseFence();
     } else if (context.microsSince(askedMicros) > ASK_MICROS && passingView == null) {
       ask();
+      warnOfDisaster();
     }
   }
 
@@ -323,6 +334,20 @@ final class Recovery {
   /** Whether a handover has been followed by nothing final, as far as we have heard. */
   private boolean awaitsFirstCut() {
     return !context.committee().isFounding() && certificates.finalization() == null;
+  }
+
+  private void warnOfDisaster() {
+    if (standing == Standing.LOST
+        && !isAfterDisaster
+        && context.microsSince(Math.max(finalizedMicros, warnedMicros)) > WARNING_MICROS
+        && trust.lostPeers().size() >= context.committee().faultsMax()) {
+      warnedMicros = context.nowMicros();
+      LOG.log(
+          Level.WARNING,
+          "WAITING for a recovery or a later epoch: no quorum of this committee has its disks. This"
+              + " one is lost or old, as are those of these peers: {0}",
+          trust.lostPeers());
+    }
   }
 
   private void ask() {

@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -50,12 +51,19 @@ final class Relay {
     final ShortSums shortSums;
     final BitSet senders = new BitSet();
     int sharedVoters;
+
+ boolean isSharedUnchecked;
     long waitMicros = Long.MAX_VALUE;
     boolean isHandedOn;
 
     Count(Ballot ballot) {
       tally = new Tally(context, ballot, this::onLie);
       shortSums = new ShortSums(context, tally, Relay.this::beCareful, Relay.this::checkLater);
+    }
+
+    /** No quorum will then come here to have it checked, though liars can claim one elsewhere. */
+    boolean mayBeMadeUp() {
+      return isSharedUnchecked && !isHandedOn && !senders.get(context.self());
     }
 
     /** What we have passed on may have been false, so it all goes again. */
@@ -191,9 +199,12 @@ final class Relay {
     for (Ballot.Kind kind : Ballot.Kind.values()) {
       var closed = counts.subMap(new Slot(kind, 0), new Slot(kind, certificates.firstOpen(kind)));
       int[] ballots = ballotsByKindAndSender[kind.ordinal()];
-      closed.values().stream()
-          .flatMap(rivals -> rivals.values().stream())
-          .forEach(count -> count.senders.stream().forEach(sender -> ballots[sender]--));
+      for (Count count : countsIn(closed).toList()) {
+        count.senders.stream().forEach(sender -> ballots[sender]--);
+        if (count.mayBeMadeUp() && !count.tally.ballot().equals(certificate.ballot())) {
+          var _ = count.tally.nearbySum();
+        }
+      }
       closed.clear();
     }
   }
@@ -238,6 +249,10 @@ final class Relay {
     return counts
         .getOrDefault(new Slot(ballot.kind(), ballot.number()), Map.of())
         .get(ballot.digest());
+  }
+
+  private static Stream<Count> countsIn(Map<Slot, Map<Hash, Count>> slots) {
+    return slots.values().stream().flatMap(rivals -> rivals.values().stream());
   }
 
   private boolean isCareful() {
@@ -291,7 +306,9 @@ final class Relay {
     count.waitMicros = Long.MAX_VALUE;
     if (certificates.isOpen(count.tally.ballot())
         && count.tally.nearbyVoters().cardinality() > count.sharedVoters) {
-      (isCareful() ? count.tally.nearbySum() : count.tally.nearbyDraft())
+      count.isSharedUnchecked =
+          !isCareful() && countsIn(counts).filter(Count::mayBeMadeUp).count() < UNCHECKED_SUMS_MAX;
+      (count.isSharedUnchecked ? count.tally.nearbyDraft() : count.tally.nearbySum())
           .ifPresent(this::sendToOtherRelays);
       count.sharedVoters = count.tally.nearbyVoters().cardinality();
       context.counters().count("sums_sent");

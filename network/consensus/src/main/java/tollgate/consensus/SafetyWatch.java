@@ -62,6 +62,13 @@ final class SafetyWatch {
     }
   }
 
+  void expectLastVoteOf(VoteTrace trace) {
+    long epoch = context.committee().domain().epoch();
+    if (trace.read().filter(it -> it.epoch() == epoch && record.lacks(it.vote())).isPresent()) {
+      recovery.onOldDisk(trace + " holds a vote that the disk lacks");
+    }
+  }
+
   void onSighting(int sender, Votes votes) {
     if (recovery.standing() != Standing.INTACT || !record.lacks(votes)) {
       return;

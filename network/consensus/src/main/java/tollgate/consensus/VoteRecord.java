@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import java.util.function.Consumer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,13 +14,15 @@ import tollgate.crypto.Votes;
 final class VoteRecord {
   private final int self;
   private final Set<Ballot> cast;
+ private final Consumer<Ballot> trace;
 
   /** The record is whole above this view. */
   private long floorView;
 
   private long syncedView;
 
-  VoteRecord(int self, long finalView, List<Ballot> restored) {
+  VoteRecord(int self, long finalView, List<Ballot> restored, Consumer<Ballot> trace) {
+ this.trace = trace;
     this.self = self;
     this.floorView = finalView;
     this.cast = new HashSet<>(restored);
@@ -31,6 +34,7 @@ final class VoteRecord {
 
   void onSynced(Ballot ballot) {
     syncedView = Math.max(syncedView, ballot.number());
+ trace.accept(ballot);
   }
 
   /** The highest view of this run's votes that are on disk. */
@@ -45,9 +49,11 @@ final class VoteRecord {
 
   /** Whether these name us for a ballot that we do not remember. */
   boolean lacks(Votes votes) {
-    Ballot ballot = votes.ballot();
+    return votes.voters().get(self) && lacks(votes.ballot());
+  }
+
+  boolean lacks(Ballot ballot) {
     return ballot.kind() != Ballot.Kind.CHECKPOINT
-        && votes.voters().get(self)
         && ballot.number() > floorView
         && !cast.contains(ballot);
   }

@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import tollgate.crypto.Ballot;
 import java.util.Optional;
 
 /**
@@ -18,11 +19,12 @@ public interface VoteTrace {
         public void write(Note note) {}
       };
 
-  /** The epoch in which the key was voting, and a {@linkplain Consensus#passedMs passed time}. */
-  record Note(long epoch, long passedMs) {}
+  /** The key's last vote, and a {@linkplain Consensus#passedMs passed time}. */
+  record Note(long epoch, Ballot vote, long passedMs) {}
 
   /** The last note, with what the machine's monotonic clock has added to its time since. */
   Optional<Note> read();
 
+  /** Takes a vote that is on the disk, and has yet to leave. */
   void write(Note note);
 }

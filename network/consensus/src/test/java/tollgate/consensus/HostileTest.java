@@ -131,9 +131,6 @@ final class HostileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/made-up-ballots-cost-a-relay-its-peers.md",
-      withExceptions = AssertionError.class)
   void norDoFalseVotesThatItSharesWithOtherRelays() {
     cluster.get(0).loop.kill();
     BitSet present = new BitSet();

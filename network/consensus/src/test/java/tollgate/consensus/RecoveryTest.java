@@ -1,5 +1,6 @@
 package tollgate.consensus;
 
+import tollgate.codec.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.consensus.Cluster.SECOND;
@@ -148,12 +149,23 @@ final class RecoveryTest {
   }
 
   @Test
-  void copiesThatAreCurrentGoOnOnceAllHaveAnswered() {
+  void copiesGoOnOnceAllHaveAnsweredAndOverAThirdAreOriginals() {
     Cluster cluster = busy(4);
     cluster.members.forEach(Member::losePower);
-    cluster.members.forEach(member -> member.isCopy = true);
+    cluster.members.subList(0, 2).forEach(member -> member.isCopy = true);
     cluster.members.forEach(Member::start);
     cluster.awaitReady();
+  }
+
+  @Test
+  void aLostDiskDoesNotPassTheFenceOfAnEpochThatItKnowsHasEnded() {
+    Cluster cluster = busy(4);
+    Member wiped = cluster.get(3);
+    wiped.wipe();
+    wiped.start();
+    wiped.consensus.onProvenFinal(Hash.ofText("the last cut"));
+    cluster.load(100, 10);
+    assertThat(wiped.consensus.voteMemory()).isEqualTo(VoteMemory.NONE);
   }
 
   @Test

@@ -121,6 +121,7 @@ final class MemberWiring implements Wiring {
     VoteMark mark = files.voteMark();
     ReachMark reach = data.reachMark(committee);
     validator.expectVoteIn(Math.max(mark.read(), reach.read()));
+    mark.later().forEach(it -> validator.expectLaterEpoch(it.toString()));
     validator.traceVotesIn(files.voteTrace());
     recovery.ifPresent(validator.succession()::recover);
     if (isCopy) {

@@ -1,5 +1,6 @@
 package tollgate.launch;
 
+import tollgate.node.host.SharedName;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -229,9 +230,10 @@ public final class Devnet {
     heal();
   }
 
-  /** Stops the network, and removes its folder with all that is in it. */
+  /** Stops the network, and removes all that it has on this machine. */
   public void delete() throws IOException, InterruptedException {
     down();
+    SharedName.deleteAllOf(network.fingerprint());
     Folders.delete(folder);
   }
 

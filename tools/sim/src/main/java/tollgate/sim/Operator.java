@@ -1,5 +1,8 @@
 package tollgate.sim;
 
+import tollgate.crypto.Committee;
+import tollgate.validator.Validator;
+import java.util.stream.Stream;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
@@ -15,7 +18,7 @@ import tollgate.sim.world.Member;
  * Once the faults have stopped, resumes the validators that go on waiting for liars or lost disks.
  * It breaks a promise if one does so while over a third are ready, or nine-tenths are sound.
  */
-final class Operator {
+public final class Operator {
   private static final int PATIENCE_SECONDS = 8;
 
   private final Cluster cluster;
@@ -30,11 +33,12 @@ final class Operator {
 
   void watch() {
     cluster.world().after(SECOND, this::watch);
+    List<Validator> running = cluster.honest().stream().filter(Member::isUp).map(Member::validator).toList();
     for (Member member : cluster.honest()) {
       List<Integer> awaited = statusOf(member).map(it -> it.warnings().awaited()).orElse(List.of());
       int index = member.index();
       waitedSeconds[index] = awaited.isEmpty() ? 0 : waitedSeconds[index] + 1;
-      if (waitedSeconds[index] > PATIENCE_SECONDS && mayBeNeeded()) {
+      if (waitedSeconds[index] > PATIENCE_SECONDS && mayBeNeeded(running, cluster.committee())) {
         story.accept("an operator resumes validator " + index + ", which waited for " + awaited);
         member.call(validator -> validator.vouchForDisk());
       }
@@ -44,15 +48,15 @@ final class Operator {
     }
   }
 
-  private boolean mayBeNeeded() {
+  /** Takes the honest members that run. */
+  public static boolean mayBeNeeded(List<Validator> running, Committee committee) {
     List<Standing> standings =
-        cluster.honest().stream()
-            .flatMap(it -> statusOf(it).stream())
+        running.stream().flatMap(it -> Stream.ofNullable(it.status().consensus()))
             .map(Status::standing)
             .toList();
     long ready = standings.stream().filter(it -> it == Standing.READY).count();
     long sound = standings.stream().filter(it -> it != Standing.LOST).count();
-    return ready <= cluster.committee().faultsMax() && 10 * sound < 9L * waitedSeconds.length;
+    return ready <= committee.faultsMax() && 10 * sound < 9L * committee.size();
   }
 
   private static Optional<Status> statusOf(Member member) {

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import tollgate.codec.Hash;
 import tollgate.consensus.EpochDisk;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
@@ -138,9 +137,7 @@ public record NodeFiles(
   }
 
   public SharedVoteTrace voteTrace() {
-    Hash place =
-        Hash.ofText(network.fingerprint() + " " + config.data().toAbsolutePath().normalize());
-    return new SharedVoteTrace(place, key.identity());
+    return new SharedVoteTrace(network.fingerprint(), key.identity());
   }
 
   public DataFolder openData() throws IOException {

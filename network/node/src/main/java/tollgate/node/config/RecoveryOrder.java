@@ -1,5 +1,6 @@
 package tollgate.node.config;
 
+import tollgate.consensus.VoteTrace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +78,12 @@ public final class RecoveryOrder {
     // First, since reading the vote log changes the times by which a copy may be known.
     Optional<Path> doubt = data.copyWatch().doubt();
     long votedView = Math.max(files.voteMark().read(), data.reachMark(committee).read());
-    if (!Consensus.remembersVotes(EpochDisk.of(data.disk(), committee), votedView)) {
+    Optional<VoteTrace.Note> traced = files.voteTrace().read();
+    long epoch = committee.domain().epoch();
+    long tracedView = traced.filter(it -> it.epoch() == epoch).map(it -> it.vote().number()).orElse(0L);
+    boolean hasVotedLater = !files.voteMark().later().isEmpty() || traced.filter(it -> it.epoch() > epoch).isPresent();
+    if (!Consensus.remembersVotes(EpochDisk.of(data.disk(), committee), Math.max(votedView, tracedView))
+        || (hasVotedLater && !Consensus.isFormatted(EpochDisk.after(data.disk(), committee)))) {
       throw new SetupException(
           "not-a-survivor",
           "this validator is named as a survivor, but its data folder is empty, was lost or damaged, or is an old copy. Approve a recovery without it");

@@ -1,5 +1,6 @@
 package tollgate.node.config;
 
+import java.util.List;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -23,6 +24,8 @@ import tollgate.schema.TextFile;
 public final class VoteMark {
   private static final System.Logger LOG = System.getLogger(VoteMark.class.getName());
 
+  private final Path keyFile;
+ private final int handovers;
   private final Path path;
   private final String prefix;
   private long writtenView;
@@ -30,6 +33,8 @@ public final class VoteMark {
 
   /** {@code network} is the fingerprint of the network file. */
   public VoteMark(Path keyFile, Hash network, int handovers) {
+this.keyFile = keyFile;
+this.handovers = handovers;
     // Views start again in each epoch, and an old data folder must not erase a later one's mark.
     path =
         keyFile.resolveSibling(
@@ -39,8 +44,21 @@ public final class VoteMark {
 
   /** The view, or 0 if there is no mark for this network. */
   public long read() {
+    return viewIn(path);
+  }
+
+  /** The marks of this network's later epochs. */
+  public List<Path> later() {
     try {
-      String text = Files.readString(path).strip();
+      return allOf(keyFile).stream().filter(it -> handoversOf(it) > handovers && viewIn(it) > 0).toList();
+    } catch (IOException unlisted) {
+      return List.of();
+    }
+  }
+
+  private long viewIn(Path mark) {
+    try {
+      String text = Files.readString(mark).strip();
       return text.startsWith(prefix) ? Long.parseLong(text.substring(prefix.length())) : 0;
     } catch (IOException | NumberFormatException absentOrTorn) {
       return 0;
@@ -59,6 +77,9 @@ public final class VoteMark {
       if (isFirst) {
         // That the key has voted at all must outlast a power cut.
         TextFile.replace(path, prefix + view + "\n");
+        for (Path ofDroppedBranch : later()) {
+          Files.delete(ofDroppedBranch);
+        }
       } else {
         Files.move(Files.writeString(draft, prefix + view + "\n"), path, ATOMIC_MOVE);
       }
@@ -80,17 +101,21 @@ public final class VoteMark {
    */
   static Optional<Path> anyOf(Path keyFile, Hash network, IntPredicate hadNoSeat)
       throws IOException {
-    String name = Pattern.quote(keyFile.getFileName() + ".voted") + "(-[0-9]+)?";
-    try (Stream<Path> files = Files.list(keyFile.toAbsolutePath().resolveSibling("."))) {
-      for (Path file : files.filter(it -> ("" + it.getFileName()).matches(name)).toList()) {
+    for (Path file : allOf(keyFile)) {
         String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
         if (!text.startsWith("network ")
             || (text.contains(network.toString()) && !hadNoSeat.test(handoversOf(file)))) {
-          return Optional.of(file.normalize());
+          return Optional.of(file);
         }
-      }
     }
     return Optional.empty();
+  }
+
+  private static List<Path> allOf(Path keyFile) throws IOException {
+    String name = Pattern.quote(keyFile.getFileName() + ".voted") + "(-[0-9]+)?";
+    try (Stream<Path> files = Files.list(keyFile.toAbsolutePath().resolveSibling("."))) {
+      return files.filter(it -> ("" + it.getFileName()).matches(name)).map(Path::normalize).toList();
+    }
   }
 
   private static int handoversOf(Path mark) {

@@ -1,5 +1,6 @@
 package tollgate.node.host;
 
+import java.nio.file.NoSuchFileException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -10,9 +11,20 @@ import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 
 /** A validator's file in the machine's shared memory, which no backup holds and a reboot clears. */
-record SharedName(Path path) {
+public record SharedName(Path path) {
+ private static final Path FOLDER = Path.of("/dev/shm");
+
   SharedName(String kind, Hash network, PublicKey identity) {
-    this(Path.of("/dev/shm", "tollgate-" + kind + "-" + network + "-" + identity));
+    this(FOLDER.resolve("tollgate-" + kind + "-" + network + "-" + identity));
+  }
+
+  /** For a network that is being destroyed. */
+  public static void deleteAllOf(Hash network) throws IOException {
+    try (var paths = Files.newDirectoryStream(FOLDER, "tollgate-*-" + network + "-*")) {
+      paths.forEach(it -> new SharedName(it).delete());
+    } catch (NoSuchFileException _) {
+      // This machine has no shared memory.
+    }
   }
 
   /** Anyone may make a name there, so only this user's counts. */

@@ -1,16 +1,18 @@
 package tollgate.node.host;
 
+import tollgate.crypto.Ballot;
+import tollgate.codec.MalformedException;
+import tollgate.codec.Encoder;
+import tollgate.codec.Decoder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.OptionalLong;
 import tollgate.codec.Hash;
 import tollgate.consensus.VoteTrace;
 import tollgate.crypto.PublicKey;
@@ -18,26 +20,28 @@ import tollgate.crypto.PublicKey;
 /** A trace in the machine's shared memory. Without it a restart is as after a reboot. */
 public final class SharedVoteTrace implements VoteTrace {
   private static final System.Logger LOG = System.getLogger(SharedVoteTrace.class.getName());
-  private static final int BYTES = 3 * Long.BYTES;
 
   private final SharedName name;
-  private OptionalLong epoch = OptionalLong.empty();
+
+  /** Its time is that of the machine's start. */
+  private Optional<Note> held = Optional.empty();
+
   private long clockId;
-  private long offsetMs;
   private boolean isOurs;
   private boolean hasFailed;
 
-  /** {@code place} stands for the network and the data folder. */
-  public SharedVoteTrace(Hash place, PublicKey identity) {
-    name = new SharedName("votes", place, identity);
+  /** {@code network} is the fingerprint of the network file. */
+  public SharedVoteTrace(Hash network, PublicKey identity) {
+    name = new SharedName("votes", network, identity);
     isOurs = name.exists();
     try {
       clockId = clockId();
-      ByteBuffer bytes = ByteBuffer.wrap(isOurs ? Files.readAllBytes(name.path()) : new byte[0]);
-      if (bytes.remaining() == BYTES && bytes.getLong() == clockId) {
-        offsetMs = bytes.getLong();
-        epoch = OptionalLong.of(bytes.getLong());
-      }
+      Decoder in = new Decoder(isOurs ? Files.readAllBytes(name.path()) : new byte[0]);
+      boolean isOurClock = in.fixed64() == clockId;
+      long bootMs = in.fixed64();
+      held = Optional.of(new Note(in.nat(), Ballot.decode(in), isOurClock ? bootMs : -uptimeMs()));
+    } catch (MalformedException absent) {
+      held = Optional.empty();
     } catch (IOException e) {
       giveUp(e);
     }
@@ -45,30 +49,41 @@ public final class SharedVoteTrace implements VoteTrace {
 
   @Override
   public Optional<Note> read() {
-    return epoch.stream().mapToObj(it -> new Note(it, offsetMs + uptimeMs())).findAny();
+    return held.map(it -> new Note(it.epoch(), it.vote(), it.passedMs() + uptimeMs()));
   }
 
+  /** The file is never cut short first, so a kill leaves one whole note or the other. */
   @Override
   public void write(Note note) {
     if (hasFailed) {
       return;
     }
-    offsetMs = note.passedMs() - uptimeMs();
-    ByteBuffer bytes = ByteBuffer.allocate(BYTES).putLong(clockId).putLong(offsetMs);
-    bytes.putLong(note.epoch());
+    long bootMs = note.passedMs() - uptimeMs();
+    Encoder out = new Encoder().fixed64(clockId).fixed64(bootMs).nat(note.epoch());
     try {
-      Files.write(name.path(), bytes.array(), isOurs ? WRITE : CREATE_NEW, NOFOLLOW_LINKS);
-      isOurs = true;
-      epoch = OptionalLong.of(note.epoch());
+      isOurs = isOurs || name.exists();
+      Files.write(name.path(), note.vote().encode(out).toArray(), isOurs ? WRITE : CREATE_NEW, NOFOLLOW_LINKS);
+      held = Optional.of(new Note(note.epoch(), note.vote(), bootMs));
     } catch (IOException e) {
-      giveUp(e);
+      if (isOurs && !name.exists()) {
+        // A logout can clear a user's shared memory.
+        isOurs = false;
+        write(note);
+      } else {
+        giveUp(e);
+      }
     }
   }
 
   /** As a reboot does. */
   public void erase() {
-    epoch = OptionalLong.empty();
+    held = Optional.empty();
     name.delete();
+  }
+
+  @Override
+  public String toString() {
+    return name.path().toString();
   }
 
   private static long uptimeMs() {
@@ -83,8 +98,7 @@ public final class SharedVoteTrace implements VoteTrace {
   }
 
   private void giveUp(IOException cause) {
-    LOG.log(Level.WARNING, "the next start will be as after a reboot: " + cause);
+    LOG.log(Level.WARNING, "the next start may be as after a reboot: " + cause);
     hasFailed = true;
-    erase();
   }
 }

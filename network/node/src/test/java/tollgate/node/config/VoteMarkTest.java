@@ -1,5 +1,6 @@
 package tollgate.node.config;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -45,5 +46,16 @@ class VoteMarkTest {
     assertThat(VoteMark.anyOf(key, Hash.ZERO, it -> it == 12)).contains(Path.of(key + ".voted"));
     Path torn = Files.write(Path.of(key + ".voted"), new byte[0]);
     assertThat(VoteMark.anyOf(key, Hash.ZERO, _ -> true)).contains(torn);
+  }
+
+  @Test
+  void aLaterEpochsMarkShowsUntilTheKeyVotesInThisOne() {
+    Path key = folder.resolve("key");
+    List.of(0, 1, 2).forEach(it -> new VoteMark(key, Hash.ZERO, it).write(5));
+    new VoteMark(key, Hash.ofText("another"), 3).write(5);
+    VoteMark mark = new VoteMark(key, Hash.ZERO, 1);
+    assertThat(mark.later()).containsExactly(folder.resolve("key.voted-2"));
+    mark.write(1);
+    assertThat(mark.later()).isEmpty();
   }
 }

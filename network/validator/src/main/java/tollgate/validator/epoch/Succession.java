@@ -121,6 +121,11 @@ public final class Succession {
     }
   }
 
+  /** Whether this disk has gone on to the next epoch, and so accounts for votes there. */
+  public boolean hasNotedMove() {
+    return note.exists();
+  }
+
   /** At a fork: it never moves on. */
   public void stop() {
     isStopped = true;

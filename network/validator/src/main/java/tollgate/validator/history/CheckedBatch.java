@@ -19,7 +19,7 @@ record CheckedBatch(List<CutRecord> records, int bytesPerHeight) {
 
   /**
    * Passes over what lies above {@code top}, and is empty if any of the rest is false. With no hash
-   * for the top, the batch is believed from its first certificate down.
+   * for the top, the batch is believed down from its first certificate that {@linkplain #isProvableAlone proves enough}.
    */
   static Optional<CheckedBatch> of(
       byte[] batch, long top, @Nullable Hash topHash, Committee committee) {
@@ -33,7 +33,8 @@ record CheckedBatch(List<CutRecord> records, int bytesPerHeight) {
         CutRecord record = CutRecord.decode(in);
         boolean isDue = lastCertified - record.height() >= Backfill.HEIGHTS_PER_CERTIFICATE;
         Votes votes = isDue ? record.votes() : null;
-        if ((records.isEmpty() && record.height() > top) || (wanted == null && votes == null)) {
+        boolean isUnproven = wanted == null && (votes == null || !isProvableAlone(record.height(), committee));
+        if ((records.isEmpty() && record.height() > top) || isUnproven) {
           continue;
         }
         wanted = wanted == null ? record.checkpoint().hash() : wanted;
@@ -48,6 +49,11 @@ record CheckedBatch(List<CutRecord> records, int bytesPerHeight) {
       return Optional.empty();
     }
     return Optional.of(new CheckedBatch(records, batch.length / Math.max(1, decoded)));
+  }
+
+  /** A small committee's quorum may all be liars of today's, and sign a second past. */
+  static boolean isProvableAlone(long height, Committee committee) {
+    return committee.at(height).quorum() > committee.faultsMax();
   }
 
   private static boolean certifies(Votes votes, CutRecord record, Committee committee) {

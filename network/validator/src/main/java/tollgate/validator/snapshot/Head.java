@@ -41,11 +41,12 @@ record Head(Anchor anchor, CertifiedCheckpoint certified, Bytes manifest) {
   }
 
   /**
-   * Whether a quorum stands behind the checkpoint, but not plainly behind the anchor. An epoch's
-   * last checkpoint seals its cut, and until we have moved on that looks like a false anchor.
+   * Whether it looks false, but so would a true one from past a handover that we have yet to hear
+   * of. An epoch's last checkpoint seals its cut, and later ones have other signers.
    */
-  boolean mayEndEpoch(Committee committee) {
-    return !isAnchored(anchor, certified, committee) && certified.isValid(committee);
+  boolean mayBePastHandover(Committee committee) {
+    return height() > committee.start().height()
+        && !(isAnchored(anchor, certified, committee) && certified.isValid(committee));
   }
 
   /**

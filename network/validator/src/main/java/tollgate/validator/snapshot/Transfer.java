@@ -203,7 +203,7 @@ final class Transfer {
           if (head.height() != height) {
             throw new MalformedException("the snapshot is of another height");
           }
-          if (head.mayEndEpoch(peers.committee())) {
+          if (head.mayBePastHandover(peers.committee())) {
             return () -> onUnusableHead(request.server());
           }
           head.checkCertified(peers.committee());

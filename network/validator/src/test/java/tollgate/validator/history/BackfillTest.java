@@ -1,5 +1,7 @@
 package tollgate.validator.history;
 
+import tollgate.crypto.FakeSignatures;
+import tollgate.crypto.Committee;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -596,6 +598,21 @@ class BackfillTest {
 
     runSeconds(1);
     assertThat(backfills.getFirst().isDone()).isTrue();
+  }
+
+  @Test
+  void aCertificateThatTodaysLiarsCouldHaveMadeProvesNoUnlinkedBatch() {
+    Encoder out = new Encoder();
+    records.all.reversed().forEach(record -> record.encode(out));
+    Hash top = records.all.getLast().checkpoint().hash();
+    for (int size : List.of(9, 10)) {
+      var members = FakeSignatures.committee(Records.COMMITTEE.domain(), size, List.of("here")).members();
+      Committee grown = Records.COMMITTEE.followedBy(members, new Committee.Start(99, 0, top));
+
+      assertThat(CheckedBatch.of(out.toArray(), 99, top, grown).orElseThrow().records()).hasSize(100);
+      assertThat(CheckedBatch.of(out.toArray(), 99, null, grown).orElseThrow().records().isEmpty())
+          .isEqualTo(size == 10);
+    }
   }
 
   private Optional<List<CutRecord>> check(List<CutRecord> batch) {

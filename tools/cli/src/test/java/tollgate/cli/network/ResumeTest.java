@@ -1,5 +1,7 @@
 package tollgate.cli.network;
 
+import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 import static tollgate.cli.network.RunbooksTest.shellIn;
@@ -53,6 +55,7 @@ class ResumeTest {
 
     devnet.down();
     inEach("rm -r data *.voted; mv formatted data; mv consent-* data");
+    eraseTraces();
     restart();
     awaitWaiting();
   }
@@ -86,6 +89,21 @@ class ResumeTest {
   }
 
   @Test
+  void anImageIsKnownToBeOldWhereverOnItsMachineItIsStarted() throws Exception {
+    devnet.up(_ -> {});
+    devnet.down();
+    Path own = devnet.validator(0).folder();
+    shellIn(own, "mv data image; cp -a image data");
+    devnet.up(_ -> {});
+    ok("transfer", 5, "--to", "dev:1", "--dir", dir);
+    devnet.down();
+    shellIn(own, "rm *.voted; sed -i -E 's/(\"data\" ?: ?)\"data\"/\\1\"image\"/' config.json; grep -q image config.json");
+
+    devnet.up(_ -> {});
+    assertThat(devnet.validator(0).logFile()).content().contains("its disk is old: /dev/shm/");
+  }
+
+  @Test
   void statusCountsNoValidatorForAnother() throws Exception {
     devnet.up(_ -> {});
     devnet.validator(3).kill();
@@ -106,6 +124,12 @@ class ResumeTest {
   private void inEach(String script) throws Exception {
     for (int index : THREE) {
       shellIn(devnet.validator(index).folder(), script);
+    }
+  }
+
+  private void eraseTraces() throws Exception {
+    for (int index : THREE) {
+      NodeFiles.read(NodeConfig.read(devnet.validator(index).configFile())).voteTrace().erase();
     }
   }
 

@@ -72,6 +72,10 @@ public final class Member implements Machine {
     return disk;
   }
 
+  public SharedMemory memory() {
+ return memory;
+}
+
   public long count(Count what) {
     return validator().metrics().of(what);
   }
@@ -159,8 +163,13 @@ public final class Member implements Machine {
     cluster.referee().onWiped(index);
   }
 
-  /** Kills it and gives it a disk that looks whole, but may lack votes. */
+  /** Reboots it with a disk that looks whole, but may lack votes. It stays down. */
   public void rollBack(MemoryDisk older) {
+    memory.clear();
+    rollBackWithNoReboot(older);
+  }
+
+  public void rollBackWithNoReboot(MemoryDisk older) {
     kill();
     disk = older;
     cluster.referee().forgetVotesOf(index);

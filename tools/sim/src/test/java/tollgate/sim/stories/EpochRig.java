@@ -258,7 +258,7 @@ final class EpochRig {
     return everyone.members().get(key).identity();
   }
 
-  private int keyOf(Committee committee, int seat) {
+  int keyOf(Committee committee, int seat) {
     return everyone.indexOf(committee.members().get(seat).identity()).orElseThrow();
   }
 

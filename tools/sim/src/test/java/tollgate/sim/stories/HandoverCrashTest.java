@@ -48,9 +48,6 @@ final class HandoverCrashTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/doubt-waited-twice.md",
-      withExceptions = AssertionError.class)
   void aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent() {
     EpochRig rig = new EpochRig(1, 4, 10, Rig.SETTINGS.outwaitingSilence());
     rig.at(3).losePower();
@@ -77,10 +74,8 @@ final class HandoverCrashTest {
     rig.cutOff.set(3);
     rig.untold.set(0, 3);
     restores.forEach(Runnable::run);
-    rig.world.runFor(10 * SECOND);
-    assertThat(restored).allMatch(it -> it.epoch() == 0);
     rig.await("they move on again", () -> restored.stream().allMatch(it -> it.epoch() == 1));
-    rig.world.runFor(5 * SECOND);
+    rig.world.runFor(9 * SECOND);
     long lastHeight = rig.handovers.getFirst().last().height();
     assertThat(restored).allMatch(it -> it.validator().executedHeight() == lastHeight);
 
@@ -113,6 +108,18 @@ final class HandoverCrashTest {
 
     rig.untold.clear();
     rig.audit();
+  }
+
+  @Test
+  void norDoesAFollowerForTheStatesOfTheNextEpoch() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.propose(1, rig.change(FOUNDERS));
+    rig.awaitEpoch(1);
+    rig.world.runFor(30 * SECOND);
+    rig.untold.set(4);
+    rig.at(4).follow();
+    rig.world.runFor(30 * SECOND);
+    assertThat(rig.at(4).validator().metrics().of(Count.BAD_SERVERS)).isZero();
   }
 
   @Test

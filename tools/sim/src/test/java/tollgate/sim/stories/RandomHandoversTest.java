@@ -1,5 +1,13 @@
 package tollgate.sim.stories;
 
+import tollgate.validator.peers.Guest;
+import tollgate.validator.peers.Message;
+import tollgate.validator.feed.FeedRequest;
+import tollgate.validator.Validator;
+import tollgate.sim.Operator;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
@@ -37,7 +45,8 @@ final class RandomHandoversTest {
   }
 
   static Stream<Arguments> runs() {
-    return LongStream.range(0, Long.getLong("tollgate.epochSeeds", 1))
+    return LongStream.concat(LongStream.range(0, Long.getLong("tollgate.epochSeeds", 1)), LongStream.of(3, 4))
+        .distinct()
         .boxed()
         .flatMap(seed -> Stream.of(4, 7, 13).map(size -> Arguments.of(size, seed)));
   }
@@ -51,6 +60,25 @@ final class RandomHandoversTest {
     assertThat(story.rig.handovers).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource("runs")
+  void withFollowersAndRestoredDisksNoSoundValidatorLosesItsLedgerOrAPeer(int size, long seed) {
+    Story story = new Story(size, seed);
+    SoundnessWatch watch = new SoundnessWatch(story.rig, story.liars);
+    story.onHarmed = watch::onHarmed;
+    story.eachTick =
+        () -> {
+          watch.check();
+          story.readAsAFollower();
+          story.backUpOrRestore();
+        };
+    story.play();
+    story.rig.audit();
+    assertThat(story.rig.handovers).isNotEmpty();
+    assertThat(story.replies).isPositive();
+    assertThat(watch.checks()).isPositive();
+  }
+
   private static final class Story {
     private final EpochRig rig;
     private final SplittableRandom random;
@@ -62,7 +90,12 @@ final class RandomHandoversTest {
     /** Wiped or new, and not ready since. */
     private final BitSet unsound = new BitSet();
 
+    private final Map<Integer, Runnable> restores = new HashMap<>();
+    private Runnable eachTick = () -> {};
+    private Consumer<Machine> onHarmed = _ -> {};
+    private int replies;
     private @Nullable CommitteeChange change;
+    private boolean isOver;
     private int nextKey;
     private long proposalMicros;
 
@@ -86,6 +119,8 @@ final class RandomHandoversTest {
         }
       }
       List.copyOf(undos).forEach(this::undo);
+      isOver = true;
+      resumeWhereTheRunbookSays();
       long endMicros = rig.world.nowMicros() + 60 * SECOND;
       while (change != null && rig.world.nowMicros() < endMicros) {
         proposeIfDue();
@@ -94,8 +129,58 @@ final class RandomHandoversTest {
       assertThat(change).as("a change that has yet to take effect").isNull();
     }
 
+    private void resumeWhereTheRunbookSays() {
+      rig.world.after(10 * SECOND, this::resumeWhereTheRunbookSays);
+      List<Validator> present =
+          honest().stream()
+              .filter(it -> it.isUp() && it.epoch() == rig.handovers.size())
+              .map(Machine::validator)
+              .toList();
+      if (Operator.mayBeNeeded(present, rig.committee())) {
+        present.stream()
+            .filter(it -> !it.status().warnings().awaited().isEmpty())
+            .forEach(Validator::vouchForDisk);
+      }
+    }
+
+    private void readAsAFollower() {
+      Machine source = anyOf(honest());
+      if (source.isUp()) {
+        Validator asked = source.validator();
+        long height = 1 + random.nextLong(asked.executedHeight() + 1);
+        byte[] request =
+            anyOf(
+                List.of(
+                    new FeedRequest(rig.committee().at(height).domain().epoch(), height).toFrame(),
+                    new Message.CertificateRequest(height).toFrame(),
+                    new Message.HistoryRequest(height, 0).toFrame(),
+                    new Message.PieceRequest(asked.status().snapshotHeight(), random.nextInt(2), 0).toFrame()));
+        Guest guest = anyOf(List.of(Guest.values()));
+        source.loop().after(0, () -> asked.serveFollower(guest, request, it -> replies += it.isPresent() ? 1 : 0));
+      }
+    }
+
+    /** Half of the restores come with a reboot, so that only peers can show them up. */
+    private void backUpOrRestore() {
+      Machine victim = anyOf(honest());
+      if (isOver || !isReady(victim) || random.nextInt(10) > 0) {
+        return;
+      }
+      if (!restores.containsKey(victim.key)) {
+        restores.put(victim.key, victim.backUp());
+      } else if (hasRoomForAFault()) {
+        unsound.set(victim.key);
+        onHarmed.accept(victim);
+        if (random.nextBoolean()) {
+          victim.losePower();
+        }
+        restores.remove(victim.key).run();
+      }
+    }
+
     private void tick() {
       rig.world.runFor(TICK_MICROS);
+      eachTick.run();
       if (change != null && change.next().epoch() == rig.handovers.size()) {
         change = null;
         proposalMicros = rig.world.nowMicros() + random.nextLong(5 * SECOND);
@@ -144,6 +229,7 @@ final class RandomHandoversTest {
 
     private Runnable inflict(Harm harm, Machine victim) {
       List<Machine> victims = harm == Harm.POWER_CUT_EVERYWHERE ? honest() : List.of(victim);
+      victims.forEach(onHarmed);
       switch (harm) {
         case KILL -> victim.loop().kill();
         case POWER_CUT, POWER_CUT_EVERYWHERE -> victims.forEach(Machine::losePower);

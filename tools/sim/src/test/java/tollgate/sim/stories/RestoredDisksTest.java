@@ -1,5 +1,11 @@
 package tollgate.sim.stories;
 
+import tollgate.codec.Hash;
+import tollgate.crypto.Ballot;
+import tollgate.consensus.VoteTrace;
+import tollgate.consensus.Standing;
+import tollgate.sim.world.Member;
+import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
@@ -70,13 +76,21 @@ class RestoredDisksTest {
       value = "journal/bugs/restored-disks-can-still-fork.md",
       withExceptions = AssertionError.class)
   void imagesOfEveryDiskBeginNoSecondHistory() {
+    assertNoneVotesAfter(Member::rollBack);
+  }
+
+  @Test
+  void norDoTheyOnMachinesThatStayedUp() {
+    assertNoneVotesAfter(Member::rollBackWithNoReboot);
+  }
+
+  private void assertNoneVotesAfter(BiConsumer<Member, MemoryDisk> restore) {
     rig = new Rig(2);
     rig.payFor(1);
     List<MemoryDisk> images = rig.members().mapToObj(it -> rig.member(it).disk().copy()).toList();
     rig.payFor(2);
     rig.cluster.expectFork();
-    rig.members().forEach(it -> rig.member(it).losePower());
-    rig.members().forEach(it -> rig.member(it).rollBack(images.get(it)));
+    rig.members().forEach(it -> restore.accept(rig.member(it), images.get(it)));
     rig.world.runFor(SECOND);
     rig.members().forEach(rig::start);
     rig.world.runFor(10 * SECOND);
@@ -104,6 +118,34 @@ class RestoredDisksTest {
     rig.members().forEach(rig::assertHasAllSaved);
   }
 
+  /** They may be the restored founders of a committee that has grown since. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "4, 4", "4, 3", "7, 5"})
+  void aQuorumOfCopiesNeedsItsOperatorsWordThoughAllHaveAnswered(int size, int copies) {
+    blackOut(size);
+    rig.members().forEach(rig::start);
+    range(0, copies).forEach(it -> rig.at(it).doubtDisk());
+    assertWait(range(0, copies), range(0, copies));
+    range(0, copies).forEach(it -> assertThat(rig.at(it).vouchForDisk()).isTrue());
+    rig.members().forEach(rig::assertHasAllSaved);
+  }
+
+  /** As after a fork, if only the dropped branch had a handover. */
+  @Test
+  void aTraceOfALaterEpochLastsOnlyUntilItsKeyHasVotedInThisOne() {
+    rig = new Rig(2);
+    rig.payFor(1);
+    rig.member(3).wipe();
+    rig.member(3).memory().write(new VoteTrace.Note(9, new Ballot(Ballot.Kind.SKIP, 1, Hash.ZERO), 0));
+    rig.start(3);
+    rig.assertHasAllSaved(3);
+    rig.kill(0);
+    rig.payFor(3);
+
+    rig.start(3);
+    rig.assertHasAllSaved(3);
+  }
+
   @Test
   void aSlowHandoverWithAMemberDownNeedsNoOperator() {
     EpochRig epochs = new EpochRig(1, 4);
@@ -123,7 +165,7 @@ class RestoredDisksTest {
   void imagesFromJustAfterAHandoverWaitAsAnyOthers() {
     EpochRig epochs = new EpochRig(1, 4);
     epochs.propose(0, epochs.change(List.of(0, 1, 2, 3)));
-    assertRestoredPairWaits(epochs, 0, EpochRig.Machine::losePower);
+    assertRestoredPairWaits(epochs, 0);
   }
 
   /** It learns of the handover from its machine's memory, or else from its file or a peer. */
@@ -135,7 +177,7 @@ class RestoredDisksTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/one-restored-founder-forks.md",
+      value = "journal/bugs/restored-disks-can-still-fork.md",
       withExceptions = AssertionError.class)
   void norDoesOneThatHearsNothing() {
     assertRestoredFounderWaits(/* isRebooted= */ true, /* isTold= */ false);
@@ -170,10 +212,12 @@ class RestoredDisksTest {
   }
 
   @Test
-  void soDoBackupsOnMachinesThatStayedUp() {
+  void backupsOnMachinesThatStayedUpAreLost() {
     EpochRig epochs = new EpochRig(1, 4);
     epochs.propose(0, epochs.change(List.of(0, 1, 2, 3)));
-    assertRestoredPairWaits(epochs, 0, it -> it.loop().kill());
+    restorePair(epochs, 0, it -> it.loop().kill());
+    assertThat(epochs.machines.subList(1, 3))
+        .allMatch(it -> it.validator().status().consensus().standing() == Standing.LOST);
   }
 
   @Test
@@ -182,7 +226,7 @@ class RestoredDisksTest {
     epochs.at(4).follow();
     epochs.world.runFor(10 * SECOND);
     epochs.propose(0, epochs.change(List.of(4, 1, 2, 3)));
-    assertRestoredPairWaits(epochs, 4, EpochRig.Machine::losePower);
+    assertRestoredPairWaits(epochs, 4);
   }
 
   /** To these three, all looks as in the test above. */
@@ -207,8 +251,14 @@ class RestoredDisksTest {
     epochs.audit();
   }
 
+  private static void assertRestoredPairWaits(EpochRig epochs, int witness) {
+    restorePair(epochs, witness, EpochRig.Machine::losePower);
+    assertThat(epochs.machines.subList(1, 3))
+        .allMatch(it -> it.validator().status().warnings().awaited().equals(List.of(0)));
+  }
+
   /** The witness has seat 0. A second start must not make the disks seem current either. */
-  private static void assertRestoredPairWaits(
+  private static void restorePair(
       EpochRig epochs, int witness, Consumer<EpochRig.Machine> stop) {
     epochs.await(
         "all have settled",
@@ -226,7 +276,6 @@ class RestoredDisksTest {
     for (int restored : range(1, 3)) {
       var status = epochs.at(restored).validator().status();
       assertThat(status.consensus().votedView()).isZero();
-      assertThat(status.warnings().awaited()).containsExactly(0);
     }
   }
 
