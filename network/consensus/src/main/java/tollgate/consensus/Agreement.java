@@ -224,7 +224,7 @@ final class Agreement {
    */
   void signCheckpoint(long height, Hash digest) {
     Ballot ballot = Ballot.checkpoint(height, digest);
-    if (recovery.mayVote() && certificates.isOpen(ballot)) {
+    if (recovery.maySignCheckpoints() && certificates.isOpen(ballot)) {
       ownVotes.send(ownVotes.sign(ballot));
     }
   }

@@ -1,8 +1,8 @@
 package tollgate.consensus;
 
-import java.util.function.IntPredicate;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -57,8 +57,8 @@ final class DiskTrust {
   }
 
   boolean isCopy() {
- return isCopy;
-}
+    return isCopy;
+  }
 
   /** See {@link Consensus#presumeDiskCurrent}. */
   void presumeCurrent() {
@@ -87,7 +87,7 @@ final class DiskTrust {
   void onAnswer(int peer, Standing standing, boolean isFromCopy) {
     answered.set(peer);
     unlost.set(peer, standing != Standing.LOST);
- originals.set(peer, unlost.get(peer) && !isFromCopy);
+    originals.set(peer, unlost.get(peer) && !isFromCopy);
     if (standing == Standing.READY) {
       ready.set(peer);
     }
@@ -119,7 +119,8 @@ final class DiskTrust {
     return ready.cardinality() > context.committee().faultsMax()
         || (hasHeardAll() && mayOutwait())
         || (10 * (unlost.cardinality() + 1) >= 9 * context.committee().size()
- && (!isCopy || (hasHeardAll() && originals.cardinality() > context.committee().faultsMax())));
+            && (!isCopy
+                || (hasHeardAll() && originals.cardinality() > context.committee().faultsMax())));
   }
 
   /** See {@link Warnings#awaited}. It is empty if time alone will end the wait. */

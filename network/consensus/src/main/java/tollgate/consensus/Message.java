@@ -22,7 +22,7 @@ public sealed interface Message {
   int TAG_END = 0x40;
 
   /** The last tag that this release reads. Frames with later ones are passed over. */
-  int LAST_TAG = 19;
+  int LAST_TAG = 20;
 
   int ITEMS_MAX = 8192;
 
@@ -128,7 +128,21 @@ public sealed interface Message {
   }
 
   record Answer(long nonce, Standing standing, List<Votes> certificates, long clockMs)
-      implements Message {}
+      implements Message {
+    private Encoder encode(Encoder out) {
+      return out.fixed64(nonce).tag(standing).list(certificates, Votes::encode).nat(clockMs);
+    }
+
+    private static Answer decode(Decoder in) {
+      return new Answer(
+          in.fixed64(), in.tag(Standing.values()), in.list(ITEMS_MAX, Votes::decode), in.nat());
+    }
+  }
+
+  /** The answer of one whose disk is known to be a copy, and may be old. */
+  record FromCopy(Answer answer) implements Message {
+    static final int TAG = 20;
+  }
 
   /** Asks for a cut and its ancestors above a height. */
   record WantCuts(Cut.Link newest, long aboveHeight) implements Message {}
@@ -216,12 +230,8 @@ public sealed interface Message {
       case Presence m -> out.u8(5).bytes(m.heard.toByteArray());
       case Decline m -> out.u8(6).nat(m.term);
       case Ask m -> out.u8(7).fixed64(m.nonce).bool(m.isJoining);
-      case Answer m ->
-          out.u8(8)
-              .fixed64(m.nonce)
-              .tag(m.standing)
-              .list(m.certificates, Votes::encode)
-              .nat(m.clockMs);
+      case Answer m -> m.encode(out.u8(8));
+      case FromCopy m -> m.answer.encode(out.u8(FromCopy.TAG));
       case WantCuts m -> m.newest.encode(out.u8(9)).nat(m.aboveHeight);
       case Cuts m -> out.u8(10).list(m.cuts, Cut::encode).nat(m.lowestHeight);
       case WantBlocks m ->
@@ -253,9 +263,7 @@ public sealed interface Message {
       case 5 -> new Presence(BitSet.valueOf(in.bytes(Committee.SIZE_MAX / Byte.SIZE)));
       case 6 -> new Decline(in.nat());
       case 7 -> new Ask(in.fixed64(), in.bool());
-      case 8 ->
-          new Answer(
-              in.fixed64(), in.tag(Standing.values()), in.list(ITEMS_MAX, Votes::decode), in.nat());
+      case 8 -> Answer.decode(in);
       case 9 -> new WantCuts(Cut.Link.decode(in), in.nat());
       case 10 -> new Cuts(in.list(ITEMS_MAX, Cut::decode), in.nat());
       case 11 ->
@@ -278,6 +286,7 @@ public sealed interface Message {
       }
       case 18 -> new Lag(in.nat());
       case 19 -> new Unwilling();
+      case FromCopy.TAG -> new FromCopy(Answer.decode(in));
       default -> throw new MalformedException("unknown message " + tag);
     };
   }

@@ -1,9 +1,9 @@
 package tollgate.consensus;
 
-import java.util.List;
 import java.lang.System.Logger.Level;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tollgate.host.Host;
@@ -210,8 +210,8 @@ final class Peers {
   }
 
   List<Integer> blamed() {
- return Arrays.stream(everyone).filter(this::isBlamed).boxed().toList();
-}
+    return Arrays.stream(everyone).filter(this::isBlamed).boxed().toList();
+  }
 
   boolean isBlamed(int peer) {
     return host.loop().nowMicros() - blamedMicros[peer] < IGNORE_MICROS;

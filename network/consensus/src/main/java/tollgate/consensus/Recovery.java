@@ -108,6 +108,10 @@ final class Recovery {
     return mayVote() || (standing == Standing.INTACT && isStalled());
   }
 
+  boolean isUnprovenCopy() {
+    return trust.isCopy() && standing == Standing.INTACT;
+  }
+
   /** We cast no new vote below this view. */
   long firstVotableView() {
     return firstVotableView;

@@ -1,6 +1,5 @@
 package tollgate.consensus;
 
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
 import tollgate.consensus.Message.Vote;
@@ -52,7 +52,7 @@ final class Relay {
     final BitSet senders = new BitSet();
     int sharedVoters;
 
- boolean isSharedUnchecked;
+    boolean isSharedUnchecked;
     long waitMicros = Long.MAX_VALUE;
     boolean isHandedOn;
 

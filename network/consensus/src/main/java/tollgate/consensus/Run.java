@@ -40,10 +40,10 @@ final class Run implements Recovery.Progress {
   private final Placement placement;
   private final ClockWatch clockWatch;
   private final Agreement agreement;
+  private final VoteTrace trace;
   private long historyGoneMicros = Peers.LONG_AGO;
   private long tickedMicros;
   private boolean isDelivering;
-  private VoteTrace trace = VoteTrace.NONE;
 
   Run(
       Host host,
@@ -51,7 +51,9 @@ final class Run implements Recovery.Progress {
       Application application,
       Anchor anchor,
       Clocks clocks,
-      DiskTrust trust) {
+      DiskTrust trust,
+      VoteTrace trace) {
+    this.trace = trace;
     this.context = context;
     this.application = application;
     List<Entry> entries = new ArrayList<>();
@@ -70,7 +72,7 @@ final class Run implements Recovery.Progress {
     skimmer = new Skimmer(context, certificates);
     // Without its snapshot the chain ends below the archive, whose votes the log has let go.
     long finalView = Math.max(chain.tip().cut().view(), archive.newestView());
-    VoteRecord record = new VoteRecord(context.self(), finalView, votes);
+    VoteRecord record = new VoteRecord(context.self(), finalView, votes, this::trace);
     safetyWatch = new SafetyWatch(context, application, order, archive, recovery, record);
     placement = new Placement(context);
     clockWatch = new ClockWatch(context, order, placement);
@@ -90,21 +92,21 @@ final class Run implements Recovery.Progress {
     agreement.restore(votes);
   }
 
-  void traceVotesIn(VoteTrace memory) {
-    if (memory.read().filter(it -> it.epoch() > epoch()).isPresent()) {
-      recovery.onEpochEnded();
-    } else {
-      trace = memory;
-    }
+  private void trace(Ballot vote) {
+    long epoch = context.committee().domain().epoch();
+    trace.write(new VoteTrace.Note(epoch, vote, order.clocks().passedMs()));
   }
 
-  private long epoch() {
-    return context.committee().domain().epoch();
+  void onOldDisk(String proof) {
+    recovery.onOldDisk(proof);
   }
 
   void begin(long votedView, BitSet survivors, boolean isUnbroken) {
     recovery.relyOn(survivors);
-    safetyWatch.expectVoteIn(resumesAfterFork ? 0 : votedView);
+    if (!resumesAfterFork) {
+      safetyWatch.expectVoteIn(votedView);
+      safetyWatch.expectLastVoteOf(trace);
+    }
     if (isUnbroken) {
       recovery.carryOn();
     }
@@ -142,7 +144,8 @@ final class Run implements Recovery.Progress {
       case Message.Objection objection -> agreement.onObjection(peer, objection);
       case Message.Excuse _ -> agreement.onExcuse(peer);
       case Message.Ask ask -> onAsk(peer, ask);
-      case Message.Answer answer -> onAnswer(peer, answer);
+      case Message.Answer answer -> onAnswer(peer, answer, /* isFromCopy= */ false);
+      case Message.FromCopy(var answer) -> onAnswer(peer, answer, /* isFromCopy= */ true);
       case Message.WantCuts want -> blockServer.onWantCuts(peer, want);
       case Message.WantBlocks want -> {
         lanes.picker().onWantBlocks(peer, want);
@@ -249,6 +252,7 @@ final class Run implements Recovery.Progress {
             clockWatch.leadMs(),
             recovery.awaited(),
             clockWatch.out()),
+        context.peers().blamed(),
         context.counters().snapshot());
   }
 
@@ -313,9 +317,6 @@ final class Run implements Recovery.Progress {
     lanes.bypass().onTick(recovery.mayVote());
     voteLog.retimeIfSlow();
     clockWatch.onTick(recovery.mayVote());
-    if (recovery.mayVote()) {
-      trace.write(new VoteTrace.Note(epoch(), order.clocks().passedMs()));
-    }
     if (lanes.gaps().isHistoryGone()
         && context.microsSince(historyGoneMicros) > HISTORY_GONE_MICROS) {
       historyGoneMicros = context.nowMicros();
@@ -342,15 +343,14 @@ final class Run implements Recovery.Progress {
           .of(peer)
           .ifPresent(votes -> context.peers().reply(peer, new Message.Sighting(votes)));
     }
-    context
-        .peers()
-        .reply(
-            peer,
-            new Message.Answer(
-                ask.nonce(), recovery.standing(), certificates.frontier(), order.clocks().ownMs()));
+    var answer =
+        new Message.Answer(
+            ask.nonce(), recovery.standing(), certificates.frontier(), order.clocks().ownMs());
+    boolean ownsUp = recovery.isUnprovenCopy() && context.peers().reads(peer, Message.FromCopy.TAG);
+    context.peers().reply(peer, ownsUp ? new Message.FromCopy(answer) : answer);
   }
 
-  private void onAnswer(int peer, Message.Answer answer) {
+  private void onAnswer(int peer, Message.Answer answer, boolean isFromCopy) {
     context.peers().onAnswer(peer, answer);
     clockWatch.onAnswer(peer, answer);
     if (answer.nonce() == Message.Ask.NEWS.nonce()) {
@@ -359,7 +359,7 @@ final class Run implements Recovery.Progress {
     long view = certificates.finalView();
     long height = certificates.certifiedHeight();
     if (agreement.takeCertificates(peer, answer.certificates())) {
-      recovery.onAnswer(peer, answer);
+      recovery.onAnswer(peer, answer, isFromCopy);
     }
     lanes
         .bypass()

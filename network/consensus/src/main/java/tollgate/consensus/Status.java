@@ -20,5 +20,5 @@ public record Status(
     long certifiedHeight,
     long votedView,
     Warnings warnings,
- List<Integer> ignored,
+    List<Integer> ignored,
     Map<String, Long> counters) {}

@@ -1,9 +1,9 @@
 package tollgate.consensus;
 
-import java.util.function.Consumer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import tollgate.crypto.Ballot;
 import tollgate.crypto.Votes;
 
@@ -14,7 +14,7 @@ import tollgate.crypto.Votes;
 final class VoteRecord {
   private final int self;
   private final Set<Ballot> cast;
- private final Consumer<Ballot> trace;
+  private final Consumer<Ballot> trace;
 
   /** The record is whole above this view. */
   private long floorView;
@@ -22,7 +22,7 @@ final class VoteRecord {
   private long syncedView;
 
   VoteRecord(int self, long finalView, List<Ballot> restored, Consumer<Ballot> trace) {
- this.trace = trace;
+    this.trace = trace;
     this.self = self;
     this.floorView = finalView;
     this.cast = new HashSet<>(restored);
@@ -34,7 +34,7 @@ final class VoteRecord {
 
   void onSynced(Ballot ballot) {
     syncedView = Math.max(syncedView, ballot.number());
- trace.accept(ballot);
+    trace.accept(ballot);
   }
 
   /** The highest view of this run's votes that are on disk. */

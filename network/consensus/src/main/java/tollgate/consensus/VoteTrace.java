@@ -1,7 +1,7 @@
 package tollgate.consensus;
 
-import tollgate.crypto.Ballot;
 import java.util.Optional;
+import tollgate.crypto.Ballot;
 
 /**
  * Memory that outlives a process, and that no backup holds. It can show that a disk is old. It

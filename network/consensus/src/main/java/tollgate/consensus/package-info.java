@@ -38,8 +38,8 @@
  *   <li>A vote is synced before it leaves, after the cut, blocks and certificates that justify it.
  *   <li>A disk that is empty or damaged is <i>lost</i>. So is one that lacks a vote of ours which a
  *       certificate holds, or a peer has kept, or that falls short of a mark kept off the disk. So
- *       is one from before an epoch in which we have voted. A
- *       vote counts only with our signature, so no liar can make a sound disk lost.
+ *       is one from before an epoch in which we have voted. A vote counts only with our signature,
+ *       so no liar can make a sound disk lost.
  *   <li>On every start, ask all peers for their certificates, with a fresh nonce.
  *   <li>Once a quorum of ready peers has answered, and our current view is c, the <i>fence</i> is c
  *       + 2k + 1. Any certificate that existed was voted for by one of those peers, so it is at
@@ -53,7 +53,8 @@
  *       view on, bound by the log. This is how a network restarts after a power cut everywhere. It
  *       is also where old disks can fork history, so it also takes the answers of over a third that
  *       are ready, or of nine-tenths of all, or else consent: see {@link
- *       tollgate.consensus.DiskTrust}. Checkpoints alone are signed without those, since they follow from final cuts.
+ *       tollgate.consensus.DiskTrust}. Checkpoints alone are signed without those, since they
+ *       follow from final cuts.
  *   <li>Do not begin to vote in an epoch whose handover we know.
  *   <li>On a sign that another process has our key, stop voting. After 10 s without one, start
  *       again from the third rule.

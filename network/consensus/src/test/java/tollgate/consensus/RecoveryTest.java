@@ -1,6 +1,5 @@
 package tollgate.consensus;
 
-import tollgate.codec.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.consensus.Cluster.SECOND;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.codec.Hash;
 import tollgate.consensus.Cluster.Member;
 import tollgate.host.fake.MemoryDisk;
 

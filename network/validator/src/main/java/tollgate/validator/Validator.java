@@ -207,6 +207,16 @@ public final class Validator implements Network.Receiver {
   /** Before the start: see {@link Consensus#traceVotesIn}. */
   public void traceVotesIn(VoteTrace trace) {
     consensus().traceVotesIn(trace);
+    if (trace.read().filter(it -> it.epoch() > committee().domain().epoch()).isPresent()) {
+      expectLaterEpoch(trace.toString());
+    }
+  }
+
+  /** Before the start: takes the name of a mark which shows that the key voted in a later epoch. */
+  public void expectLaterEpoch(String mark) {
+    if (!epoch.succession.hasNotedMove()) {
+      consensus().onOldDisk(mark + " holds a vote in a later epoch");
+    }
   }
 
   /** Before the start: see {@link Consensus#doubtDisk}. */

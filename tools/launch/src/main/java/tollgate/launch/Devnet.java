@@ -1,6 +1,5 @@
 package tollgate.launch;
 
-import tollgate.node.host.SharedName;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -27,6 +26,7 @@ import tollgate.node.config.ReferenceRegions;
 import tollgate.node.config.ValidatorKeyFile;
 import tollgate.node.genesis.Founding;
 import tollgate.node.host.SetupException;
+import tollgate.node.host.SharedName;
 import tollgate.node.link.PartitionedNetwork;
 import tollgate.protocol.Genesis;
 import tollgate.schema.NetworkFile;

@@ -1,18 +1,18 @@
 package tollgate.sim;
 
-import tollgate.crypto.Committee;
-import tollgate.validator.Validator;
-import java.util.stream.Stream;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tollgate.consensus.Standing;
 import tollgate.consensus.Status;
+import tollgate.crypto.Committee;
 import tollgate.sim.world.BrokenPromise;
 import tollgate.sim.world.Cluster;
 import tollgate.sim.world.Member;
+import tollgate.validator.Validator;
 
 /**
  * Once the faults have stopped, resumes the validators that go on waiting for liars or lost disks.
@@ -33,7 +33,8 @@ public final class Operator {
 
   void watch() {
     cluster.world().after(SECOND, this::watch);
-    List<Validator> running = cluster.honest().stream().filter(Member::isUp).map(Member::validator).toList();
+    List<Validator> running =
+        cluster.honest().stream().filter(Member::isUp).map(Member::validator).toList();
     for (Member member : cluster.honest()) {
       List<Integer> awaited = statusOf(member).map(it -> it.warnings().awaited()).orElse(List.of());
       int index = member.index();
@@ -51,7 +52,8 @@ public final class Operator {
   /** Takes the honest members that run. */
   public static boolean mayBeNeeded(List<Validator> running, Committee committee) {
     List<Standing> standings =
-        running.stream().flatMap(it -> Stream.ofNullable(it.status().consensus()))
+        running.stream()
+            .flatMap(it -> Stream.ofNullable(it.status().consensus()))
             .map(Status::standing)
             .toList();
     long ready = standings.stream().filter(it -> it == Standing.READY).count();

@@ -1,6 +1,5 @@
 package tollgate.node.config;
 
-import tollgate.consensus.VoteTrace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import tollgate.codec.Bytes;
 import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
+import tollgate.consensus.VoteTrace;
 import tollgate.crypto.Committee;
 import tollgate.crypto.Member;
 import tollgate.node.host.DataFolder;
@@ -80,9 +80,12 @@ public final class RecoveryOrder {
     long votedView = Math.max(files.voteMark().read(), data.reachMark(committee).read());
     Optional<VoteTrace.Note> traced = files.voteTrace().read();
     long epoch = committee.domain().epoch();
-    long tracedView = traced.filter(it -> it.epoch() == epoch).map(it -> it.vote().number()).orElse(0L);
-    boolean hasVotedLater = !files.voteMark().later().isEmpty() || traced.filter(it -> it.epoch() > epoch).isPresent();
-    if (!Consensus.remembersVotes(EpochDisk.of(data.disk(), committee), Math.max(votedView, tracedView))
+    long tracedView =
+        traced.filter(it -> it.epoch() == epoch).map(it -> it.vote().number()).orElse(0L);
+    boolean hasVotedLater =
+        !files.voteMark().later().isEmpty() || traced.filter(it -> it.epoch() > epoch).isPresent();
+    if (!Consensus.remembersVotes(
+            EpochDisk.of(data.disk(), committee), Math.max(votedView, tracedView))
         || (hasVotedLater && !Consensus.isFormatted(EpochDisk.after(data.disk(), committee)))) {
       throw new SetupException(
           "not-a-survivor",

@@ -1,6 +1,5 @@
 package tollgate.node.config;
 
-import java.util.List;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
@@ -25,7 +25,7 @@ public final class VoteMark {
   private static final System.Logger LOG = System.getLogger(VoteMark.class.getName());
 
   private final Path keyFile;
- private final int handovers;
+  private final int handovers;
   private final Path path;
   private final String prefix;
   private long writtenView;
@@ -33,8 +33,8 @@ public final class VoteMark {
 
   /** {@code network} is the fingerprint of the network file. */
   public VoteMark(Path keyFile, Hash network, int handovers) {
-this.keyFile = keyFile;
-this.handovers = handovers;
+    this.keyFile = keyFile;
+    this.handovers = handovers;
     // Views start again in each epoch, and an old data folder must not erase a later one's mark.
     path =
         keyFile.resolveSibling(
@@ -50,7 +50,9 @@ this.handovers = handovers;
   /** The marks of this network's later epochs. */
   public List<Path> later() {
     try {
-      return allOf(keyFile).stream().filter(it -> handoversOf(it) > handovers && viewIn(it) > 0).toList();
+      return allOf(keyFile).stream()
+          .filter(it -> handoversOf(it) > handovers && viewIn(it) > 0)
+          .toList();
     } catch (IOException unlisted) {
       return List.of();
     }
@@ -102,11 +104,11 @@ this.handovers = handovers;
   static Optional<Path> anyOf(Path keyFile, Hash network, IntPredicate hadNoSeat)
       throws IOException {
     for (Path file : allOf(keyFile)) {
-        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-        if (!text.startsWith("network ")
-            || (text.contains(network.toString()) && !hadNoSeat.test(handoversOf(file)))) {
-          return Optional.of(file);
-        }
+      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+      if (!text.startsWith("network ")
+          || (text.contains(network.toString()) && !hadNoSeat.test(handoversOf(file)))) {
+        return Optional.of(file);
+      }
     }
     return Optional.empty();
   }
@@ -114,7 +116,10 @@ this.handovers = handovers;
   private static List<Path> allOf(Path keyFile) throws IOException {
     String name = Pattern.quote(keyFile.getFileName() + ".voted") + "(-[0-9]+)?";
     try (Stream<Path> files = Files.list(keyFile.toAbsolutePath().resolveSibling("."))) {
-      return files.filter(it -> ("" + it.getFileName()).matches(name)).map(Path::normalize).toList();
+      return files
+          .filter(it -> ("" + it.getFileName()).matches(name))
+          .map(Path::normalize)
+          .toList();
     }
   }
 

@@ -1,18 +1,18 @@
 package tollgate.node.host;
 
-import java.nio.file.NoSuchFileException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import tollgate.codec.Hash;
 import tollgate.crypto.PublicKey;
 
 /** A validator's file in the machine's shared memory, which no backup holds and a reboot clears. */
 public record SharedName(Path path) {
- private static final Path FOLDER = Path.of("/dev/shm");
+  private static final Path FOLDER = Path.of("/dev/shm");
 
   SharedName(String kind, Hash network, PublicKey identity) {
     this(FOLDER.resolve("tollgate-" + kind + "-" + network + "-" + identity));

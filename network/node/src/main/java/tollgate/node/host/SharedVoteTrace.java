@@ -1,9 +1,5 @@
 package tollgate.node.host;
 
-import tollgate.crypto.Ballot;
-import tollgate.codec.MalformedException;
-import tollgate.codec.Encoder;
-import tollgate.codec.Decoder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -13,8 +9,12 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import tollgate.codec.Decoder;
+import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.codec.MalformedException;
 import tollgate.consensus.VoteTrace;
+import tollgate.crypto.Ballot;
 import tollgate.crypto.PublicKey;
 
 /** A trace in the machine's shared memory. Without it a restart is as after a reboot. */
@@ -62,7 +62,11 @@ public final class SharedVoteTrace implements VoteTrace {
     Encoder out = new Encoder().fixed64(clockId).fixed64(bootMs).nat(note.epoch());
     try {
       isOurs = isOurs || name.exists();
-      Files.write(name.path(), note.vote().encode(out).toArray(), isOurs ? WRITE : CREATE_NEW, NOFOLLOW_LINKS);
+      Files.write(
+          name.path(),
+          note.vote().encode(out).toArray(),
+          isOurs ? WRITE : CREATE_NEW,
+          NOFOLLOW_LINKS);
       held = Optional.of(new Note(note.epoch(), note.vote(), bootMs));
     } catch (IOException e) {
       if (isOurs && !name.exists()) {

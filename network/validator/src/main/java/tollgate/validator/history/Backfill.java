@@ -206,7 +206,9 @@ public final class Backfill {
   }
 
   private void onDenial(Denials denials, int peer, long top, Denial denial) {
-    if (denial.under() > 0 && history.isWantedUnder(top, denial.under()) && CheckedBatch.isProvableAlone(denial.under(), peers.committee())) {
+    if (denial.under() > 0
+        && history.isWantedUnder(top, denial.under())
+        && CheckedBatch.isProvableAlone(denial.under(), peers.committee())) {
       denials.onLead(peer, denial.under());
     } else {
       denials.onLack(peer, denial.lack());

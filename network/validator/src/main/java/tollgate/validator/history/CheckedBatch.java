@@ -19,7 +19,8 @@ record CheckedBatch(List<CutRecord> records, int bytesPerHeight) {
 
   /**
    * Passes over what lies above {@code top}, and is empty if any of the rest is false. With no hash
-   * for the top, the batch is believed down from its first certificate that {@linkplain #isProvableAlone proves enough}.
+   * for the top, the batch is believed down from its first certificate that {@linkplain
+   * #isProvableAlone proves enough}.
    */
   static Optional<CheckedBatch> of(
       byte[] batch, long top, @Nullable Hash topHash, Committee committee) {
@@ -33,7 +34,8 @@ record CheckedBatch(List<CutRecord> records, int bytesPerHeight) {
         CutRecord record = CutRecord.decode(in);
         boolean isDue = lastCertified - record.height() >= Backfill.HEIGHTS_PER_CERTIFICATE;
         Votes votes = isDue ? record.votes() : null;
-        boolean isUnproven = wanted == null && (votes == null || !isProvableAlone(record.height(), committee));
+        boolean isUnproven =
+            wanted == null && (votes == null || !isProvableAlone(record.height(), committee));
         if ((records.isEmpty() && record.height() > top) || isUnproven) {
           continue;
         }

@@ -1,7 +1,5 @@
 package tollgate.validator.history;
 
-import tollgate.crypto.FakeSignatures;
-import tollgate.crypto.Committee;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -23,6 +21,8 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Decoder;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
+import tollgate.crypto.Committee;
+import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.Votes;
 import tollgate.host.Host;
 import tollgate.host.fake.FakeLinks;
@@ -606,10 +606,12 @@ class BackfillTest {
     records.all.reversed().forEach(record -> record.encode(out));
     Hash top = records.all.getLast().checkpoint().hash();
     for (int size : List.of(9, 10)) {
-      var members = FakeSignatures.committee(Records.COMMITTEE.domain(), size, List.of("here")).members();
+      var members =
+          FakeSignatures.committee(Records.COMMITTEE.domain(), size, List.of("here")).members();
       Committee grown = Records.COMMITTEE.followedBy(members, new Committee.Start(99, 0, top));
 
-      assertThat(CheckedBatch.of(out.toArray(), 99, top, grown).orElseThrow().records()).hasSize(100);
+      assertThat(CheckedBatch.of(out.toArray(), 99, top, grown).orElseThrow().records())
+          .hasSize(100);
       assertThat(CheckedBatch.of(out.toArray(), 99, null, grown).orElseThrow().records().isEmpty())
           .isEqualTo(size == 10);
     }

@@ -1,7 +1,5 @@
 package tollgate.cli.network;
 
-import tollgate.node.config.NodeConfig;
-import tollgate.node.config.NodeFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 import static tollgate.cli.network.RunbooksTest.shellIn;
@@ -18,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.launch.Devnet;
 import tollgate.launch.Fleet;
+import tollgate.node.config.NodeConfig;
+import tollgate.node.config.NodeFiles;
 import tollgate.schema.NetworkFile;
 
 /** Three of four real processes, while validator 3 stays silent. */
@@ -91,13 +91,15 @@ class ResumeTest {
   @Test
   void anImageIsKnownToBeOldWhereverOnItsMachineItIsStarted() throws Exception {
     devnet.up(_ -> {});
-    devnet.down();
+    devnet.validator(0).kill();
     Path own = devnet.validator(0).folder();
     shellIn(own, "mv data image; cp -a image data");
     devnet.up(_ -> {});
     ok("transfer", 5, "--to", "dev:1", "--dir", dir);
-    devnet.down();
-    shellIn(own, "rm *.voted; sed -i -E 's/(\"data\" ?: ?)\"data\"/\\1\"image\"/' config.json; grep -q image config.json");
+    devnet.validator(0).kill();
+    shellIn(
+        own,
+        "rm *.voted; sed -i -E 's/(\"data\" ?: ?)\"data\"/\\1\"image\"/' config.json; grep -q image config.json");
 
     devnet.up(_ -> {});
     assertThat(devnet.validator(0).logFile()).content().contains("its disk is old: /dev/shm/");

@@ -73,8 +73,8 @@ public final class Member implements Machine {
   }
 
   public SharedMemory memory() {
- return memory;
-}
+    return memory;
+  }
 
   public long count(Count what) {
     return validator().metrics().of(what);

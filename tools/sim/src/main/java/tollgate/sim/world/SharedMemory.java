@@ -21,7 +21,8 @@ public final class SharedMemory implements VoteTrace {
   @Override
   public Optional<Note> read() {
     return held.map(
-        it -> new Note(it.epoch(), it.vote(), it.passedMs() + world.nowMicros() / 1000 - writtenMs));
+        it ->
+            new Note(it.epoch(), it.vote(), it.passedMs() + world.nowMicros() / 1000 - writtenMs));
   }
 
   @Override

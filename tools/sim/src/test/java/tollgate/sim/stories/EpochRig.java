@@ -287,7 +287,7 @@ final class EpochRig {
     /** As a node has in shared memory, from its formatting as a follower until it joins. */
     private boolean hasLaunchToken;
 
-    private final SharedMemory memory = new SharedMemory(world);
+    final SharedMemory memory = new SharedMemory(world);
     private boolean isRecovering;
     private long skewMicros;
 

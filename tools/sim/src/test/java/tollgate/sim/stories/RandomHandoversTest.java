@@ -1,21 +1,16 @@
 package tollgate.sim.stories;
 
-import tollgate.validator.peers.Guest;
-import tollgate.validator.peers.Message;
-import tollgate.validator.feed.FeedRequest;
-import tollgate.validator.Validator;
-import tollgate.sim.Operator;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.stories.EpochRig.SECOND;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +18,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.protocol.CommitteeChange;
+import tollgate.sim.Operator;
 import tollgate.sim.faults.Lie;
 import tollgate.sim.faults.Nemesis;
 import tollgate.sim.stories.EpochRig.Machine;
+import tollgate.validator.Validator;
+import tollgate.validator.feed.FeedRequest;
+import tollgate.validator.peers.Guest;
+import tollgate.validator.peers.Message;
 
 /** The committee changes every few seconds, under liars and faults that a seed draws. */
 final class RandomHandoversTest {
@@ -45,7 +45,8 @@ final class RandomHandoversTest {
   }
 
   static Stream<Arguments> runs() {
-    return LongStream.concat(LongStream.range(0, Long.getLong("tollgate.epochSeeds", 1)), LongStream.of(3, 4))
+    return LongStream.concat(
+            LongStream.range(0, Long.getLong("tollgate.epochSeeds", 1)), LongStream.of(3, 4))
         .distinct()
         .boxed()
         .flatMap(seed -> Stream.of(4, 7, 13).map(size -> Arguments.of(size, seed)));
@@ -154,9 +155,14 @@ final class RandomHandoversTest {
                     new FeedRequest(rig.committee().at(height).domain().epoch(), height).toFrame(),
                     new Message.CertificateRequest(height).toFrame(),
                     new Message.HistoryRequest(height, 0).toFrame(),
-                    new Message.PieceRequest(asked.status().snapshotHeight(), random.nextInt(2), 0).toFrame()));
+                    new Message.PieceRequest(asked.status().snapshotHeight(), random.nextInt(2), 0)
+                        .toFrame()));
         Guest guest = anyOf(List.of(Guest.values()));
-        source.loop().after(0, () -> asked.serveFollower(guest, request, it -> replies += it.isPresent() ? 1 : 0));
+        source
+            .loop()
+            .after(
+                0,
+                () -> asked.serveFollower(guest, request, it -> replies += it.isPresent() ? 1 : 0));
       }
     }
 

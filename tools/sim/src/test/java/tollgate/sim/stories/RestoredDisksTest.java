@@ -1,15 +1,10 @@
 package tollgate.sim.stories;
 
-import tollgate.codec.Hash;
-import tollgate.crypto.Ballot;
-import tollgate.consensus.VoteTrace;
-import tollgate.consensus.Standing;
-import tollgate.sim.world.Member;
-import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,10 +12,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.codec.Hash;
+import tollgate.consensus.Standing;
+import tollgate.consensus.VoteTrace;
+import tollgate.crypto.Ballot;
 import tollgate.host.fake.MemoryDisk;
+import tollgate.sim.world.Member;
 
 /** When a restarted validator votes on its disk's word, under the default settings. */
 class RestoredDisksTest {
+  private static final VoteTrace.Note LATER_VOTE =
+      new VoteTrace.Note(9, new Ballot(Ballot.Kind.SKIP, 1, Hash.ZERO), 0);
+
   private Rig rig;
 
   @Test
@@ -115,6 +118,8 @@ class RestoredDisksTest {
     range(0, 9).forEach(it -> assertThat(rig.at(it).vouchForDisk()).isFalse());
     assertWait(range(0, 9), List.of(9));
     rig.start(9);
+    assertWait(range(0, 9), range(0, 9));
+    range(0, 9).forEach(it -> assertThat(rig.at(it).vouchForDisk()).isTrue());
     rig.members().forEach(rig::assertHasAllSaved);
   }
 
@@ -136,7 +141,7 @@ class RestoredDisksTest {
     rig = new Rig(2);
     rig.payFor(1);
     rig.member(3).wipe();
-    rig.member(3).memory().write(new VoteTrace.Note(9, new Ballot(Ballot.Kind.SKIP, 1, Hash.ZERO), 0));
+    rig.member(3).memory().write(LATER_VOTE);
     rig.start(3);
     rig.assertHasAllSaved(3);
     rig.kill(0);
@@ -144,6 +149,20 @@ class RestoredDisksTest {
 
     rig.start(3);
     rig.assertHasAllSaved(3);
+  }
+
+  @Test
+  void norDoesItKeepALostDiskOutOfARecovery() {
+    EpochRig epochs = new EpochRig(1, 4, 4);
+    var recovery = epochs.change(range(0, 4), 0, 1);
+    epochs.machines.forEach(it -> it.loop().kill());
+    for (EpochRig.Machine lost : epochs.machines.subList(2, 4)) {
+      lost.wipe(0);
+      lost.memory.write(LATER_VOTE);
+    }
+    epochs.machines.forEach(it -> it.start(recovery));
+    epochs.awaitEpoch(1);
+    epochs.audit();
   }
 
   @Test
@@ -258,8 +277,7 @@ class RestoredDisksTest {
   }
 
   /** The witness has seat 0. A second start must not make the disks seem current either. */
-  private static void restorePair(
-      EpochRig epochs, int witness, Consumer<EpochRig.Machine> stop) {
+  private static void restorePair(EpochRig epochs, int witness, Consumer<EpochRig.Machine> stop) {
     epochs.await(
         "all have settled",
         () -> epochs.members().stream().allMatch(it -> it.recordedEpoch() == 1));

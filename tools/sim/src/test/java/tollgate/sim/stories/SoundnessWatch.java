@@ -13,8 +13,9 @@ import tollgate.validator.Validator;
 import tollgate.validator.metrics.Count;
 
 /**
- * No honest validator may halt, or ignore or accuse an honest peer. One that is <i>sound</i>, having
- * been ready since its last harm was over, must also keep its ledger and the trust in its disk.
+ * No honest validator may halt, or ignore or accuse an honest peer. One that is <i>sound</i>,
+ * having been ready since its last harm was over, must also keep its ledger and the trust in its
+ * disk.
  */
 final class SoundnessWatch {
   /** Longer than any harm lasts. */
