@@ -371,9 +371,10 @@ final class EpochRig {
       };
     }
 
-    /** With an empty disk and the network file of an epoch, it stays down. */
+    /** It becomes a new machine, with the network file of an epoch, and stays down. */
     void wipe(int fileEpoch) {
       loop.kill();
+      memory.clear();
       tellReferees(Referee::onWiped);
       disk = new MemoryDisk();
       epoch = fileEpoch;
