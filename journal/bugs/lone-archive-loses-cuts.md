@@ -17,3 +17,6 @@ A follower's key now picks its eight validators. It drew them anew at each start
 **Cost.** Anyone can make a validator keep about 1 GiB more of cuts, which it reads at its next start. A short disk prunes them at once.
 
 **Limits.** [Cuts that everyone has pruned](pruned-cuts-cannot-be-replayed.md) stay lost.
+
+**A tester's script relied on this bug.** That of `followers/fetched-cuts-never-written` kills an archive and waits for the validator to prune its cuts, which now takes 1 GiB. It runs as before if the validator is stopped, its `hold-*` files are deleted, and it is started again.
+Six tests of `LastCopyTest` likewise have their archive ask for no hold, and assert what they did.

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -33,6 +35,9 @@ final class Archive {
 
   private final Log log;
   private final List<Place> places = new ArrayList<>();
+
+  /** What came before a jump to a snapshot, by height. Only followers are served from it. */
+  private final NavigableMap<Long, Place> earlier = new TreeMap<>();
 
   Archive(Disk disk, Runnable onDamage) {
     List<Place> headless = new ArrayList<>(1);
@@ -95,12 +100,14 @@ final class Archive {
 
   /** Stops serving heights below one, and returns the job that frees their space. */
   Runnable forgetBelow(long height) {
-    if (height <= lowestHeight()) {
+    if (height <= (earlier.isEmpty() ? lowestHeight() : earlier.firstKey())) {
       return () -> {};
     }
+    earlier.headMap(height).clear();
     // The newest stays: it records how far finality had come on this disk.
-    places.subList(0, (int) Math.min(places.size() - 1, height - lowestHeight())).clear();
-    long position = places.getFirst().cutPosition;
+    places.subList(0, Math.clamp(height - lowestHeight(), 0, places.size() - 1)).clear();
+    long position =
+        (earlier.isEmpty() ? places.getFirst() : earlier.firstEntry().getValue()).cutPosition;
     return () -> log.dropBefore(position);
   }
 
@@ -135,7 +142,9 @@ final class Archive {
   /** See {@link Ordering#readCuts}. */
   Supplier<List<byte[]>> readWhole(long fromHeight, long toHeight) {
     List<Optional<Place>> places =
-        LongStream.rangeClosed(fromHeight, toHeight).mapToObj(this::atHeight).toList();
+        LongStream.rangeClosed(fromHeight, toHeight)
+            .mapToObj(height -> atHeight(height).or(() -> Optional.ofNullable(earlier.get(height))))
+            .toList();
     Function<Place, byte[]> read =
         place -> new WholeCut(readCut(place), readBlocks(place)).toBytes();
     return () -> {
@@ -148,9 +157,17 @@ final class Archive {
     };
   }
 
-  /** A jump to a snapshot breaks the run, and what came before is then of no use. */
+  /** See {@link Ordering#keptAbove}. */
+  Optional<Long> keptAbove(long height) {
+    return Optional.ofNullable(earlier.higherKey(height))
+        .or(() -> atHeight(Math.max(height + 1, lowestHeight())).map(Place::height));
+  }
+
+  /** A jump to a snapshot breaks the run. */
   private void index(Place place) {
     if (!places.isEmpty() && place.height != places.getLast().height + 1) {
+      places.forEach(it -> earlier.put(it.height, it));
+      earlier.tailMap(place.height).clear();
       places.clear();
     }
     places.add(place);

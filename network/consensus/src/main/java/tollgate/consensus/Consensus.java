@@ -288,6 +288,11 @@ public final class Consensus implements Ordering {
   }
 
   @Override
+  public Optional<Long> keptAbove(long height) {
+    return started().keptAbove(height);
+  }
+
+  @Override
   public boolean isStarted() {
     return run != null;
   }

@@ -60,6 +60,11 @@ public interface Ordering {
    */
   Supplier<List<byte[]>> readCuts(long fromHeight, long toHeight);
 
+  /** The next height above one whose cut it keeps, if it can tell at once. */
+  default Optional<Long> keptAbove(long height) {
+    return Optional.empty();
+  }
+
   /** Says that {@link Application#nextPayload} may have something. */
   default void offer() {}
 

@@ -3,6 +3,7 @@ package tollgate.consensus;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import tollgate.crypto.Committee;
 import tollgate.host.Disk;
@@ -19,13 +20,21 @@ public final class PastCuts {
 
   /** As {@link Ordering#readCuts}, once that committee's ordering is closed. */
   public List<byte[]> read(Committee ended, long fromHeight, long toHeight) {
+    return of(ended).map(it -> it.readWhole(fromHeight, toHeight).get()).orElse(List.of());
+  }
+
+  /** The same for {@link Ordering#keptAbove}. */
+  public Optional<Long> keptAbove(Committee ended, long height) {
+    return of(ended).flatMap(it -> it.keptAbove(height));
+  }
+
+  private Optional<Archive> of(Committee ended) {
     long epoch = ended.domain().epoch();
     return epoch < firstKeptEpoch
-        ? List.of()
-        : openByEpoch
-            .computeIfAbsent(epoch, _ -> new Archive(EpochDisk.of(disk, ended), () -> {}))
-            .readWhole(fromHeight, toHeight)
-            .get();
+        ? Optional.empty()
+        : Optional.of(
+            openByEpoch.computeIfAbsent(
+                epoch, _ -> new Archive(EpochDisk.of(disk, ended), () -> {})));
   }
 
   public void deleteBefore(Committee firstKept) {

@@ -230,6 +230,10 @@ final class Run implements Recovery.Progress {
     return archive.readWhole(fromHeight, toHeight);
   }
 
+  Optional<Long> keptAbove(long height) {
+    return archive.keptAbove(height);
+  }
+
   boolean mayVote() {
     return recovery.mayVote();
   }

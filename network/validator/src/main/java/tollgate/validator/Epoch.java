@@ -170,10 +170,19 @@ final class Epoch implements Feeder.Origin {
 
   @Override
   public LongSupplier keptAbove(long height) {
-    // An earlier run may have pruned more than this one has.
-    long pruned =
-        height <= prunedHeight ? prunedHeight : lasting.keeper().snapshots.prunableHeight();
-    return lasting.cuts().keptAbove(height, pruned + 1);
+    Committee its = committee.at(height);
+    Handover end =
+        its.domain().equals(committee.domain())
+            ? null
+            : handoverOf(its.domain().epoch()).orElse(null);
+    if (end == null) {
+      long next = ordering().keptAbove(height).orElse(0L);
+      return lasting.cuts().keptAbove(height, () -> next);
+    }
+    long nextEpoch = Math.max(end.last().height(), firstKeptHeight) + 1;
+    LongSupplier past =
+        () -> Math.min(nextEpoch, lasting.pastCuts().keptAbove(its, height).orElse(nextEpoch));
+    return lasting.cuts().keptAbove(height, isEarlierOpen ? () -> height + 1 : past);
   }
 
   @Override

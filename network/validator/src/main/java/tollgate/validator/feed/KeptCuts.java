@@ -193,8 +193,8 @@ public final class KeptCuts {
   }
 
   /** For the bulk worker: where cuts begin again above a lacking one, if it keeps them. */
-  public LongSupplier keptAbove(long height, long otherwise) {
-    return isInUse() ? () -> log.keptAbove(height) : () -> otherwise;
+  public LongSupplier keptAbove(long height, LongSupplier otherwise) {
+    return isInUse() ? () -> log.keptAbove(height) : otherwise;
   }
 
   /** The greatest height whose receipts it has, from this run or an earlier one. */

@@ -59,7 +59,7 @@ public final class History {
     this.loop = host.loop();
     this.disk = host.disk();
     this.retention = retention;
-    this.ration = new Ration(loop);
+    this.ration = new Ration(host);
     long salt = host.random().nextLong();
     this.shelf = new Shelf(host.disk(), retention, salt);
     this.scrubOrder = new SplittableRandom(salt);
@@ -91,6 +91,9 @@ public final class History {
 
   public void open() {
     change(shelf::open, () -> {});
+    if (ration.open()) {
+      extend(List.of());
+    }
   }
 
   /** The newest run of heights that has no gap, as of the last finished job. */

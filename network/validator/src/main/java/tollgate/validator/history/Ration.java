@@ -2,6 +2,7 @@ package tollgate.validator.history;
 
 import static java.lang.System.Logger.Level.WARNING;
 
+import tollgate.host.Host;
 import tollgate.host.Loop;
 
 /**
@@ -52,6 +53,11 @@ public final class Ration {
   }
 
   private final Loop loop;
+  private final DebtNote note;
+
+  /** What the last run owed, until this one has measured the disk. */
+  private DebtNote.Debts inherited = DebtNote.Debts.NONE;
+
   private int doors = 1;
 
   /** So that what the first measurement finds is no growth. */
@@ -66,9 +72,16 @@ public final class Ration {
   private long nextOrdinaryMicros = Long.MIN_VALUE;
   private long nextWarningMicros = Long.MIN_VALUE;
 
-  Ration(Loop loop) {
-    this.loop = loop;
+  Ration(Host host) {
+    this.loop = host.loop();
+    this.note = new DebtNote(host);
     this.debtMicros = loop.nowMicros();
+  }
+
+  /** Returns whether the last run left debts. No cut is then taken before a measurement. */
+  boolean open() {
+    inherited = note.read();
+    return isUnmeasured();
   }
 
   /** Says how many doors admit what this disk must keep. */
@@ -115,7 +128,8 @@ public final class Ration {
    * the cuts only as a last resort.
    */
   public boolean takesCuts() {
-    return debt() <= 4.0 * usage.freeBytes
+    return !isUnmeasured()
+        && debt() <= 4.0 * usage.freeBytes
         && historyDebtBytes <= Math.max(usage.freeBytes / 2.0, 2.0 * usage.spareBytes());
   }
 
@@ -137,6 +151,10 @@ public final class Ration {
     allDebtBytes += Math.min(now.allBytes - usage.allBytes - excusedBytes, now.bytesPastMark());
     historyDebtBytes += Math.min(grownBytes - excusedBytes, now.bytesPastMark());
     usage = now;
+    allDebtBytes = Math.max(0, allDebtBytes) + inherited.allBytes();
+    historyDebtBytes = Math.max(0, historyDebtBytes) + inherited.historyBytes();
+    inherited = DebtNote.Debts.NONE;
+    note.keep(new DebtNote.Debts((long) allDebtBytes, (long) historyDebtBytes), now.freeBytes / 64);
     if ((isDeepInDebt() || !hasSpareSpace()) && loop.nowMicros() >= nextWarningMicros) {
       nextWarningMicros = loop.nowMicros() + WARNING_GAP_MICROS;
       LOG.log(
@@ -148,6 +166,10 @@ public final class Ration {
 
   boolean isDeepInDebt() {
     return debt() > usage.freeBytes / 8.0;
+  }
+
+  private boolean isUnmeasured() {
+    return !inherited.equals(DebtNote.Debts.NONE);
   }
 
   /** Brings both debts up to date, and returns the greater. */

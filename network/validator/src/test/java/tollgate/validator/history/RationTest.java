@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tollgate.host.Host;
 import tollgate.host.fake.FakeLoop;
+import tollgate.host.fake.MemoryDisk;
 import tollgate.host.fake.World;
 
 class RationTest {
@@ -20,7 +22,13 @@ class RationTest {
     final long[] historyBytes;
 
     Shared(int count) {
-      rations = Stream.generate(() -> new Ration(new FakeLoop(new World(1)))).limit(count).toList();
+      rations =
+          Stream.generate(
+                  () ->
+                      new Ration(
+                          new Host(new FakeLoop(new World(1)), null, new MemoryDisk(), null)))
+              .limit(count)
+              .toList();
       allBytes = new long[count];
       historyBytes = new long[count];
     }

@@ -292,6 +292,28 @@ class LastCopyTest {
   }
 
   @Test
+  void soDoesOneWhoseOnlySourceHasSinceSkippedToASnapshot() {
+    archive.wipe();
+    Follower lone = new Follower(rig.cluster, 8, List.of(rig.member(0)), ARCHIVE, false);
+    rig.payFor(3);
+    lone.losePower();
+    rig.payFor(10);
+    long held = rig.at(0).executedHeight();
+    rig.payFor(5);
+    for (int skips = 0; skips < 2; skips++) {
+      rig.kill(0);
+      outlastTheValidatorsMemory(rig);
+      rig.start(0);
+      rig.awaitReady(0);
+      rig.payFor(10);
+    }
+
+    restart(lone);
+
+    assertThat(status(lone).cutGaps()).hasSize(2).allMatch(it -> it.fromHeight() > held);
+  }
+
+  @Test
   void anArchiveThatStopsAtASwitchOfRulesStillGetsEveryCut() {
     Rulebook both = Rulebook.from(6, Tariff.DEVELOPMENT);
     Rig old = new Rig(493, 4, Rig.SETTINGS.withRulebook(Rulebook.of(both.first())));

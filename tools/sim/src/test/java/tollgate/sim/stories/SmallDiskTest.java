@@ -76,6 +76,30 @@ class SmallDiskTest {
   @Test
   void aLoneValidatorsLongRunsWaitForRoom() {
     Rig lone = new Rig(1, 1, Rig.SETTINGS);
+    MemoryDisk disk = overfill(lone);
+    assertThat(disk.freeBytes()).isPositive();
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+
+    lone.await("the runs go on", () -> disk.sizeBytes() > ROOM_BYTES + (2 << 20));
+    lone.awaitReady(0);
+    lone.deploy(0, lone.payment());
+  }
+
+  @Test
+  void restartsForgiveNoDebt() {
+    Rig lone = new Rig(1, 1, Rig.SETTINGS);
+    MemoryDisk disk = overfill(lone);
+
+    for (int starts = 0; starts < 5; starts++) {
+      lone.start(0);
+      lone.world.runFor(5 * SECOND);
+      assertThat(disk.freeBytes()).isPositive();
+    }
+  }
+
+  /** Starts runs that print more than its disk has room for. */
+  private static MemoryDisk overfill(Rig lone) {
     lone.payFor(1);
     MemoryDisk disk = lone.member(0).disk();
     disk.setCapacityBytes(disk.sizeBytes() + ROOM_BYTES);
@@ -84,13 +108,7 @@ class SmallDiskTest {
           .isInstanceOf(Admission.Admitted.class);
     }
     lone.world.runFor(FLOOD_SECONDS * SECOND);
-    assertThat(disk.freeBytes()).isPositive();
-
-    disk.setCapacityBytes(Long.MAX_VALUE);
-
-    lone.await("the runs go on", () -> disk.sizeBytes() > ROOM_BYTES + (2 << 20));
-    lone.awaitReady(0);
-    lone.deploy(0, lone.payment());
+    return disk;
   }
 
   @Test
