@@ -1,7 +1,7 @@
 # A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes
 
 - Ids: N3, N4, N5, K2
-- Status: open
+- Status: no fix
 - Found by: a model, from the list of known bugs
 - Test: [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail
 - Exposed: contracts deployed from an earlier release's bytes
@@ -13,6 +13,12 @@
 Any new guess would change contracts that work, and validators do not have the source's word for it.
 
 **What was done.** `deploy` applies the prover's checks to a built program's bytes, so those that they catch are not deployed again by mistake. Rules 5 mend what the machine can: time, keys, and an upgrade's state after a fault.
-`name`, `terms`, and `deploy` of a call apply those checks to the running contract, prove its source again, and warn ([`TermsTest`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java)). The checks that need arguments are skipped for a contract from before rules 6. Its pins are not known either, so its imports are taken to be any programs, and the warning says "may". At first they were taken to be harmless, and a model tester got no warning of a 0.5.0 contract that spends its deployer's money (`TermsTest.soIsAFlawThatDependsOnImportsWhichAreNotKnown`). `sign`, `submit` and the libraries do not warn.
+`name`, `terms`, and `deploy` of a call apply those checks to the running contract, prove its source again, and warn ([`TermsTest`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java)). The checks that need arguments are skipped for a contract from before rules 6. Its pins are not known either, so its imports are taken to be any programs, and the warning says "may". At first they were taken to be harmless, and a model tester got no warning of a 0.5.0 contract that spends its deployer's money (`TermsTest.soIsAFlawThatDependsOnImportsWhichAreNotKnown`).
 
 **Reopened.** A model reviewer found that the argument against any fix falls short: the bytes cannot change, but `sign`, `submit` and the libraries could warn as `name` does.
+
+**Done in 0.7.0.** `sign` and `submit` refuse bytes that `deploy` would, unless `--allow-faults` is given (`TollsTest.flawedBytesOfAnEarlierReleaseAreNeitherSignedNorSubmitted`). `submit` still reports one that has run. A Java draft refused them already.
+TypeScript cannot run the checks, so it refuses every plain file from before 0.6.0 until `tollgate build` has checked it, which keeps its bytes (`conditions.test.ts`). Neither library judges the program of a deployment that it only co-signs.
+
+**Why rules 7 cannot protect the rest.** Each of the four tests has a twin with the same bytes that means the opposite. `relay.rho` with a harmless `sweep` is a sale that anyone may close. A short timeout that fires while an entry is away is what a contract with a real timeout wants.
+Making a second look-up, or a passing call, wait for every entry in hand lets two calls wait for each other, or one endless call hold all others. These were weighed, and not built.

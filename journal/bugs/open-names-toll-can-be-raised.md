@@ -1,15 +1,20 @@
 # Anyone can raise an open name's toll, and keep it
 
 - Ids: K29
-- Status: open
+- Status: no fix
 - Found by: a model, reading the records of 0.6.0
 - Test: [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java)
-- Exposed: plain programs that use an open name, and those that trade names or code and are sent by a library
-- Meanwhile: use imports in place of open names, and call `dryRun` before `submit`
+- Exposed: plain programs that use an open name
+- Meanwhile: use imports in place of open names
 
-**Seen.** Anyone can raise an open name's toll and keep it. The libraries lack `deploy`'s dry run for tolls that no type shows.
+**Seen.** Anyone can raise an open name's toll and keep it. The libraries lacked `deploy`'s dry run for tolls that no type shows.
 
 **Cause.** Whoever listens first on an open name sets its toll, which is what makes it open. The prover refuses a large rise as `toll-raised`, and a built program is refused by the merge, so the loss is bounded, but the program cannot run.
-The dry run for other tolls is in the command's `TollProbe`, and not in the libraries. See [calculus/syntax/README.md](../../calculus/syntax/README.md), [clients/README.md](../../clients/README.md).
+The dry run for other tolls was in the command's `TollProbe`, and not in the libraries. See [calculus/syntax/README.md](../../calculus/syntax/README.md), [clients/README.md](../../clients/README.md).
 
-**Weighed, and not tried.** `submit` could make the dry run, but it also resumes a deployment that may have run, for which a refusal would be a wrong answer. A draft is built offline, and refusing there every program that trades names would refuse each one with a return channel.
+**Fixed for the libraries.** Their `submit`, and the command's, now makes that dry run. We had feared a wrong answer for a deployment that has run already. But its dry run meets no toll, so it is sent and gets its receipt.
+One that falls short is `unknown`, with the reason `toll-unknown`. The test first asked for `invalid`, which would be false: anyone with a copy can still have it accepted.
+
+**Cost.** One dry run for each such program and its imports, in each client. Later calls with other arguments are not tried, since validators ration dry runs. If the dry run has no answer in 5 s, a library sends the deployment, which needs fewer validators.
+
+**Why the rest has no fix.** A message must bring what its listener's run costs, or that run is unpaid. An open name has no owner, so the ledger cannot tell a squatter from the listener that the sender means. A cap on tolls would only let the squatter take the messages at the cap. A sender never pays more than it signed for.

@@ -3,8 +3,8 @@
 - Ids: `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6
 - Status: open
 - Found by: a model, while it mended [running totals](running-total-overflows.md)
-- Test: [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, and `andInOneThatOnlyAnotherWayOutLowers` for what is open
-- Exposed: a plain contract whose total is lowered on only some ways out, or kept for each party. On 0.6.0 a model tester locked 500,000 that way, for 76,008 of fuel
+- Test: [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, and `andByAllThatItPaysOut` for what is open
+- Exposed: a plain contract whose total is lowered by a computed amount that is too small, or on only some ways out of a pot in another message. On 0.6.0 a model tester locked 500,000 that way, for 76,008 of fuel
 - Meanwhile: put arithmetic on such a total under `try`, or write a service
 
 **Cause.** `deploy` took the tokens that pass through one place in a contract to come to the supply at most. That holds only if none passes twice. It was found by reading, and not run to the fault.
@@ -19,4 +19,7 @@
 
 **Fixed in part, by [a blunt rule](../blunt-rules.md).** A total of payments that nothing lowers or resets may come to any size, whatever the ways out. `Turnover` is deleted. One that is lowered by too little, or kept for each party, is [the author's own arithmetic](../blunt-rules.md#where-no-blunt-rule-fits). Contracts that already run [keep the flaw](old-bytes-keep-their-flaws.md).
 
-**Narrowed in 0.7.0.** Taking off a constant or a fraction that no split pays out no longer counts as lowering a total, so the tester's contract is refused. A total that one way out lowers and another does not still proves, and so does one for each party.
+**Narrowed in 0.7.0.** Taking off a constant or a fraction that no split pays out no longer counts as lowering a total, so the tester's contract is refused.
+`Passage` also refuses a total, one for each party included, that counts a payment which is not kept, or whose pot others can take from without lowering it. No source in the suite or the examples is newly refused.
+
+**What that attempt left.** It sees whether a way out lowers the total, but not by how much: `n - count(due) / 100 * 99` passes. Demanding exactly `count(due)` would refuse every contract that pays a balance with interest, or less a fee. Nor does it pair a total with a pot in another message.

@@ -10,6 +10,7 @@ import { platform } from "./platform.js";
 import { ownersWith, Purse } from "./purse.js";
 import { toPublicKey } from "./text.js";
 import { TimeArguments } from "./time-arguments.js";
+import { tradingNames } from "./toll-trials.js";
 
 const LIFETIME_MS = 60_000;
 /** Older programs booked room with these. The ledger ignores them, so they are optional. */
@@ -64,7 +65,8 @@ export class Program {
     private readonly bytes: Uint8Array,
     readonly imports: readonly string[],
     private readonly times: TimeArguments,
-    private readonly conditions: Json | undefined,
+    /** Its built file. A block that this package has built has none. */
+    private readonly file?: Json,
   ) {
     const header = readHeader(bytes);
     this.parameters = header.parameters.map(({ name, sort: tag }) => {
@@ -91,13 +93,13 @@ export class Program {
       json.get("program").base64(),
       imports,
       new TimeArguments(json.find("times")),
-      json.find("conditions"),
+      json,
     );
   }
 
   /** An `atomic` block that this package has built. */
   static ofBlock(bytes: Uint8Array): Program {
-    return new Program(bytes, readHeader(bytes).imports, new TimeArguments(undefined), undefined);
+    return new Program(bytes, readHeader(bytes).imports, new TimeArguments(undefined));
   }
 
   /** A deployment with a new id, signed with the keys at hand. */
@@ -123,9 +125,15 @@ export class Program {
       imports: this.imports.map((name) => required("import", name, imports)),
     };
     if (!call.allowFaults) this.times.check(call.arguments ?? {}, intent.fromMs);
-    if (!call.allowFaults && this.conditions) {
+    if (!call.allowFaults && this.file) {
+      demand(
+        this.file.find("times") !== undefined || this.bytes[0] === SERVICE_VERSION,
+        "this file was built before 0.6.0, and such a program may pay twice or lock its tokens. Run `tollgate build` on it, which checks it. To sign it unchecked, set allowFaults",
+      );
       const named = new Map(this.parameters.map(({ name }, i) => [name, values[i] ?? null]));
-      checkConditions(this.conditions, network, named, imports);
+      const conditions = this.file.find("conditions");
+      if (conditions) checkConditions(conditions, network, named, imports);
+      if (this.file.find("tradesNames")) tradingNames.add(intent);
     }
     return call.signers
       .filter((signer) => signer instanceof SigningKey)

@@ -63,3 +63,22 @@ test("an upgrade does not call its first version for a stranger under another na
   const apart = { save, pay: { ...pay, pin: "22".repeat(32) } };
   assert.equal(call({ imports: apart }).intent.imports.length, 2);
 });
+
+test("a file from before the checks is signed only once it is built again", () => {
+  const [old, out] = [
+    "tools/cli/src/test/resources/customer-of-0.3.0.json",
+    join(folder, "new.json"),
+  ];
+  execFileSync(resolve("tollgate"), ["build", resolve(old), "--out", out], { cwd: folder });
+  const call = (file: string, allowFaults = false) =>
+    Program.parse(readFileSync(file, "utf8")).call(
+      { networkId: HASH, epoch: 0 },
+      {
+        signers: [SigningKey.development(0)],
+        imports: { open: { publisher: HASH, label: "kiosk", pin: HASH } },
+        allowFaults,
+      },
+    );
+  assert.throws(() => call(old), /built before 0.6.0/);
+  assert.equal(call(out).intent.program, call(old, true).intent.program);
+});

@@ -1,5 +1,6 @@
 package tollgate.prover;
 
+import static tollgate.prover.toll.Tactic.ANSWERS;
 import static tollgate.prover.toll.Tactic.COUNTDOWNS;
 import static tollgate.prover.toll.Tactic.PRODUCTS;
 import static tollgate.prover.toll.Tactic.STATE_AT_ITS_LIMIT;
@@ -67,7 +68,9 @@ final class Search {
           Set.of(COUNTDOWNS, PRODUCTS),
           Set.of(STATE_AT_ITS_LIMIT),
           Set.of(COUNTDOWNS, STATE_AT_ITS_LIMIT),
-          Set.of(COUNTDOWNS, PRODUCTS, STATE_AT_ITS_LIMIT));
+          Set.of(COUNTDOWNS, PRODUCTS, STATE_AT_ITS_LIMIT),
+          Set.of(ANSWERS),
+          Set.of(ANSWERS, PRODUCTS));
 
   private final Source source;
   private final String text;

@@ -416,9 +416,6 @@ class LocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/turnover-overflows.md",
-      withExceptions = AssertionError.class)
   void andInOneThatOnlyAnotherWayOutLowers() {
     String source =
         """
@@ -429,6 +426,47 @@ class LocksTest {
     assertThat(verdict(source)).isNotEqualTo("deploys");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'pot) | back!(m', false", "'join(pot, m)', true"})
+  void aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept(String rest, boolean deploys) {
+    String source =
+        """
+        new pay, take, state in { publish pay | publish take | state!({}, draw(payer, 9)) |
+          contract pay(@m: Stack, back) = { for (@all, @pot <- state) {
+            if (all.size() < 100) { state!(all.set(caller(), all.getOrElse(caller(), 0) + count(m)), %s) } else { state!(all, pot) } } } |
+          contract take() = { for (@all, @pot <- state) { emit(all.getOrElse(caller(), 0) * 3) | state!(all.delete(caller()), pot) } } }"""
+            .formatted(rest);
+    assertThat(verdict(source).equals("deploys")).as(verdict(source)).isEqualTo(deploys);
+  }
+
+  @Test
+  void everyWayOutOfAPotMustLowerItsTotal() {
+    assertThat(withTwoWaysOut("n - count(due)")).isEqualTo("deploys");
+    assertThat(withTwoWaysOut("n")).isIn("sum", "product");
+    assertThat(withTwoWaysOut("n - count(due) / 2")).isIn("sum", "product");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/turnover-overflows.md",
+      withExceptions = AssertionError.class)
+  void andByAllThatItPaysOut() {
+    assertThat(withTwoWaysOut("n - count(due) / 100 * 99")).isNotEqualTo("deploys");
+  }
+
+  private static String withTwoWaysOut(String afterTheSecond) {
+    String wayOut =
+        """
+        () = { for (@n, @pot <- state) { split pot at count(pot) / 2 into due, rest {
+          state!(%s, rest) | deposit(due, caller()) } else { state!(n, pot) } } }""";
+    return verdict(
+        """
+        new pay, one, two, state in { publish pay | publish one | publish two | state!(0, ()) |
+          contract pay(@m: Stack) = { for (@n, @pot <- state) { emit(n * 3) | state!(n + count(m), join(pot, m)) } } |
+          contract one%s | contract two%s }"""
+            .formatted(wayOut.formatted("n - count(due)"), wayOut.formatted(afterTheSecond)));
+  }
+
   @Test
   void aTimerThatHoldsAStackIsCheckedThoughNoOneCanCallIt() {
     String source =
@@ -436,5 +474,17 @@ class LocksTest {
         new pay in { pay!(draw(payer, 700)) at now() + 5 |
           contract pay(@s: Stack) = { emit(700 / (now() % 7)) | deposit(s, deployer()) } }""";
     assertThat(verdict(source)).isEqualTo("be 0");
+  }
+
+  @Test
+  void aKeyThatIsSetAndDeletedAgainIsNoGrowth() {
+    String source =
+        """
+        new poke, state, close in { publish poke | state!({"fee": 1, "name": "x"}, draw(payer, 9)) | close!() at 9000 |
+          contract poke() = { for (@v, @pot <- state) { state!(v.set("name", "y").set(caller(), 1).delete(caller()), pot) } } |
+          for (<- close & @v, @pot <- state) { emit(v.get("fee") + 1) | deposit(pot, payer) } }""";
+    assertThat(Prover.prove(source)).isInstanceOf(Proof.class);
+    assertThat(Prover.prove(source.replace("delete(caller())", "delete(deployer())")))
+        .isInstanceOf(Unproved.class);
   }
 }

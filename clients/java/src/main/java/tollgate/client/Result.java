@@ -1,5 +1,7 @@
 package tollgate.client;
 
+import tollgate.schema.Problem;
+
 /**
  * How a submission ended.
  *
@@ -8,4 +10,8 @@ package tollgate.client;
  * @param door the index of the validator that it was sent to first
  * @param admissionMs how long it took until a validator said that it had admitted it, or 0
  */
-public record Result(Fate fate, int validator, int attempts, int door, long admissionMs) {}
+public record Result(Fate fate, int validator, int attempts, int door, long admissionMs) {
+  static Result unsent(Problem why) {
+    return new Result(new Fate.Unknown(why), 0, 0, 0, 0);
+  }
+}

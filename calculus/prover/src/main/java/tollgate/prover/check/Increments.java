@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.Expr;
 import tollgate.kernel.Limits;
@@ -210,7 +209,9 @@ final class Increments {
   private boolean leaves(int stack, Proc scope) {
     List<Proc> procs = new ArrayList<>();
     Terms.forEachProc(scope, procs::add);
-    return procs.stream().flatMap(it -> heirsOf(stack, it)).allMatch(this::leaves);
+    return procs.stream()
+        .flatMap(it -> new Passage(flow, routes, origins).heirsOf(stack, it))
+        .allMatch(this::leaves);
   }
 
   private boolean leaves(int stack) {
@@ -220,20 +221,6 @@ final class Increments {
       leaving.put(stack, known);
     }
     return known;
-  }
-
-  /** The variables that a process hands a stack's tokens on to. */
-  private Stream<Integer> heirsOf(int stack, Proc proc) {
-    if (!(proc instanceof Proc.Send send)) {
-      return Terms.moves(Proc.operandsOf(proc), stack)
-          ? Terms.bound(proc).stream()
-          : Stream.empty();
-    }
-    return IntStream.range(0, send.arguments().size())
-        .filter(i -> Terms.moves(List.of(send.arguments().get(i)), stack))
-        .boxed()
-        .flatMap(i -> routes.of(send).binds().stream().map(it -> it.patterns().get(i)))
-        .flatMap(it -> Terms.wholeBinders(it).stream());
   }
 
   /**

@@ -66,7 +66,7 @@ final class Ranges {
 
   private final IdentityHashMap<Expr, Boolean> naturals = new IdentityHashMap<>();
 
-  /** The terms of the totals that nothing lowers or starts afresh. */
+  /** The terms of the totals in which the same tokens can count again and again. */
   private final Set<Expr> growing = Collections.newSetFromMap(new IdentityHashMap<>());
 
   Ranges(Flow flow, Routes routes, long supply, long nowMs) {
@@ -122,7 +122,8 @@ final class Ranges {
 
   /**
    * If no payout lowers a cycle of sums or starts it afresh, tokens that go round count each time.
-   * Otherwise they are taken to lower it as they leave.
+   * So they do if they have a {@link Passage} that does not lower it. Otherwise they are taken to
+   * lower it as they leave.
    */
   private void noteTurnover(List<Site> cycle, Set<Expr> terms) {
     boolean onlyGrows =
@@ -134,7 +135,8 @@ final class Ranges {
                 .flatMap(List::stream)
                 .allMatch(
                     it -> terms.contains(it.expr()) || flow.nesting().takers(it.proc()).isEmpty());
-    if (onlyGrows) {
+    if (onlyGrows
+        || new Passage(flow, routes, origins).inflates(cycle, triggers, this::mayOutgrowPayouts)) {
       growing.addAll(terms);
     }
   }

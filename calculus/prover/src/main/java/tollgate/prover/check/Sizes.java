@@ -170,7 +170,20 @@ final class Sizes {
 
   /** Whether others can set a term off, unless a test limits what it adds to a collection. */
   private boolean addsWithCalls(Site site) {
-    return triggers.isForOthers(site.proc()) && !isLimited(site);
+    return triggers.isForOthers(site.proc()) && !isLimited(site) && !isUndone(site);
+  }
+
+  /** Whether it sets a key that is deleted at once. */
+  private boolean isUndone(Site site) {
+    return site.expr() instanceof Expr.Apply put
+        && put.op() == Op.PUT
+        && Terms.parts(site.proc()).stream()
+            .anyMatch(
+                it ->
+                    it instanceof Expr.Apply delete
+                        && delete.op() == Op.DELETE
+                        && site.isSameTerm(new Site(delete.operands().getFirst(), site.proc()))
+                        && flow.nesting().isSame(delete.operands().get(1), put.operands().get(1)));
   }
 
   private boolean isLimited(Site site) {

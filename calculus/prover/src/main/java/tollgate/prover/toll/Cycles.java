@@ -22,6 +22,7 @@ final class Cycles {
 
   private final Map<Object, List<Edge>> edges = new LinkedHashMap<>();
 
+  private final boolean countsAnswers;
   private final Set<Object> cyclic = new HashSet<>();
 
   /** Tarjan's numbering, and for each node the number of its component's root. */
@@ -30,7 +31,8 @@ final class Cycles {
   private final Map<Object, Integer> component = new HashMap<>();
   private final Deque<Object> open = new ArrayDeque<>();
 
-  Cycles(Billing billing) {
+  Cycles(Billing billing, boolean countsAnswers) {
+    this.countsAnswers = countsAnswers;
     billing.activations.forEach(this::addEdges);
     for (Object node : edges.keySet()) {
       if (!order.containsKey(node)) {
@@ -40,8 +42,9 @@ final class Cycles {
   }
 
   private void addEdges(Activation activation) {
-    if (activation.kind == Activation.Kind.CONTRACT) {
-      activation.messages.forEach(it -> edges(it.route()).add(new Edge(activation, activation.at)));
+    if (activation.kind == Activation.Kind.CONTRACT || countsAnswers) {
+      activation.messages.forEach(
+          it -> edges(it.route()).add(new Edge(activation.funder(), activation.at)));
     }
     List<Edge> out = edges(activation.funder());
     for (Charge.Payment payment : activation.payments) {

@@ -10,5 +10,10 @@ public enum Tactic {
    * Reserves for a collection in a contract's state at the limit on its length. No caller knows how
    * long it is, and what a call does not use goes home.
    */
-  STATE_AT_ITS_LIMIT
+  STATE_AT_ITS_LIMIT,
+  /**
+   * Counts an answer as part of the cycle that waits for it. Its toll may then depend on its size,
+   * and the guards of the contract that answers may bound the cycle.
+   */
+  ANSWERS
 }

@@ -47,7 +47,7 @@ public final class Tolls {
   public Tolls(
       Draft draft, Flow flow, Routes routes, Set<Integer> naturalLoops, Set<Tactic> tactics) {
     billing = new Billing(draft, flow, routes);
-    cycles = new Cycles(billing);
+    cycles = new Cycles(billing, tactics.contains(Tactic.ANSWERS));
     measures = new Measures(billing, cycles, naturalLoops, tactics);
   }
 

@@ -115,10 +115,7 @@ final class DeployCommand implements Action {
                         call.instance(), () -> supplyOf(target), System.currentTimeMillis()))
             .orElse(null);
     if (why != null) {
-      throw Failure.of(why.code(), "in line " + why.line() + ", " + why.message())
-          .with("line", why.line())
-          .with("advice", why.advice())
-          .explained("Nothing was sent. " + why.advice());
+      throw Flaws.failureOf(why).explained("Nothing was sent. " + why.advice());
     }
   }
 }

@@ -34,6 +34,7 @@ final class SignCommand implements Action {
   List<String> sponsors = List.of();
 
   @Mixin SponsorLimit sponsorLimit;
+  @Mixin Flaws flaws;
   @Mixin Target target;
 
   @Override
@@ -60,6 +61,7 @@ final class SignCommand implements Action {
           .explained(
               "If they had, make another only once submit of that copy says `refused` or `expired`. For more time to sign, add --valid-for.");
     }
+    flaws.refuse(checked, DeploymentFile.callOf(checked).program());
     try (Turn turn = Turn.at(file)) {
       Deployment deployment = DeploymentFile.read(turn.file());
       if (!deployment.id().equals(checked.id())) {

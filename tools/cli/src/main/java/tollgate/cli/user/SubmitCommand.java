@@ -7,7 +7,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
+import tollgate.cli.Failure;
+import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Admitted;
 import tollgate.protocol.Deployment;
+import tollgate.protocol.Verdict;
 
 @Command(
     name = "submit",
@@ -16,6 +20,7 @@ final class SubmitCommand implements Action {
   @Parameters(paramLabel = "FILE", description = "Written by deploy or transfer with --out.")
   Path file;
 
+  @Mixin Flaws flaws;
   @Mixin Sending sending;
 
   @Override
@@ -23,11 +28,31 @@ final class SubmitCommand implements Action {
     try (var _ = sending.open()) {
       Deployment deployment = DeploymentFile.read(file);
       if (!sending.isDryRun) {
+        requireSafe(deployment);
         return sending.send(deployment, file, console);
       }
       console.progress(
           "A dry run is no receipt. If this file has been sent, make another only once submit, without --dry-run, says `refused` or `expired`.");
       return sending.dryRun(deployment, console);
+    }
+  }
+
+  /** One that has run, or no longer can, is only being asked after. */
+  private void requireSafe(Deployment deployment) throws IOException {
+    if (flaws.areAllowed
+        || !deployment.awaitedSigners().isEmpty()
+        || System.currentTimeMillis() > deployment.window().untilMs()
+        || !(Admitted.program(deployment) instanceof Verdict.Valid(VerifiedProgram program))) {
+      return;
+    }
+    Session session = sending.target.session();
+    try {
+      flaws.refuse(deployment, program);
+      TollProbe.check(deployment, program, session);
+    } catch (Failure unsafe) {
+      if (session.client().receipt(deployment.id(), 0).handle((it, _) -> it == null).join()) {
+        throw unsafe.explained(Flaws.ADVICE);
+      }
     }
   }
 }

@@ -11,6 +11,7 @@ import tollgate.cli.Failure;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.client.Published;
+import tollgate.client.TollTrials;
 import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
@@ -24,10 +25,6 @@ import tollgate.schema.ErrorCode;
  * name which it finds on an open name, or of one that it hands to a stranger.
  */
 final class TollProbe {
-  /** How the machine words an offer that is too low, under rules 4 and under rules 3. */
-  private static final List<String> UNDERPAID =
-      List.of("and the offer is", "higher toll", "was reserved");
-
   private static final Set<ErrorCode> UNANSWERED =
       Set.of(
           ErrorCode.UNREACHABLE,
@@ -46,18 +43,19 @@ final class TollProbe {
     OptionalInt place = Inspection.underpaidSend(program, imported(deployment, session));
     if (place.isPresent()) {
       String send = "the send in line " + Position.line(place.getAsInt());
-      throw Failure.of("toll-unknown", send + " offers less than the toll of the name that it gets")
+      throw Failure.of(
+              TollTrials.REASON, send + " offers less than the toll of the name that it gets")
           .explained(
               "Nothing was sent. Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.");
     }
     for (Effects.Fault fault : faults(deployment, session)) {
-      if (UNDERPAID.stream().anyMatch(fault.message()::contains)) {
+      if (TollTrials.isShortfall(fault)) {
         String where =
             fault.program().equals(program.hash())
                 ? "line " + fault.line()
                 : "the program that it calls";
         throw Failure.of(
-                "toll-unknown", "a dry run falls short in " + where + ": " + fault.message())
+                TollTrials.REASON, "a dry run falls short in " + where + ": " + fault.message())
             .explained(
                 "Nothing was sent. State what you offer where the name or the code is received, as in `till: Name<200>` or `@job: Proc<200>`, and listen for answers with a `for`. To send it all the same, add --allow-faults.");
       }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
@@ -13,12 +15,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Client;
 import tollgate.client.Fate;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.protocol.Deployment;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
@@ -134,16 +136,39 @@ class TollsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/open-names-toll-can-be-raised.md",
-      withExceptions = AssertionError.class)
   void theLibrarySendsNothingThatCannotPayAToll() throws IOException {
     openKiosk(" --key dev:7");
     desk.run("deploy customer.json --import open=dev:7 --out unpaid.json");
     try (Client client = Client.open(NetworkFile.read(desk.net()))) {
-      Fate fate = client.submit(DeploymentFile.read(folder.resolve("unpaid.json"))).join().fate();
-      assertThat(fate).isInstanceOf(Fate.Invalid.class);
+      Deployment unpaid = DeploymentFile.read(folder.resolve("unpaid.json"));
+      assertThat(client.submit(unpaid).join().fate())
+          .isInstanceOfSatisfying(
+              Fate.Unknown.class,
+              it -> assertThat(it.lastProblem().reason()).isEqualTo("toll-unknown"));
+      assertThat(desk.run("submit unpaid.json --json").errorCode()).isEqualTo("toll-unknown");
+
+      assertThat(desk.run("submit unpaid.json --allow-faults").exitCode()).isZero();
+      assertThat(desk.run("submit unpaid.json").exitCode()).isZero();
+      assertThat(client.submit(unpaid).join().fate()).isInstanceOf(Fate.Final.class);
     }
+  }
+
+  @Test
+  void flawedBytesOfAnEarlierReleaseAreNeitherSignedNorSubmitted() throws IOException {
+    String hex =
+        Files.readString(Desk.ROOT.resolve("calculus/machine/src/test/resources/built/relay.hex"));
+    Files.writeString(
+        folder.resolve("old.json"),
+        """
+        {"format": "tollgate-program", "version": 1, "imports": [], "program": "%s"}"""
+            .formatted(Base64.getEncoder().encodeToString(HexFormat.of().parseHex(hex.strip()))));
+    desk.run("deploy old.json --allow-faults --key dev:8 --out flawed.json");
+
+    assertThat(desk.run("sign flawed.json --key dev:8 --json").errorCode())
+        .isEqualTo("caller-lost");
+    assertThat(desk.run("submit flawed.json --json").errorCode()).isEqualTo("caller-lost");
+    assertThat(desk.run("submit flawed.json --allow-faults").exitCode()).isZero();
+    assertThat(desk.run("submit flawed.json").exitCode()).isZero();
   }
 
   @Test
