@@ -3,12 +3,17 @@
 - Ids: N57, K47
 - Status: open
 - Found by: a model, from the list of known bugs
-- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java)
+- Test: [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java)
 - Exposed: authors of such recursions
 - Meanwhile: run them in a funding slot
 
 **How it shows.** Quicksort, merge sort and other recursions that an answer on a return channel steers are `unbounded`. A list in a contract's state is reserved for at its limit. Nothing is paid wrongly.
 
-**Cause.** A toll is a form over a message's own fields, and says nothing of the size of an answer. No checker finds every bound, and stronger proofs need a new version of programs. That was not tried.
+**Cause.** A toll is a form over a message's own fields, and says nothing of the size of an answer. No checker finds every bound, and stronger proofs need a new version of programs.
 
 **A cost of [seeing growth behind a `delete`](growth-behind-a-delete.md).** A map that gets a caller's key and loses it again in one step proved before, and is now refused while tokens are at stake. One of the prover's stories did that, and was rewritten. A test of the map's size gets it through.
+
+**Fixed in part in 0.7.0.** A key that is set and deleted in one expression is no growth (`LocksTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`).
+Our guess about versions was wrong: an answer's toll could always depend on its size, but the search did not count answers as part of a cycle. Its last tactic, `ANSWERS`, does. A loop whose helper shortens a list, or counts down, now proves. No earlier proof changes.
+
+**What failed.** Quicksort has no bound with that tactic, even with products of sizes. The toll of its partition would have to grow with the square of a sum of three lengths, and hold as items move between them.

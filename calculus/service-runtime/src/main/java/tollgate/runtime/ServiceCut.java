@@ -80,6 +80,7 @@ public final class ServiceCut {
   private final Set<Hash> programs = new HashSet<>();
   private final Map<Shape, VerifiedProgram> postmen = new HashMap<>();
   private final Map<Hash, Map<String, Boolean>> timed = new HashMap<>();
+  private final Map<Hash, Boolean> movingEnds = new HashMap<>();
   private final List<Letter> letters = new ArrayList<>(0);
   private Services.Totals change = Services.Totals.ZERO;
   private int forgettable = FORGOTTEN_MIN;
@@ -274,6 +275,11 @@ public final class ServiceCut {
   /** It walks a program once in a cut, which has counted that program's load. */
   Map<String, Boolean> timedIn(VerifiedProgram code) {
     return timed.computeIfAbsent(code.hash(), _ -> TimedMethods.waiting(code.program()));
+  }
+
+  /** Likewise. */
+  boolean timersMayMoveEnd(VerifiedProgram code) {
+    return movingEnds.computeIfAbsent(code.hash(), _ -> TimedMethods.mayMoveEnd(code.program()));
   }
 
   VerifiedProgram postman(Shape shape) {

@@ -32,11 +32,13 @@ record Timers(Transaction transaction, Scope scope) {
     if (!(time instanceof Value.Int(long dueMs)) || dueMs > service.charter().latestMs()) {
       return "a timer's time must be an Int, and not past the service's latest end";
     }
+    long askedMs = Math.max(0, dueMs);
+    long filedMs = filedMs(askedMs);
     Cost held = Prices.timer(signature);
     Hash payer = transaction.payer;
     if (fuel == null) {
       transaction.setAside(held.steps(), held.room(), service.id());
-    } else if (hasEnded()) {
+    } else if (hasEnded(filedMs)) {
       return "no stack pays for a timer once the service has ended";
     } else {
       long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(held.room());
@@ -49,17 +51,10 @@ record Timers(Transaction transaction, Scope scope) {
       transaction.accounts.holdDeposit(payer, held.room(), service.id());
       transaction.accounts.note(new Leg(Leg.Kind.DEPOSIT_BACK, payer, held.steps() - tokens));
     }
-    long askedMs = Math.max(0, dueMs);
     int number = service.timerNumber(method);
     Layout.Timer timer =
         new Layout.Timer(
-            filedMs(askedMs),
-            transaction.deployment,
-            payer,
-            held.steps(),
-            held.room(),
-            number,
-            stored);
+            filedMs, transaction.deployment, payer, held.steps(), held.room(), number, stored);
     scope.state().add(timer, askedMs);
     return null;
   }
@@ -67,25 +62,32 @@ record Timers(Transaction transaction, Scope scope) {
   /**
    * Timers due by the end come before it, so one that set itself again would hold it off. But one
    * that is only late counts as on time. Each that it sets is filed later than itself, so they
-   * reach the end.
+   * reach the end. One that is sure to be dropped there is not set.
    */
-  private boolean hasEnded() {
+  private boolean hasEnded(long filedMs) {
     Deployed service = scope.state().deployed;
     long nowMs = transaction.cut.timeMs;
     long endMs = service.endMs();
     boolean mayRenew =
         transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)
             && (scope.state().endMs() > endMs || transaction.dueMs < endMs);
-    return nowMs >= endMs && !mayRenew;
+    return nowMs >= endMs
+        && (!mayRenew || (filedMs > endMs && !transaction.cut.timersMayMoveEnd(service.program())));
   }
 
   /**
-   * A time that had passed when the setter fell due means the present. A later one stands, so that
-   * a late timer catches up on its periods in order.
+   * {@code now()}, or a time that had passed when the setter fell due, means the present, which
+   * stops at the end. A later one stands, so that a late timer catches up on its periods in order.
    */
   private long filedMs(long askedMs) {
-    return askedMs <= transaction.dueMs && transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)
-        ? Math.max(askedMs, Math.min(transaction.cut.timeMs, scope.state().deployed.endMs()))
-        : askedMs;
+    if (!transaction.cut.has(GO_BY_WHEN_THEY_WERE_SET)) {
+      return askedMs;
+    }
+    long nowMs = transaction.cut.timeMs;
+    long presentMs = Math.min(nowMs, scope.state().deployed.endMs());
+    if (askedMs == nowMs) {
+      return presentMs;
+    }
+    return askedMs <= transaction.dueMs ? Math.max(askedMs, presentMs) : askedMs;
   }
 }

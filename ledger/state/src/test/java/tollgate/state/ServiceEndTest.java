@@ -218,6 +218,27 @@ class ServiceEndTest {
     assertThat(periodsOfALease("()", 2_000_000)).isEqualTo(5);
   }
 
+  @Test
+  void aLateTimerThatGoesByTheClockGetsItsNextTurnOrItsElse() {
+    for (String time : List.of("now()", "now() + 1000")) {
+      Exchange own = new Exchange(Budget.DEFAULT);
+      new ServiceStory(own)
+          .deploy(
+              "payroll",
+              """
+              ends by 2_000_000 to owner {
+                cell fuel: Stack = draw(owner, 900)
+                on start { endAt(1_010_000); batch() at 1_007_000 }
+                private method batch() { batch() at %s from fuel else emit("the rest") }
+              }"""
+                  .formatted(time));
+      own.nowMs = 1_011_000;
+      own.cut();
+      own.runOut();
+      assertThat(own.receipts).as(time).flatMap(it -> it.effects().events()).hasSize(1);
+    }
+  }
+
   private static long periodsOfALease(String nearTheEnd, long resumedMs) {
     Exchange own = new Exchange(Budget.DEFAULT);
     new ServiceStory(own)

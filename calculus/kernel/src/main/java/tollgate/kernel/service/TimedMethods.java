@@ -51,6 +51,13 @@ public final class TimedMethods {
     return reaching(program, TimedMethods::aborts);
   }
 
+  /** Whether any of them may call {@code endAt}. */
+  public static boolean mayMoveEnd(Program program) {
+    return reaching(program, term -> term instanceof Term.Apply it && it.op() == Primitive.END_AT)
+        .stream()
+        .anyMatch(in(program)::contains);
+  }
+
   static Set<String> needingCaller(Program program) {
     return reaching(
         program,

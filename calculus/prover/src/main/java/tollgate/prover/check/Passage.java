@@ -86,13 +86,18 @@ record Passage(Flow flow, Routes routes, Origins origins) {
   private boolean isAllIn(Proc.Send send, int stack) {
     return Terms.moves(send.arguments(), stack)
         || flow.nesting().around(send).stream()
-            .map(Nesting.Step::around)
-            .filter(it -> !(it instanceof Proc.Send))
-            .map(it -> heirsOf(stack, it).toList())
+            .filter(it -> !(it.around() instanceof Proc.Send))
+            .map(
+                it -> heirsOf(stack, it.around()).limit(isTooFew(it) ? 1 : Long.MAX_VALUE).toList())
             .anyMatch(
                 heirs ->
                     !heirs.isEmpty()
                         && heirs.stream().allMatch(it -> it != stack && isAllIn(send, it)));
+  }
+
+  /** There a split's first variable has the whole stack. */
+  private static boolean isTooFew(Nesting.Step step) {
+    return step.around() instanceof Proc.Split && step.branch() == 1;
   }
 
   private static List<Integer> fieldsWith(int stack, Proc.Send send) {

@@ -17,6 +17,7 @@ import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Service;
 import tollgate.kernel.service.ServiceLimits;
 import tollgate.kernel.service.Term;
+import tollgate.kernel.service.TimedMethods;
 import tollgate.kernel.service.Type;
 import tollgate.soundness.services.Values.Coins;
 import tollgate.soundness.services.Values.Failure;
@@ -400,7 +401,15 @@ final class Activation {
     long dueMs = Values.clamp(time, Long.MAX_VALUE);
     long price = Model.tokens(Prices.timer(method.signature()));
     long endMs = frame.party().committedEndMs;
-    boolean mayRenew = (frame.party().endMs > endMs || model.dueMs < endMs);
+    long presentMs = Math.min(model.timeMs, endMs);
+    long filedMs =
+        dueMs == model.timeMs
+            ? presentMs
+            : dueMs > model.dueMs ? dueMs : Math.max(dueMs, presentMs);
+    boolean mayRenew =
+        (frame.party().endMs > endMs || model.dueMs < endMs)
+            && (filedMs <= endMs
+                || TimedMethods.mayMoveEnd(frame.party().call.instance().program().program()));
     if (!fits(Type.INT, time)
         || dueMs > frame.party().latestMs()
         || (timer.fuel() != null && model.timeMs >= endMs && !mayRenew)
@@ -409,7 +418,6 @@ final class Activation {
       return Failure.FAILED;
     }
     Hash sponsor = timer.fuel() == null ? payer : take(timer.fuel(), price).home();
-    long filedMs = dueMs > model.dueMs ? dueMs : Math.max(dueMs, Math.min(model.timeMs, endMs));
     frame.party().timers.add(new Model.Timer(filedMs, dueMs, method, arguments, sponsor));
     return Values.UNIT;
   }
