@@ -12,7 +12,7 @@
 **Cause.** Whoever listens first on an open name sets its toll, which is what makes it open. The prover refuses a large rise as `toll-raised`, and a built program is refused by the merge, so the loss is bounded, but the program cannot run.
 The dry run for other tolls was in the command's `TollProbe`, and not in the libraries. See [calculus/syntax/README.md](../../calculus/syntax/README.md), [clients/README.md](../../clients/README.md).
 
-**Fixed for the libraries.** Their `submit`, and the command's, now makes that dry run. We had feared a wrong answer for a deployment that has run already. But its dry run meets no toll, so it is sent and gets its receipt.
+**Fixed for the libraries.** Their `submit`, and the command's, now makes that dry run. We had feared a wrong answer for a deployment that has run already. So one that has a receipt is never held back. Java also compares the offers with the imports' code, which finds a send behind a timer. TypeScript cannot.
 One that falls short is `unknown`, with the reason `toll-unknown`. The test first asked for `invalid`, which would be false: anyone with a copy can still have it accepted.
 
 **Cost.** One dry run for each such program and its imports, in each client. Later calls with other arguments are not tried, since validators ration dry runs. If the dry run has no answer in 5 s, a library sends the deployment, which needs fewer validators.

@@ -162,7 +162,8 @@ export class Client {
   async submit(deployment: Deployment): Promise<Fate> {
     const problem =
       tradingNames.has(deployment.intent) && (await this.#trials.objectionTo(deployment));
-    return problem ? { kind: "unknown", problem } : this.#deliver(deployment);
+    const isNew = problem && !(await this.receipt(deployment.id).catch(() => undefined));
+    return isNew ? { kind: "unknown", problem } : this.#deliver(deployment);
   }
 
   #deliver(deployment: Deployment): Promise<Fate> {

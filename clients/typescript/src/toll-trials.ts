@@ -25,7 +25,7 @@ export class TollTrials {
     this.#trials.set(linked, shared);
     const foretold = await shared;
     if (foretold?.status !== "executed" || shortfallIn(foretold)) this.#trials.delete(linked);
-    // That may have been another's, and this one may have run already.
+    // That may have been another's.
     return shortfallIn(foretold) && shortfallIn(await this.#trialOf(deployment));
   }
 

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import tollgate.codec.Hash;
+import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
 import tollgate.protocol.Deployment;
@@ -89,24 +90,60 @@ public final class TollTrials {
               if (!outcome.hasPassed()) {
                 trials.remove(linked, shared);
               }
-              // That may have been another's, and this one may have run already.
+              // That may have been another's.
               return outcome.shortfall().isPresent() ? trialOf(deployment) : shared;
             })
-        .thenApply(outcome -> outcome.shortfall().map(TollTrials::unsent));
+        .thenCompose(
+            outcome -> unlessItHasRun(deployment, outcome.shortfall().map(TollTrials::unsent)));
+  }
+
+  private CompletableFuture<Optional<Problem>> unlessItHasRun(
+      Deployment deployment, Optional<Problem> why) {
+    return why.isEmpty()
+        ? CompletableFuture.completedFuture(why)
+        : client
+            .receipt(deployment.id(), 0)
+            .handle((receipt, _) -> why.filter(_ -> receipt == null));
   }
 
   private CompletableFuture<Outcome> trialOf(Deployment deployment) {
     return client
         .borneOut(validator -> validator.dryRun(deployment), Outcome::of)
         .thenApply(Outcome::of)
+        .thenCompose(
+            it -> it.hasPassed() ? byItsImports(deployment) : CompletableFuture.completedFuture(it))
         .exceptionally(_ -> Outcome.UNTOLD)
         .completeOnTimeout(Outcome.UNTOLD, WAIT_MS, TimeUnit.MILLISECONDS);
   }
 
+  /** A dry run fires no timer, and release 0.3.0 built programs that offer nothing there. */
+  private CompletableFuture<Outcome> byItsImports(Deployment deployment) {
+    var names =
+        deployment.intent().imports().stream().map(it -> client.published(it.name())).toList();
+    return CompletableFuture.allOf(names.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              var imported = names.stream().flatMap(it -> it.join().program().stream()).toList();
+              Optional<String> why =
+                  underpaidSend(Admitted.program(deployment).orThrow(), imported);
+              return new Outcome(why.isEmpty(), why);
+            });
+  }
+
+  /** How a program offers too little for a name that its imports would hand it, in words. */
+  public static Optional<String> underpaidSend(
+      VerifiedProgram program, List<VerifiedProgram> imported) {
+    return Inspection.underpaidSend(program, imported).stream()
+        .mapToObj(
+            at ->
+                "the send in line "
+                    + Position.line(at)
+                    + " offers less than the toll of the name that it gets")
+        .findFirst();
+  }
+
   private static Problem unsent(String shortfall) {
     return new Problem(
-        ErrorCode.BAD_REQUEST,
-        REASON,
-        "it was not sent, since a dry run falls short: " + shortfall);
+        ErrorCode.BAD_REQUEST, REASON, "it was not sent, since it would fall short: " + shortfall);
   }
 }

@@ -2,7 +2,6 @@ package tollgate.cli.user;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -12,7 +11,6 @@ import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.client.Published;
 import tollgate.client.TollTrials;
-import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
@@ -39,12 +37,9 @@ final class TollProbe {
     if (!Inspection.mayBeUnderpaid(program)) {
       return;
     }
-    // A dry run fires no timer, and release 0.3.0 built programs that offer nothing there.
-    OptionalInt place = Inspection.underpaidSend(program, imported(deployment, session));
-    if (place.isPresent()) {
-      String send = "the send in line " + Position.line(place.getAsInt());
-      throw Failure.of(
-              TollTrials.REASON, send + " offers less than the toll of the name that it gets")
+    Optional<String> underpaid = TollTrials.underpaidSend(program, imported(deployment, session));
+    if (underpaid.isPresent()) {
+      throw Failure.of(TollTrials.REASON, underpaid.get())
           .explained(
               "Nothing was sent. Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.");
     }
