@@ -13,6 +13,7 @@
 
 **Fix.** A lack of room excuses a leader only while the lane gets its share. A payload is overdue once the bytes that became final since it was made are 2n times what its lane had waiting, among n lanes. The 2 s until an objection count from then.
 An honest leader must keep that bound with room to spare, so `Picker` now gives each waiting lane an even share of the bytes. It had given each one block in turn, beginning one lane further on in each view. The voting rules are as they were.
+Votes to skip go by the same measure, after 3 s. Without that, one such leader used up everyone's objection, and a second still led when the test ended, 13 s later.
 
 | Option | Why not |
 |---|---|

@@ -79,7 +79,11 @@ final class Lanes {
 
   /** How long the leader has left a block of ours out without a reason that we can see. */
   long neglectedMicros() {
-    return isHeldBack() || picker.mayLackRoom() ? 0 : ownLane.waitedMicros();
+    if (isHeldBack()) {
+      return 0;
+    }
+    // Votes to skip are not rationed, and in a true overload a lost term costs most.
+    return picker.mayLackRoom() ? ownLane.payloadOverdueMicros() / 2 : ownLane.waitedMicros();
   }
 
   /**
@@ -147,6 +151,7 @@ final class Lanes {
 
   void onFinal(FinalCut cut) {
     rosters.onFinal(cut.cut());
+    picker.onFinal(cut.cut());
     ownLane.onFinal(cut);
   }
 

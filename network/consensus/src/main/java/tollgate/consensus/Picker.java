@@ -30,6 +30,7 @@ final class Picker {
    */
   private static final int FAILED_TERMS_MAX = 6;
 
+  private static final int RECENT_CUTS = 8;
   private static final long ATTACH_MICROS = 3_000_000;
 
   /**
@@ -49,6 +50,7 @@ final class Picker {
   private final Map<Integer, BitSet> askersByLane = new HashMap<>();
   private final long[] servedUntilBytes;
   private long orderedBytes;
+  private int fullCutBits;
   private long askersSinceMicros = Peers.LONG_AGO;
 
   Picker(Context context, Application application, Order order, Delivery delivery) {
@@ -61,9 +63,14 @@ final class Picker {
     servedUntilBytes = new long[fetchedMicros.length];
   }
 
-  /** Whether a leader may have too little room for all the blocks that wait. */
+  /** Whether blocks may wait for room: much is left to run, or half of the last cuts were full. */
   boolean mayLackRoom() {
-    return uncertifiedBytes() > uncertifiedBytesMax() / 4;
+    return uncertifiedBytes() > uncertifiedBytesMax() / 4
+        || 2 * Integer.bitCount(fullCutBits) >= RECENT_CUTS;
+  }
+
+  void onFinal(Cut cut) {
+    fullCutBits = (2 * fullCutBits + (isFull(cut) ? 1 : 0)) % (1 << RECENT_CUTS);
   }
 
   List<Block> pick(long view, List<Cut> openPath, Sequences sequences) {
@@ -122,7 +129,7 @@ final class Picker {
     return new Turn(servedUntilBytes[block.lane()] + costBytes, block, lane);
   }
 
-  /** Whether a cut of ours may have left blocks out for lack of room. */
+  /** Whether a cut may have left blocks out for lack of room. */
   boolean isFull(Cut cut) {
     return cut.sizeBytes() > fullBytes() * 3 / 4;
   }
@@ -165,7 +172,8 @@ final class Picker {
     long previous = lastSequence;
     for (BlockStore.Held held : order.blocks().after(lane, lastSequence)) {
       long sequence = held.block().id().sequence();
-      if (sequence - 1 != previous && context.microsSince(held.arrivedMicros()) < GAP_MICROS) {
+      if (sequence - 1 != previous
+          && context.microsSince(held.arrivedMicros()) < context.pace().stretch(GAP_MICROS)) {
         break;
       }
       ready.add(held.block());

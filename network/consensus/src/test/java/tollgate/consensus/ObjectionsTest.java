@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tollgate.codec.Hash;
 import tollgate.crypto.FakeSignatures;
 
@@ -84,6 +86,39 @@ final class ObjectionsTest {
     large.assertAllServed();
 
     assertThat(large.waitMs(1) - large.waitMs(0.5)).isLessThan(5_000);
+  }
+
+  /** The first uses up everyone's objection. */
+  @Test
+  void aSecondWhoFillsItsCutsAndIgnoresEveryoneAddsUnderFiveSeconds() {
+    cluster.awaitReady();
+    cluster.signingDelayMicros = Cluster.SECOND / 2;
+    List<Integer> liars = List.of(cluster.leader().index, cluster.terms().leaderOfTerm(term() + 1));
+    cluster.isDropped = (from, said) -> !liars.contains(from) && said instanceof Message.Blocks;
+    long first = term();
+    int secondTermSteps = 0;
+    for (int step = 0; step < 400 && term() < first + 2; step++) {
+      for (Cluster.Member member : cluster.members) {
+        member.submit(member.equals(cluster.leader()) ? 128 << 10 : 0);
+      }
+      cluster.world.runFor(Cluster.SECOND / 25);
+      secondTermSteps += term() == first + 1 ? 1 : 0;
+    }
+
+    assertThat(secondTermSteps).isBetween(1, 5 * 25);
+  }
+
+  /** They can carry about 4,500 a second, and no door holds the rest back. */
+  @ParameterizedTest
+  @CsvSource({"1, 7000", "4, 5500"})
+  void noOneEndsAnHonestTermWhenAllCoresAreFull(int cutCores, int perSecond) {
+    Cluster full = new Cluster(1, 16, Tuning.STANDARD, new Costs(1.5));
+    full.capacity = cutCores;
+    full.awaitReady();
+    long first = full.terms().termOf(full.get(0).consensus.status().view());
+    full.load(perSecond, 16);
+
+    assertThat(full.terms().termOf(full.get(0).consensus.status().view())).isEqualTo(first);
   }
 
   /** Four lanes offer twice what can be run, in blocks of four sizes. */

@@ -175,6 +175,8 @@ class PlantedBugsTest {
   @Test
   void aCutThatRelaysKeepFromOneAnother() throws Exception {
     plant(CONSENSUS + "Proposer.java", "if (isFirstHand)", "if (false)");
+    // Or sponsors would make up for it.
+    plant(CONSENSUS + "Bypass.java", "if (!isVoting ||", "if (true ||");
     assertFails("LyingLeaderTest", "aRegionThatTheLeaderShunsIsServed");
   }
 
@@ -210,7 +212,10 @@ class PlantedBugsTest {
 
   @Test
   void aMandateThatIsPassedOnUnverified() throws Exception {
-    plant(CONSENSUS + "Agreement.java", "forward(sender, verified,", "forward(sender, proposal,");
+    plant(
+        CONSENSUS + "Agreement.java",
+        "forward(sender, verified(proposal),",
+        "forward(sender, proposal,");
     assertFails("StandInTest", "aLeaderCannotHaveHonestRelaysBlamedForAMandate");
   }
 

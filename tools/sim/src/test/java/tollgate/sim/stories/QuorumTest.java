@@ -15,7 +15,8 @@ class QuorumTest {
     rig.deploy(0, rig.payment());
 
     rig.kill(200);
-    rig.world.runFor(SECOND);
+    // Before the doors know that there is no quorum.
+    rig.world.runFor(SECOND / 2);
     long height = rig.at(0).status().executedHeight();
     Deployment stranded = rig.payment();
     rig.submit(0, stranded);
