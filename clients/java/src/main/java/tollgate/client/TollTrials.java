@@ -39,7 +39,6 @@ public final class TollTrials {
 
   /** It may be neither a pass nor a shortfall. */
   private record Outcome(boolean hasPassed, Optional<String> shortfall) {
-    static final Outcome PASSED = new Outcome(true, Optional.empty());
     static final Outcome UNTOLD = new Outcome(false, Optional.empty());
 
     static Outcome of(Receipt foretold) {
