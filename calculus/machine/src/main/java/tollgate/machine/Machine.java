@@ -191,6 +191,14 @@ public final class Machine {
     return state.counters().usage();
   }
 
+  /** The room that running deployments have put up for and not used, counting so much of each. */
+  public long unusedUnits(long unitsEachMax) {
+    return state.agenda().firstRuns().stream()
+        .mapToLong(
+            run -> Math.min(unitsEachMax, tariff.unitsFor(state.storage().unusedTokensOf(run))))
+        .sum();
+  }
+
   /** Of one that has no {@linkplain Accepted#intent intent} to keep. */
   public Need needOf(Instance instance) {
     return needOf(instance, () -> Bytes.EMPTY);

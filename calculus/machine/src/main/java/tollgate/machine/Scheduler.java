@@ -19,6 +19,12 @@ final class Scheduler {
   /** Output could take a megabyte in every cut, three times what its blocks may. */
   private static final Gate RATIONS_OUTPUT = Gate.since(6);
 
+  /** A long run that borrows the timers' bucket can overdraw it. They then still get a slice. */
+  private static final Gate TIMERS_PASS_OVERRUNS = Gate.since(7);
+
+  /** More than evaluating and publishing one activation, so that only timers get so far. */
+  private static final long OVERDRAFT_TICKS_MAX = 3 * Worker.ACTIVATION_TICKS_MAX;
+
   private static final int BUSY_CUTS_IN_A_ROW = 16;
 
   /** About what it takes to start a small deployment and to carry it. */
@@ -72,7 +78,7 @@ final class Scheduler {
   int start(List<Accepted> accepted, boolean mayStop, Workers workers) {
     worker.begin();
     servePrompt(promptWork.ticks() / 2);
-    timers.fire(timerWork);
+    fireFirstTimers();
     long[] slices = budget.firstSlices(accepted, promptWork.ticks());
     long endTicks =
         mayStop ? Math.max(fullTicks(), ticksForStarts() + Budget.SURE_TICKS) : Long.MAX_VALUE;
@@ -223,6 +229,15 @@ final class Scheduler {
 
   private boolean hasTimeToCarry() {
     return committedTicks() < busyTicks;
+  }
+
+  private void fireFirstTimers() {
+    boolean mayOverdraw = cut.has(TIMERS_PASS_OVERRUNS) && timerWork.ticks() > -OVERDRAFT_TICKS_MAX;
+    long sureTicks = Math.min(budget.sliceTicks(), Budget.ticks(budget.carryWork()));
+    long advance = mayOverdraw ? Math.max(0, sureTicks - timerWork.ticks()) : 0;
+    timerWork.spend(-advance);
+    timers.fire(timerWork);
+    timerWork.spend(advance);
   }
 
   private void fireTimers(Bucket bucket) {

@@ -294,9 +294,6 @@ class DeadlineTest {
    * Long runs borrow the timers' bucket, and each of these steps overruns a millisecond's worth.
    */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/past-timers-fire-late.md",
-      withExceptions = AssertionError.class)
   void aTimerForThePastFiresInTheNextCutBesideALongRun() {
     String prints =
         """

@@ -33,6 +33,7 @@ final class CutStanding implements LedgerView<Candidate> {
   private final AssetDraws draws;
   private final long timeMs;
   private final OpenNames openNames;
+  private final ReservedRoom reserved;
   private int vacancies;
 
   CutStanding(Books books, Pricing pricing, AssetDraws draws, long timeMs) {
@@ -41,6 +42,7 @@ final class CutStanding implements LedgerView<Candidate> {
     this.books = books;
     this.timeMs = timeMs;
     this.openNames = new OpenNames(books);
+    this.reserved = new ReservedRoom(books, pricing);
     this.vacancies = books.machine().vacancies();
   }
 
@@ -92,7 +94,9 @@ final class CutStanding implements LedgerView<Candidate> {
       return ACCEPT;
     }
     Hash payer = candidate.call().payer();
-    return vacancies == 0 || books.machine().isBehind(payer) ? DELAY : ACCEPT;
+    return vacancies == 0 || books.machine().isBehind(payer) || !reserved.leavesEnoughFor(candidate)
+        ? DELAY
+        : ACCEPT;
   }
 
   @Override
@@ -104,6 +108,7 @@ final class CutStanding implements LedgerView<Candidate> {
   public void onAccepted(Candidate candidate) {
     vacancies -= candidate.call().isDirect() ? 0 : 1;
     openNames.onAccepted(candidate);
+    reserved.onAccepted(candidate);
   }
 
   private Ruling examineImport(int index, Candidate importer) {

@@ -27,7 +27,6 @@ import tollgate.protocol.Window;
 
 /** Turns a cut's entries into candidates for the merge, and drops those that are not fit for it. */
 final class Entries {
-  private static final Gate HAS_WIDE_FORMULAS = Gate.since(7);
 
   private static final Gate TAKES_OUTSIZED = Gate.since(5);
 
@@ -40,6 +39,7 @@ final class Entries {
   private static final int BYTES_PER_GUESS = 96;
 
   private final Books books;
+  private final long wideFormulasFromMs;
   private final CheckedCut cut;
   private final Pricing pricing;
   private final Intake intake;
@@ -59,6 +59,7 @@ final class Entries {
 
   Entries(Books books, CheckedCut cut, Pricing pricing) {
     this.books = books;
+    this.wideFormulasFromMs = WideFormulas.fromMs(books);
     this.cut = withoutTooNew(cut);
     this.pricing = pricing;
     Hash lot = books.has(TAKES_OUTSIZED) ? cut.hash() : null;
@@ -267,7 +268,7 @@ final class Entries {
       return Dropped.Reason.INVALID;
     }
     Call call = admitted.call();
-    if (call.instance().needsWideFormulas() && !books.has(HAS_WIDE_FORMULAS)) {
+    if (call.instance().needsWideFormulas() && window.fromMs() < wideFormulasFromMs) {
       return Dropped.Reason.INVALID;
     }
     calls[at] = call;

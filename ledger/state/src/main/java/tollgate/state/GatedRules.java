@@ -61,6 +61,13 @@ public record GatedRules(Edition edition, Budget budget, Tariff tariff, int prog
     }
   }
 
+  @Override
+  public void noteSwitch(Store store, long timeMs) {
+    if (edition == Edition.RULES_7) {
+      WideFormulas.allowAfter(timeMs, store);
+    }
+  }
+
   private static void write(Map<Hash, @Nullable Written> records, Store store) {
     Books.machineRecords(store).write(Outcome.Change.allOf(records), Workers.NONE);
   }

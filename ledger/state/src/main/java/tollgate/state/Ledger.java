@@ -119,6 +119,7 @@ public final class Ledger {
     // There may not be memory for the terms of both.
     engine = null;
     next.migrate(commons.store());
+    next.noteSwitch(commons.store(), cut.timeMs());
     commons.store().commit();
     engine = next.open(commons);
     return applyUnder(next, cut, workers);

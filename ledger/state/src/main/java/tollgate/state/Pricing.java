@@ -130,10 +130,16 @@ final class Pricing {
     return new Deposit(units, tariff.tokensFor(units), 0, Growth.NONE, null);
   }
 
+  /** Whether the ledger would take a candidate if it kept so many more units. */
+  boolean fits(Candidate candidate, long moreUnits) {
+    boolean mayStay = candidate.need() != null && candidate.need().profile().mayStay();
+    long bytes = usedBytes + moreUnits * Tariff.UNIT_BYTES;
+    return Need.fits(candidate.call().instance(), mayStay, candidate.deposit(), bytes, tariff);
+  }
+
   /** Why the ledger is too full for a candidate, if it is. */
   @Nullable Refusal refusalOf(Candidate candidate) {
-    boolean mayStay = candidate.need() != null && candidate.need().profile().mayStay();
-    if (Need.fits(candidate.call().instance(), mayStay, candidate.deposit(), usedBytes, tariff)) {
+    if (fits(candidate, 0)) {
       return null;
     }
     return new Refusal.NoRoom(

@@ -51,6 +51,9 @@ public interface Rules {
   /** Rewrites the records that the rules before these left, so that {@link #open} takes them. */
   void migrate(Store store);
 
+  /** Is told the time of the first cut after a switch to these rules. */
+  default void noteSwitch(Store store, long timeMs) {}
+
   /** Takes up a state that these rules wrote. */
   Engine open(Commons commons);
 }

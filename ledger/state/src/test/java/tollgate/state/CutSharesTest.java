@@ -180,6 +180,41 @@ class CutSharesTest {
   }
 
   @Test
+  void deploymentsThatEachFitDoNotPassTheCapacityTogether() {
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 256 << 10));
+    Data text = new Data.Text("x".repeat(10_000));
+    List<CheckedCut.Entry> hoards =
+        many(60, i -> exchange.deploy(i % 8, "param x\n@\"heap\"!(x)", text));
+    exchange.cutOf(List.of(hoards));
+    exchange.settle();
+
+    assertThat(exchange.ledger.keptBytes()).isBetween(200L << 10, 256L << 10);
+    assertThat(hoards).map(exchange::fate).containsOnly("EXECUTED", "no-room");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/growth-past-capacity.md",
+      withExceptions = AssertionError.class)
+  void plainCallsThatDrawNothingDoNotEither() {
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 64 << 10));
+    story = new ServiceStory(exchange);
+    Published log =
+        story.deployPlain(
+            "log",
+            """
+        new log, lines in {
+          publish log |
+          contract log(@n: Nat) = { if (n > 0) { lines!(n) } else { for (_ <= lines) { Nil } | retire() } }
+        }""");
+    exchange.cutOf(
+        List.of(many(400, i -> story.entry(i % 8, "import log from \"log.rho\"\nlog!(1)", log))));
+    exchange.settle();
+
+    assertThat(exchange.ledger.keptBytes()).isLessThanOrEqualTo(64 << 10);
+  }
+
+  @Test
   void aFullLedgerVoidsNoTimersSend() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 128 << 10));
     story = new ServiceStory(exchange);

@@ -35,7 +35,7 @@ class RandomHistoriesTest {
   private Exchange exchange;
 
   static LongStream seeds() {
-    return LongStream.range(0, Integer.getInteger("tollgate.seeds", 1));
+    return LongStream.range(0, Integer.getInteger("tollgate.seeds", 3));
   }
 
   @ParameterizedTest

@@ -8,5 +8,6 @@ public enum RecordKind {
   RUNNING,
   PROGRAM,
   PROGRAM_USE,
-  SERVICES
+  SERVICES,
+  SWITCH
 }
