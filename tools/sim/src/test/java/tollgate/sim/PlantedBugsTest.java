@@ -92,7 +92,10 @@ class PlantedBugsTest {
 
   @Test
   void anAbortThatRefundsThePayer() throws Exception {
-    plant(SERVICES + "Accounts.java", "stack.copy()", "new Stack(stack.asset(), stack.count(), payer)");
+    plant(
+        SERVICES + "Accounts.java",
+        "stack.copy()",
+        "new Stack(stack.asset(), stack.count(), payer)");
     assertThat(hunt(Traffic.SERVICES, Fault.KILL, "RIGHT_OUTCOME, message=Bid")).isPresent();
   }
 
