@@ -48,6 +48,10 @@ public final class ServiceTerms {
     return new ServiceTerms(instance.program().program(), instance);
   }
 
+  public boolean withdraws() {
+    return upgrades().stream().anyMatch(call -> postedBy(call).equals(NOTHING));
+  }
+
   /** {@code shown} makes a name from the program's bytes safe to show. */
   public List<String> rows(UnaryOperator<String> shown) {
     List<String> rows = new ArrayList<>();

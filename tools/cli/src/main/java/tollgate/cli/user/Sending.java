@@ -1,5 +1,6 @@
 package tollgate.cli.user;
 
+import tollgate.cli.language.ServiceTerms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,13 +82,26 @@ final class Sending {
     Path file = Unsettled.keep(deployment);
     Fate fate = settle(deployment, file, console);
     Files.deleteIfExists(file);
-    return report(Session.receiptOf(deployment, fate), target.session(), console);
+    return conclude(deployment, fate, console);
   }
 
   int send(Deployment deployment, Path file, Console console) throws IOException {
     requireSigned(deployment);
     Fate fate = settle(deployment, file, console);
-    return report(Session.receiptOf(deployment, fate), target.session(), console);
+    return conclude(deployment, fate, console);
+  }
+
+  private int conclude(Deployment deployment, Fate fate, Console console) throws IOException {
+    CertifiedReceipt proof = Session.receiptOf(deployment, fate);
+    int exitCode = report(proof, target.session(), console);
+    // The ledger announces each withdrawal that finds something posted.
+    if (exitCode == Action.OK
+        && proof.receipt().effects().events().isEmpty()
+        && ServiceTerms.of(DeploymentFile.callOf(deployment).instance()).withdraws()) {
+      console.progress("Nothing was withdrawn. The new code may already run: see tollgate name");
+      return Action.BAD_RESULT;
+    }
+    return exitCode;
   }
 
   /** Fails while the deployment may still run. */

@@ -33,7 +33,7 @@ import tollgate.prover.Options;
     name = "upgrade",
     description =
         "Posts new code for an upgradable service, which takes it once its notice has passed.",
-    footer = "Exits with 1 if it is refused or aborts.")
+    footer = "Exits with 1 if it is refused or aborts, or withdraws nothing.")
 final class UpgradeCommand implements Action {
   @Mixin PublishedName published;
 

@@ -176,6 +176,23 @@ class DeceptionTest {
   }
 
   @Test
+  void aWithdrawalThatTakesNothingBackFails() throws IOException {
+    deploy(UPGRADABLE.formatted("hasty", ""));
+    write(UPGRADABLE.formatted("hasty", "method grab() { }"));
+    send("upgrade dev:0 hasty it.rho");
+    deploy("Nil");
+    assertThat(desk.run("upgrade dev:0 hasty --withdraw").exitCode()).isOne();
+    desk.run("upgrade dev:0 hasty --withdraw --out late.json");
+    assertThat(desk.run("submit late.json").exitCode()).isOne();
+
+    String slow = UPGRADABLE.replaceFirst("after \\w+", "after 3600000");
+    deploy(slow.formatted("slow", ""));
+    write(slow.formatted("slow", "method grab() { }"));
+    send("upgrade dev:0 slow it.rho");
+    assertThat(desk.run("upgrade dev:0 slow --withdraw").exitCode()).isZero();
+  }
+
+  @Test
   void anUpgradeShowsByNameAndById() throws IOException {
     Hash id = deploy(UPGRADABLE.formatted("meter", ""));
     write(UPGRADABLE.formatted("meter", "method grab() { }"));
