@@ -87,6 +87,7 @@
 
 - [One review, and defaults that spend nothing unnamed](one-review.md)
 - [Witnesses are drawn by lot](witnesses-by-lot.md)
+- [Settling the promises](settling-the-promises.md)
 - [One round trip, and whom to ask next](client-failover.md)
 - [Pages of history from several validators](pages-from-several.md)
 - [The explorer and the TypeScript client](explorer-and-typescript.md)

@@ -1,5 +1,6 @@
 package tollgate.state;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -48,6 +49,15 @@ class IntakeTest {
     assertThat(applied.dropped())
         .hasSize(entries.size() - taken)
         .allMatch(it -> it.reason() == Dropped.Reason.CROWDED_OUT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/final-cut-drops-deployments.md", withExceptions = AssertionError.class)
+  void everySoundDeploymentOfAFinalCutIsAnswered() {
+    var entries = IntStream.range(0, 3_000).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
+    exchange.cutOf(List.of(entries));
+    exchange.settle();
+    assertThat(entries.stream().filter(exchange::isAnswered).count()).isEqualTo(entries.size());
   }
 
   @Test
