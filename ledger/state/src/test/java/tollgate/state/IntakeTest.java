@@ -1,6 +1,5 @@
 package tollgate.state;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.codec.Workers;
 import tollgate.kernel.Tariff;
@@ -52,7 +52,9 @@ class IntakeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/final-cut-drops-deployments.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/final-cut-drops-deployments.md",
+      withExceptions = AssertionError.class)
   void everySoundDeploymentOfAFinalCutIsAnswered() {
     var entries = IntStream.range(0, 3_000).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     exchange.cutOf(List.of(entries));

@@ -1,6 +1,5 @@
 package tollgate.cli.user;
 
-import tollgate.cli.language.ServiceTerms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.cli.ReceiptText;
+import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Fate;
 import tollgate.client.Options;
 import tollgate.codec.Hash;
