@@ -46,3 +46,5 @@ A large block still goes to the region's bundler first, and round it after 600 m
 So a sponsor also bundles small blocks once two have been lost in a term. Doing that for only 5 s failed too: each lapse cost 2 s.
 
 **Cost.** For a minute after a fault, each validator that it touched receives two more copies of each cut and certificate, and sends about as many. A lying member can draw such copies from anyone, within its share of replies.
+In `tools/forecast 160 833 8 1.5 standard FAULT 1`, with a third killed or silent, the p99 moved by 10 ms at most and the frames by 1%.
+On 13 real validators at 100 a second, the witness's `cut-off-leaders`, `pause-leaders` and `wipe` were clean, with no silence over 1.2 s. Lying relays were tried only in the simulator.
