@@ -29,14 +29,15 @@ No one else has checked the door's `StrangersTest`, of which one case demanded t
 
 ## Leads that no one has followed
 
-- After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`).
+- After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`). That is [fixed](bugs/honest-sources-accused-after-a-handover.md).
 - Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes.
 - In seven of 24,000 receipts, `charge.held` passed the purse's net change. Two were a long window's deposit.
 - `call` accepts an argument that the method lacks, `upgrade` refuses `PUBLISHER@ID`, and Java's `news` fails with a wait of `Long.MAX_VALUE`.
-- After a jar's time changed, the JVM's warnings broke `--json`. Nothing stops 0.6.0 from starting on data of rules 7.
+- After a jar's time changed, the JVM's warnings broke `--json`.
+- We thought that nothing stops 0.6.0 on data of rules 7. Started 10 s and 150 s after a switch, it exited with its reason, changed no file's size, and lost none of 582 receipts.
 - A validator that was restarted 2 s after a kill did not stay up, once. A devnet on a half-built tree died under heavy load, once.
-- By reading, `CheckedBatch` accepts an unlinked batch of history on an ended committee's certificate.
-- Nothing deletes a dead validator's small file in `/dev/shm`.
-- By reading, `hasEpochEnded` does not stop a validator from becoming ready through the fence, and a recovery may hang if the lost disks' traces are an epoch ahead.
-- By reading, a bulk job of over 30 s, such as a large snapshot, may now make all validators drop consensus frames at once.
+- By reading, `CheckedBatch` accepts an unlinked batch of history on an ended committee's certificate. That is [fixed](bugs/founder-forges-history-under-a-gap.md).
+- Nothing deletes a dead validator's small file in `/dev/shm`. `demo` and `train` now delete theirs, and [the others must stay](trusting-a-disk.md#what-speaks-against-a-disk).
+- By reading, `hasEpochEnded` does not stop a validator from becoming ready through the fence, and a recovery may hang if the lost disks' traces are an epoch ahead. Tests showed both, and [both](bugs/one-restored-founder-forks.md) are [fixed](bugs/mended-fork-leaves-a-mute-validator.md).
+- By reading, a bulk job of over 30 s, such as a large snapshot, may now make all validators drop consensus frames at once. It would, but by reading it takes hung disks: a snapshot's state is synced a MiB at a time, and merges and scrubs go in steps. In `StateOnDiskTest`, all are ready within 5 s of the end of such a hang.
 - Two archives that were copied from one folder share a hold. An archive's log says "ready" before its cuts are filled. Both were true, and are fixed: see [the first](bugs/lone-archive-loses-cuts.md) and [the second](bugs/ready-lags-a-hung-disk.md).

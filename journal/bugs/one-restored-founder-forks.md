@@ -9,7 +9,7 @@
 
 **Cause.** A disk is trusted on the answers of its own epoch's committee. A node looked for a later epoch only while its height stood still, and these never did.
 
-**Fix.** A restarted validator never begins to vote in an epoch that it knows has ended, from its network file or a peer's tidings. It now reads those at once, and they also go from caller to called.
+**Fix.** A restarted validator never begins to vote in an epoch that it knows has ended, not even past the fence. It knows from its network file or a peer's tidings. It now reads those at once, and they also go from caller to called.
 With no word from anyone, [each sign of its own](../trusting-a-disk.md#what-speaks-against-a-disk) stops it: a later vote in its machine's trace, a later `KEY.voted-N`, or a folder that is a copy.
 
 **What failed.** The first fix had only the trace, and named it after the data's path. A tester forked it with a new path, and a reboot did as well. It ignored the marks of later epochs, and let copies bear each other out.

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.MalformedException;
 import tollgate.crypto.Committee;
@@ -41,6 +42,7 @@ final class EpochWatch {
   private final List<URI> sources;
 
   private final BiConsumer<NodeFiles, Committee> moveOn;
+  private final Consumer<Committee> leave;
   private volatile NetworkFile file;
   private Lineage newest;
   private long height = -1;
@@ -50,13 +52,18 @@ final class EpochWatch {
   private byte @Nullable [] tidings;
   private boolean hasSaidFarewell;
 
-  /** {@code moveOn} is called at most once, and must end this {@code loop}. */
+  /**
+   * {@code moveOn} is called at most once, and must end this {@code loop}. A leaver that missed the
+   * last cut stays in its epoch, and only calls {@code leave}.
+   */
   EpochWatch(
       ScopedLoop loop,
       Validator validator,
       NodeFiles files,
       List<URI> sources,
-      BiConsumer<NodeFiles, Committee> moveOn) {
+      BiConsumer<NodeFiles, Committee> moveOn,
+      Consumer<Committee> leave) {
+    this.leave = leave;
     this.sources = sources;
     this.loop = loop;
     this.validator = validator;
@@ -95,6 +102,8 @@ final class EpochWatch {
         || files.config().follow().isPresent()
         || hasRunLastCut()) {
       moveOn.accept(files.after(next.network().handovers(), file), next.committee());
+    } else {
+      leave.accept(next.committee());
     }
   }
 

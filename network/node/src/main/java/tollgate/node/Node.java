@@ -155,7 +155,8 @@ final class Node {
         LeaverApi.placesFor(files, settings.retention().isArchive()).stream()
             .<Leaver>map(it -> new LeaverApi(loop, it))
             .toList());
-    var epochWatch = new EpochWatch(timers, validator, files, wiring.sources(), this::moveOn);
+    var epochWatch =
+        new EpochWatch(timers, validator, files, wiring.sources(), this::moveOn, wiring::leaveFor);
     wiring.start(validator, epochWatch);
     epochWatch.start();
   }

@@ -173,9 +173,11 @@ public record NodeFiles(
     }
   }
 
-  /** Whether neither its data folder nor its key shows that it has run. */
+  /** Whether neither its data folder, its key nor its machine shows that it has run. */
   public boolean seemsNew() throws IOException {
-    return DataFolder.isUnused(config.data()) && anyVoteMark().isEmpty();
+    return DataFolder.isUnused(config.data())
+        && anyVoteMark().isEmpty()
+        && voteTrace().read().isEmpty();
   }
 
   /** Throws what {@link #format} would, and changes nothing. */

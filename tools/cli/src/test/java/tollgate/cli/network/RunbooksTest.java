@@ -1,9 +1,13 @@
 package tollgate.cli.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.cli.network.DevnetCommandTest.ok;
 
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -13,9 +17,11 @@ import org.junit.jupiter.api.io.TempDir;
 import tollgate.cli.Call;
 import tollgate.launch.Devnet;
 import tollgate.launch.ValidatorProcess;
+import tollgate.node.config.Addresses;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
 import tollgate.node.host.DataFolder;
+import tollgate.node.host.SharedName;
 import tollgate.schema.NetworkFile;
 
 /** The manual's steps for changing a committee, on real processes. */
@@ -195,6 +201,44 @@ class RunbooksTest {
   static void shellIn(Path folder, String script) throws Exception {
     Process shell = new ProcessBuilder("sh", "-ec", script).directory(folder.toFile()).start();
     assertThat(shell.waitFor()).isZero();
+  }
+
+  @Test
+  void aLeaverThatMissedItsHandoverLetsGoOfItsPeerPort() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
+    devnet.up(_ -> {});
+    ValidatorProcess leaver = devnet.validator(3);
+    int port = Addresses.parse(devnet.network().validators().get(3).peer()).getPort();
+    Path change = approved(3, "--remove", 3);
+    leaver.kill();
+    ok("committee", "submit", change, "--network", dir);
+    devnet.start(3);
+
+    while (!Files.readString(leaver.logFile()).contains("has left the committee")) {
+      Thread.sleep(100);
+    }
+    assertThatThrownBy(
+            () -> {
+              for (int tries = 0; tries < 60; tries++) {
+                new Socket(InetAddress.getLoopbackAddress(), port).close();
+                Thread.sleep(500);
+              }
+            })
+        .isInstanceOf(ConnectException.class);
+    assertThat(leaver.isRunning()).isTrue();
+  }
+
+  @Test
+  void aKeyWhoseMachineSawItVoteDoesNotSeemNew() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
+    devnet.up(_ -> {});
+    devnet.wipe(0);
+    shellIn(devnet.validator(0).folder(), "rm -f *.voted");
+    NodeFiles files = NodeFiles.read(NodeConfig.read(devnet.validator(0).configFile()));
+    assertThat(files.seemsNew()).isFalse();
+
+    SharedName.deleteAllOf(devnet.network().fingerprint());
+    assertThat(files.seemsNew()).isTrue();
   }
 
   @Test

@@ -101,6 +101,21 @@ class StateOnDiskTest {
   }
 
   @Test
+  void ifAllHangAtOnceTheyGoOnByThemselvesAfterwards() {
+    Rig rig = new Rig(1);
+    for (var member : rig.cluster.members()) {
+      member.loop().setJobMicros(worker -> worker == Worker.BULK ? 40 * SECOND : 100);
+      member.loop().work(Worker.BULK, () -> {}, () -> {});
+      member.loop().setJobMicros(_ -> 100);
+    }
+    rig.payFor(25);
+    rig.world.runFor(20 * SECOND);
+
+    assertThat(rig.members()).allMatch(it -> rig.at(it).isReady());
+    rig.members().forEach(rig::assertHasAllSaved);
+  }
+
+  @Test
   void oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady() {
     Rig rig = new Rig(1);
     rig.payFor(2);
