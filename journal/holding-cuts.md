@@ -12,7 +12,7 @@ Only the last three options were built. The others were judged by reasoning, wit
 | One hold for each login, which moves after a time with no request for old cuts | `devnet` and `host` give all their followers one login, and a time only guesses whether a gap is filled |
 | One hold for all listed followers, which any request for a new cut moves | Built first. An archive with a gap [ended its own hold](bugs/returning-archive-ends-its-own-hold.md), as did any other listed follower, or a restart |
 | Each listed archive says what it still wants, and a switch holds cuts for anyone | Built second. An archive with default settings still lost its cuts |
-| Any archive says so | Chosen. A stranger can make a start read 1 GiB, which costs seconds, and no lost deployment can be replaced |
+| Any archive says so | Chosen. A stranger can make a start read 1 GiB, which took 1.6 s for a bare log on our disk, and no lost deployment can be replaced |
 
 Every 2 s an archive sends its sources a `HoldRequest`, with the lowest height that it lacks and has not given up.
 While that is not the present, or none comes, `CutHold` stops pruning where it stood. That is a minute below what the archive last had, so it also covers what a power cut took from it.

@@ -1,6 +1,6 @@
 # A source that skipped to a snapshot dropped the cuts that it held for an archive
 
-- Ids: `returning-source-drops-held-cuts`
+- Ids: `returning-source-drops-held-cuts`, `restarted-source-hides-held-cuts`
 - Status: fixed
 - Found by: a model tester
 - Test: [`LastCopyTest.soDoesOneWhoseOnlySourceHasSinceSkippedToASnapshot`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java)
