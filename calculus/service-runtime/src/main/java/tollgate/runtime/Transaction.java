@@ -45,7 +45,10 @@ final class Transaction {
   /** When it should have run, which for a timer may be before this cut. */
   long dueMs;
 
-  /** How many terms are being evaluated, in all services. A fault leaves it behind. */
+  /** Whether no stack may pay for a timer, since the ledger is full. */
+ boolean isOutOfRoom;
+
+ /** How many terms are being evaluated, in all services. A fault leaves it behind. */
   int nesting;
 
   /** Set by an {@code abort}, while the frames above it return. */
@@ -241,6 +244,15 @@ final class Transaction {
                   line,
                   Position.column(at)));
     }
+  }
+
+  boolean lackedRoom() {
+    return !notices.isEmpty() && notices.getFirst().reason() == Fault.Reason.NO_ROOM;
+  }
+
+  /** Ends one that faulted with no trace but its work. */
+  void abandon() {
+    cut.count(START_TICKS + work);
   }
 
   /** Gives the payer back what was not used. */

@@ -1,5 +1,6 @@
 package tollgate.runtime;
 
+import tollgate.machine.edition.Gate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,8 @@ import tollgate.runtime.value.Value;
  * to its heir.
  */
 final class Turn {
-  private static final int SLICE_TICKS = 100_000;
+  private static final Gate TIMERS_KEEP_TO_CAPACITY = Gate.since(7);
+ private static final int SLICE_TICKS = 100_000;
 
   /** The value under {@link Layout#WINDING_UP_KEY} once the service has waited to leave. */
   private static final byte[] HAS_WAITED = {1};
@@ -85,12 +87,7 @@ final class Turn {
     if (entry != null && timer != null && timer.dueMs() <= Math.min(untilMs, upgradeMs)) {
       state.remove(entry.key());
       cut.count(Prices.rowTicks(timer.arguments().size()));
-      Routine method = service.timed(timer.method());
-      Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
-      Transaction firing = prepaid(timer.cause(), timer.payer(), held);
-      firing.dueMs = timer.dueMs();
-      return run(
-          method, firing.accounts.release(timer.arguments(), service.id(), entry.key()), firing);
+      return fire(entry);
     }
     if (posted != null && upgradeMs <= untilMs) {
       return upgrade(posted);
@@ -100,7 +97,34 @@ final class Turn {
     Routine onEnd = Objects.requireNonNull(service.service().ending()).onEnd();
     Transaction transaction = prepaid(service.id(), charter.payer(), onEnd.cost());
     new Upgrades(transaction, service).withdraw();
-    return run(onEnd, Value.Items.UNIT, transaction);
+    run(onEnd, Value.Items.UNIT, transaction, Long.MAX_VALUE);
+    return transaction.finish(Progress.Phase.LATER);
+  }
+
+  /**
+   * A timer has held its own room, and takes more only by setting others from a stack. If the ledger
+   * is too full for that, it runs again and each of those takes its {@code else}.
+   */
+  private Result fire(OrderedMap.Entry timer) {
+    Transaction firing = attempt(timer, false);
+    if (firing.lackedRoom()) {
+      firing.abandon();
+      firing = attempt(timer, true);
+    }
+    return firing.finish(Progress.Phase.LATER);
+  }
+
+  private Transaction attempt(OrderedMap.Entry entry, boolean isOutOfRoom) {
+    Layout.Timer timer = Layout.Timer.of(entry.value());
+    Routine method = service.timed(timer.method());
+    Cost held = new Cost(timer.steps(), timer.room(), method.cost().work());
+    Transaction firing = prepaid(timer.cause(), timer.payer(), held);
+    firing.dueMs = timer.dueMs();
+    firing.isOutOfRoom = isOutOfRoom;
+    Value arguments = firing.accounts.release(timer.arguments(), service.id(), entry.key());
+    boolean isLimited = !isOutOfRoom && cut.has(TIMERS_KEEP_TO_CAPACITY);
+    run(method, arguments, firing, isLimited ? cut.unitsLeft() : Long.MAX_VALUE);
+    return firing;
   }
 
   private Result upgrade(Upgrade due) {
@@ -112,15 +136,13 @@ final class Turn {
     return transaction.finish(Progress.Phase.LATER);
   }
 
-  private Result run(Routine routine, Value arguments, Transaction transaction) {
+  private void run(Routine routine, Value arguments, Transaction transaction, long growthUnitsMax) {
     Value[] given = ((Value.Items) arguments).items();
     transaction.attempt(
         () -> {
           Evaluator.call(transaction, transaction.visit(service), routine, given, null);
           return Value.Items.UNIT;
-        },
-        Long.MAX_VALUE);
-    return transaction.finish(Progress.Phase.LATER);
+        }, growthUnitsMax);
   }
 
   private Result sendSliceHome() {

@@ -154,9 +154,6 @@ class CutSharesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/growth-past-capacity.md",
-      withExceptions = AssertionError.class)
   void aTimerThatAStackPaysForAddsNoRowsPastTheCapacity() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 64 << 10));
     story = new ServiceStory(exchange);
@@ -180,7 +177,30 @@ class CutSharesTest {
   }
 
   @Test
-  void deploymentsThatEachFitDoNotPassTheCapacityTogether() {
+  void butOneThatAddsNothingGoesOnInAFullLedger() {
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 64 << 10));
+    story = new ServiceStory(exchange);
+    Published rent = story.deploy("rent", """
+        ends never {
+          cell last: Nat
+          table notes: Nat -> Nat
+          method add() { last += 1; notes.put(last, 0) }
+          method begin(pot: Stack) { try pay(pot) at now() + 1000 }
+          cell fuel: Stack = draw(owner, 900)
+          private method pay(pot: Stack) {
+            deposit(pot.split(1) else (), owner)
+            if (count(pot) > 0) { try pay(pot) at now() + 1000 from fuel else refund(fuel) }
+          }
+        }""");
+    story.call(1, "rent.begin(draw(wallet, 5))", rent);
+    exchange.cutOf(List.of(many(256, _ -> story.block(2, "rent.add()", rent))));
+    assertThat(exchange.ledger.keptBytes()).isGreaterThan((64 << 10) - Tariff.UNIT_BYTES);
+    exchange.runOut();
+
+    assertThat(exchange.money(1)).isEqualTo(MONEY - 5);
+  }
+
+  @Test void deploymentsThatEachFitDoNotPassTheCapacityTogether() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 256 << 10));
     Data text = new Data.Text("x".repeat(10_000));
     List<CheckedCut.Entry> hoards =
