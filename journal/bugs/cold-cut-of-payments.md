@@ -19,3 +19,12 @@ Another driver gave 89 ms for the dearest plain cut an hour before, so the host 
 The meter counted 5.3 to 5.6 million ticks for each, which stand for about 55 ms. The profile of those trials is flat: a quarter starts the runs, under a third runs them, a sixth writes the state, and no method takes over 4%.
 
 **Why it has no test.** The count that a test could hold, the cut's work, is within its limit. What is too high is the time of a tick on this host, and a test of that would pass or fail with the machine.
+
+**What failed.** We halved a cold cut to 2.5 million ticks, and ran `bench dearest`'s trial of the first row on a host with a load of about 88 on 32 cores.
+
+| Ticks | First three cuts, ms | Next twelve, ms | Deployments in three cuts |
+|---|---|---|---|
+| 5 million | 151 to 456 | 69 to 126 | 936 |
+| 2.5 million | 87 to 340 | 49 to 89 | 347 |
+
+A new process's first cuts still take over three times the bound, and a large ledger would take in 63% fewer of these deployments on any host. It was left out.

@@ -18,3 +18,5 @@
 Forty payers' 40,000 timers for one time fired up to 4 s late. A cut's work is bounded and the number of timers for one time is not, so some must be. Each author and signer has its share, and the order of calls and deadlines holds.
 
 **Reopened.** A model reviewer found that the argument against any fix falls short: it weighs a trade, and does not consider calls that are declared.
+
+**What failed.** We built that: a run whose proved bound is at most a million steps held the deadlines of its imports until it ended. The test here then passed, with the rest of `DeadlineTest`. But such a run gets only its share of the long runs' time. One of them, beside 99 strangers' endless loops, held a deadline for the whole 60 s that we watched, where 10 s is the limit now. So anyone could put a refund off again, and it was left out. Giving such runs priority would only make the strangers' loops declare the same.

@@ -14,3 +14,5 @@
 **Left.** A turn still waits for all earlier ones of its own weight.
 
 **Cost.** Timers can take three 32nds of a cut more.
+
+**What failed.** We built what plain timers do under a backlog: each cut also took the latest heavy turn that was due. `norADearOne` then passed. But once half of its 30 services fell due 1 ms after the victim, that waited 8 cuts again, and the wait grows with their number. Any order by time, service or payer can be gamed so, since all three are nearly free. It was left out. Turns would have to be ordered by something scarce, such as tokens paid for priority.

@@ -27,7 +27,9 @@ Nor can it be kept out: until the answer comes it looks just like a call that st
 A stranger's listener can also use a long call's deposit up just before rationing begins.
 A longer rehearsal only moves the limit for loops. A program's own runs are not put off, since that would change the order of their output.
 
-**Why it stays.** Rehearsal and `spareBytes` are what was built. The designs below were worked out on paper only, and none was prototyped. For a loop, or an answer that comes at once, a fix may exist. It would reorder the tasks of every run, and [the last change of that kind](first-fix-of-missing-entries.md) caused worse bugs than this stall, which loses nothing.
+**What failed.** We let the body that gets the other program's answer go on without room. The test still failed, since the copy comes a body later. Then we let all of a call go on once it had begun. The test passed, but 100 calls stored 2 MB with no deposit in 5 s, in a ledger of 4 MiB that should have lent under 80 KB, and three tests of `CreditTest` failed. That trades a stall for a full disk, so both were left out.
+
+**Why it stays.** The other designs below were worked out on paper only. For a loop, or an answer that comes at once, a fix may exist. It would reorder the tasks of every run, and [the last change of that kind](first-fix-of-missing-entries.md) caused worse bugs than this stall, which loses nothing.
 
 | Rejected | Why |
 |---|---|

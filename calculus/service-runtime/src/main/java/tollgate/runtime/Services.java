@@ -75,6 +75,11 @@ public final class Services {
     this.holdings = new Holdings(records, source);
   }
 
+  /** The bytes of all programs that it has checked. Caches decide that, so no result may. */
+  public long checkedBytes() {
+    return programs.checkedBytes();
+  }
+
   /** The cut must be finished or abandoned before the next begins. */
   public ServiceCut begin(long height, long timeMs, World world) {
     return new ServiceCut(this, height, timeMs, world);

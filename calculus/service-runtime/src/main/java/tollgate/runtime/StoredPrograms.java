@@ -7,6 +7,7 @@ import tollgate.codec.Hash;
 import tollgate.codec.Recent;
 import tollgate.kernel.Limits;
 import tollgate.kernel.check.Checker;
+import tollgate.kernel.check.Verdict;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.ServiceLimits;
@@ -23,6 +24,7 @@ final class StoredPrograms {
   private final Recent<Hash, VerifiedProgram> checked;
   private final Recent<Hash, Long> cellBytes = new Recent<>(CELL_SIZES_MAX);
   private @Nullable Consumer<Hash> meter;
+  private long checkedBytes;
 
   /**
    * A cut pays to load a program once, so the cache holds all that a full cut and its last call can
@@ -42,10 +44,20 @@ final class StoredPrograms {
     meter = onUse;
   }
 
+  /** The only way in which services' work checks a program. */
+  Verdict check(byte[] code) {
+    checkedBytes += code.length;
+    return Checker.check(code);
+  }
+
+  long checkedBytes() {
+    return checkedBytes;
+  }
+
   /** One that is stored. */
   VerifiedProgram get(Hash program) {
     noteUse(program);
-    return checked.getOrAdd(program, () -> Checker.check(bytesOf(program)).orThrow());
+    return checked.getOrAdd(program, () -> check(bytesOf(program)).orThrow());
   }
 
   @Nullable VerifiedProgram find(Hash hash) {

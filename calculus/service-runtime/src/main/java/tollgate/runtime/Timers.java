@@ -40,9 +40,9 @@ record Timers(Transaction transaction, Scope scope) {
       transaction.setAside(held.steps(), held.room(), service.id());
     } else if (hasEnded(filedMs)) {
       return "no stack pays for a timer once the service has ended";
- } else if (transaction.isOutOfRoom) {
- return "the ledger is too full for this timer";
- } else {
+    } else if (transaction.isOutOfRoom) {
+      return "the ledger is too full for this timer";
+    } else {
       long tokens = held.steps() + transaction.cut.services.tariff.tokensFor(held.room());
       if (!fuel.asset().equals(Stack.TOKEN) || fuel.count() < tokens) {
         return "the stack has too few tokens to pay for the timer";

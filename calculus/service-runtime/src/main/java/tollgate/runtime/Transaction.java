@@ -46,9 +46,9 @@ final class Transaction {
   long dueMs;
 
   /** Whether no stack may pay for a timer, since the ledger is full. */
- boolean isOutOfRoom;
+  boolean isOutOfRoom;
 
- /** How many terms are being evaluated, in all services. A fault leaves it behind. */
+  /** How many terms are being evaluated, in all services. A fault leaves it behind. */
   int nesting;
 
   /** Set by an {@code abort}, while the frames above it return. */

@@ -1,6 +1,5 @@
 package tollgate.runtime;
 
-import tollgate.machine.edition.Gate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import tollgate.kernel.service.Prices;
 import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Type;
 import tollgate.machine.Progress;
+import tollgate.machine.edition.Gate;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
@@ -26,7 +26,7 @@ import tollgate.runtime.value.Value;
  */
 final class Turn {
   private static final Gate TIMERS_KEEP_TO_CAPACITY = Gate.since(7);
- private static final int SLICE_TICKS = 100_000;
+  private static final int SLICE_TICKS = 100_000;
 
   /** The value under {@link Layout#WINDING_UP_KEY} once the service has waited to leave. */
   private static final byte[] HAS_WAITED = {1};
@@ -102,8 +102,8 @@ final class Turn {
   }
 
   /**
-   * A timer has held its own room, and takes more only by setting others from a stack. If the ledger
-   * is too full for that, it runs again and each of those takes its {@code else}.
+   * A timer has held its own room, and takes more only by setting others from a stack. If the
+   * ledger is too full for that, it runs again and each of those takes its {@code else}.
    */
   private Result fire(OrderedMap.Entry timer) {
     Transaction firing = attempt(timer, false);
@@ -142,7 +142,8 @@ final class Turn {
         () -> {
           Evaluator.call(transaction, transaction.visit(service), routine, given, null);
           return Value.Items.UNIT;
-        }, growthUnitsMax);
+        },
+        growthUnitsMax);
   }
 
   private Result sendSliceHome() {

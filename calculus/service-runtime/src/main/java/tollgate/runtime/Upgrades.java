@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.kernel.Program;
-import tollgate.kernel.check.Checker;
 import tollgate.kernel.check.Refusal;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.kernel.service.Cost;
@@ -94,7 +93,7 @@ record Upgrades(Transaction transaction, Deployed service) {
 
   private VerifiedProgram successor(byte[] code) {
     VerifiedProgram next =
-        switch (Checker.check(code)) {
+        switch (transaction.cut.services.programs.check(code)) {
           case VerifiedProgram checked -> checked;
           case Refusal refusal -> throw unfit(refusal.message());
         };

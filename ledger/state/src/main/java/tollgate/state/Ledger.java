@@ -134,7 +134,7 @@ public final class Ledger {
     engine = rules().open(commons);
   }
 
-  private Engine engine() {
+  Engine engine() {
     return Objects.requireNonNull(engine, "the rules could not be opened");
   }
 

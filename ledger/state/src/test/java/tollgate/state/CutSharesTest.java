@@ -180,7 +180,10 @@ class CutSharesTest {
   void butOneThatAddsNothingGoesOnInAFullLedger() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 64 << 10));
     story = new ServiceStory(exchange);
-    Published rent = story.deploy("rent", """
+    Published rent =
+        story.deploy(
+            "rent",
+            """
         ends never {
           cell last: Nat
           table notes: Nat -> Nat
@@ -200,7 +203,8 @@ class CutSharesTest {
     assertThat(exchange.money(1)).isEqualTo(MONEY - 5);
   }
 
-  @Test void deploymentsThatEachFitDoNotPassTheCapacityTogether() {
+  @Test
+  void deploymentsThatEachFitDoNotPassTheCapacityTogether() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 256 << 10));
     Data text = new Data.Text("x".repeat(10_000));
     List<CheckedCut.Entry> hoards =

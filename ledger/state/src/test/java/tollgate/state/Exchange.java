@@ -78,6 +78,9 @@ final class Exchange {
   /** What the last cut allocated on the heap. */
   long allocatedBytes;
 
+  /** The bytes of services' programs that it checked on the copy, whose caches were empty. */
+  long checkedBytes;
+
   private final Rulebook rulebook;
   private final Map<Hash, Receipt> answers = new HashMap<>();
   private final Map<String, VerifiedProgram> pinned = new HashMap<>();
@@ -310,7 +313,9 @@ final class Exchange {
     if (!isChecked) {
       return apply(cut, ledger, switches, Workers.NONE);
     }
-    Applied again = apply(cut, restored(), switches, Schedules.any(cut.height()));
+    Ledger copy = restored();
+    Applied again = apply(cut, copy, switches, Schedules.any(cut.height()));
+    checkedBytes = ((Books) copy.engine()).services().checkedBytes();
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
     Applied applied = apply(cut, ledger, switches, Workers.NONE);

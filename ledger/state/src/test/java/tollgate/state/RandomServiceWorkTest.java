@@ -20,11 +20,11 @@ import tollgate.state.store.MemoryLog;
 import tollgate.state.store.Storage;
 
 /**
- * Services with imports, upgrades, timers and values of mixed sizes. What a cut writes and
- * allocates must follow from its ticks. Checking a program allocates many times its bytes, so that
- * is bounded too.
+ * Services with imports, upgrades, timers and values of mixed sizes. What a cut checks, writes and
+ * allocates must follow from its ticks.
  */
 class RandomServiceWorkTest {
+  private static final int TICKS_PER_CHECKED_BYTE_MIN = 8;
   private static final int WRITTEN_PER_TICK_MAX = 2;
   private static final int ALLOCATED_PER_TICK_MAX = 40;
 
@@ -42,6 +42,7 @@ class RandomServiceWorkTest {
   private final ServiceStory story = new ServiceStory(exchange);
   private final List<Service> services = new ArrayList<>();
   private Random random;
+  private long checkedBytes;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("tollgate.seeds", 2));
@@ -59,20 +60,22 @@ class RandomServiceWorkTest {
               .limit(i < 34 ? 0 : random.nextInt(8, 16))
               .map(Service::published)
               .toArray(Published[]::new);
-      services.add(
-          new Service(
-              story.deploy("s" + i, source(oneOf(0, 0, 20, 40), imports), imports), imports));
+      Published born = story.draft("s" + i, source(oneOf(0, 0, 20, 40), imports), imports);
+      check(List.of(born.entry()));
+      assertThat(exchange.fate(born.entry())).isEqualTo("EXECUTED");
+      services.add(new Service(born, imports));
     }
     for (int round = 0; round < 30; round++) {
       Service service = services.get(random.nextInt(round % 3 == 0 ? 0 : 34, services.size()));
       if (random.nextBoolean()) {
         var next =
             story.successor(service.published(), source(40, service.imports()), service.imports());
-        story.post(0, service.published(), next.orThrow().program().bytes());
+        check(List.of(story.posting(0, service.published(), next.orThrow().program().bytes())));
       }
       exchange.nowMs += random.nextInt(8) == 0 ? 5_000 : 0;
       check(Stream.generate(() -> call(service)).limit(random.nextInt(3)).toList());
     }
+    assertThat(checkedBytes).isGreaterThan(1 << 20);
   }
 
   private void check(List<CheckedCut.Entry> calls) {
@@ -83,6 +86,10 @@ class RandomServiceWorkTest {
     assertThat(log.end() - before)
         .as("written")
         .isLessThan((256 << 10) + WRITTEN_PER_TICK_MAX * ticks);
+    assertThat(exchange.checkedBytes)
+        .as("checked")
+        .isLessThanOrEqualTo(ticks / TICKS_PER_CHECKED_BYTE_MIN);
+    checkedBytes += exchange.checkedBytes;
     assertThat(exchange.allocatedBytes)
         .as("allocated")
         .isLessThan((16 << 20) + ALLOCATED_PER_TICK_MAX * ticks);

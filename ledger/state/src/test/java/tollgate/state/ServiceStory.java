@@ -102,10 +102,14 @@ final class ServiceStory {
 
   /** Posts new code for a service. */
   Receipt post(int user, Published service, byte[] code) {
+    return run(posting(user, service, code));
+  }
+
+  CheckedCut.Entry posting(int user, Published service, byte[] code) {
     String source =
         "param code: Bytes<49152>\npurse wallet\n%satomic as wallet { %s.upgrade(code) }"
             .formatted(importing(service), service.label());
-    return run(entry(user, source, List.of(new Data.Blob(Bytes.wrap(code))), service));
+    return entry(user, source, List.of(new Data.Blob(Bytes.wrap(code))), service);
   }
 
   /** A block that speaks for a user's {@code wallet}. */
