@@ -3,7 +3,6 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { Decoder, demand, Encoder, type Hash, hashOf, MalformedError, toHex } from "./codec.js";
 import { type Network, quorumOf, statement, type Validator } from "./network.js";
 import type { Peer } from "./peer.js";
-import { ApiError } from "./problem.js";
 
 const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const VOTE_BYTES = 96;
@@ -168,11 +167,7 @@ export class Committee {
   async #takePage(peer: Peer, signal: AbortSignal): Promise<void> {
     const known = this.#latest;
     const path = `/v1/handovers?afterEpoch=${known.network.epoch}`;
-    const page = await peer.fetch({ path }, signal).catch((thrown: unknown) => {
-      // A validator of an older release has no such route, and its votes are simply false.
-      if (thrown instanceof ApiError && !thrown.isValidatorsFault) return Uint8Array.of(0);
-      throw thrown;
-    });
+    const page = await peer.fetch({ path }, signal);
     if (this.#latest === known) {
       Decoder.whole(page, (from) => from.list(() => this.#readHandover(from)));
     }

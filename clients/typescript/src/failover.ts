@@ -103,14 +103,14 @@ export class Itinerary {
    */
   onBusy(peer: Peer): void {
     // Each door keeps a little room for retries, which many that come by one route soon use up.
-    if (++this.#busyAnswers === QUICK_RETRIES) this.#scatter();
+    if (++this.#busyAnswers === QUICK_RETRIES) this.scatter();
     const turn = this.#busyAnswers % BUSY_ANSWERS_PER_RETURN;
     if (turn === BUSY_ANSWERS_PER_RETURN / 2) this.#toRevisit = peer;
     this.#isRevisitDue = turn === 0;
   }
 
   /** From now on, the preferred ones are no likelier than the others. */
-  #scatter(): void {
+  scatter(): void {
     const first = Math.floor(Math.random() * this.peers.length);
     this.peers = [...this.peers.slice(first), ...this.peers.slice(0, first)];
   }

@@ -12,7 +12,10 @@ const PAUSE_MS_MAX = 500;
 const REQUEST_TIMEOUT_MS = 10_000;
 /** Before anyone is taken to be down in a search for an archive, it is asked again so often. */
 const SEARCH_RETRIES = 4;
-/** An error about what would prove itself proves nothing, so a few may end the read. */
+/**
+ * Of what would prove itself, "not yet" proves nothing, so a few may end the read. All but the
+ * first are taken at random, so that no liars can end every try.
+ */
 const FEW_DENIALS = 3;
 
 export type Read<T> = (peer: Peer, signal: AbortSignal, offTheClock: OffTheClock) => Promise<T>;
@@ -129,7 +132,9 @@ class Inquiry<T> {
       this.#finish();
       return;
     }
-    while (this.#awaited.size < this.#tally.wanted + this.#prunings.count) {
+    // Each brings two more, or over a third would have to be asked one by one.
+    const furtherDenials = this.#needsOneOnly ? Math.max(0, this.#denials.count - FEW_DENIALS) : 0;
+    while (this.#awaited.size < this.#tally.wanted + this.#prunings.count + furtherDenials) {
       const peer = this.#itinerary.next();
       if (peer === undefined) {
         this.#onAllAsked();
@@ -235,6 +240,7 @@ class Inquiry<T> {
     if (isOwnFault && problem.code !== "false-answer") this.#toAskAgain.push(peer);
     if (isDenial) {
       this.#denials.hear(identity, problem);
+      if (this.#needsOneOnly) this.#itinerary.scatter();
     } else if (problem.needsArchive && this.roster.isWitness(peer)) {
       this.#prunings.hear(identity, problem);
       this.#tally.hearOfLack?.(problem, identity);
@@ -250,7 +256,7 @@ class Inquiry<T> {
     if (denial === undefined) return false;
     const { size } = denial.sayers;
     const areEnough = this.#needsOneOnly
-      ? size >= FEW_DENIALS
+      ? ["unknown", "behind"].includes(denial.problem.code) && size >= FEW_DENIALS
       : this.#tally.witnesses.missing(denial.sayers) === 0;
     return size >= this.roster.witnessesMin || (areEnough && size > this.#prunings.count);
   }

@@ -79,7 +79,14 @@ export class Present {
   }
 
   readonly #latest = async (peer: Peer, request: AbortSignal): Promise<Checkpoint> => {
-    const proof = await peer.fetch({ path: "/v1/checkpoints/latest" }, request);
+    const proof = await peer
+      .fetch({ path: "/v1/checkpoints/latest" }, request)
+      .catch((thrown: unknown) => {
+        // Every validator has one, and its excuse must not pass for the answer to another read.
+        if (!(thrown instanceof ApiError) || thrown.isValidatorsFault || thrown.code === "busy")
+          throw thrown;
+        throw new ApiError("not-ready", `${peer.base} gave no latest checkpoint`);
+      });
     return Decoder.whole(proof, (from) => this.roster.committee.readCertified(from));
   };
 }

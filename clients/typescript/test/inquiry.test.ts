@@ -2,13 +2,16 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
+import { Committee } from "../src/committee.js";
 import { inquire } from "../src/inquiry.js";
 import { Json } from "../src/json.js";
 import type { Peer } from "../src/peer.js";
+import { Present } from "../src/present.js";
 import { ApiError, type ErrorCode } from "../src/problem.js";
 import { Agreement } from "../src/tally.js";
 import { outcomeOf, stoppedClock } from "./clock.js";
 import { rosterOf } from "./roster.js";
+import { network } from "./vectors.js";
 
 function scriptsIn(cell: string): string[][] {
   return [...cell.matchAll(/(?:(\d+)\*)?(\S+)/g)].flatMap(([, count = "1", words = ""]) =>
@@ -37,8 +40,32 @@ function read(t: TestContext, kind: string, validators: string[][], followers: s
       ? { tally: new Agreement<string>(roster.sample(), (answer) => answer) }
       : { isProved: true, awaitsEveryone: kind === "cuts" };
   const timing = { hedgeMs: 700, patienceMs: 5_000 };
-  return inquire({ ...how, ask: (peer) => say(scripts.get(peer)) }, roster, timing);
+  const poll = (tries: number): Promise<string> => {
+    const once = inquire({ ...how, ask: (peer) => say(scripts.get(peer)) }, roster, timing);
+    return tries === 1 ? once : once.catch(() => poll(tries - 1));
+  };
+  return poll(kind === "polled" ? 30 : 1);
 }
+
+test("an excuse for a checkpoint is no answer to another read", async (t) => {
+  const pass = stoppedClock(t);
+  const { roster } = rosterOf(4, 0);
+  roster.peers.forEach((peer, i) =>
+    t.mock.method(peer, "fetch", () => say([i === 0 ? "unknown" : "unreachable"])),
+  );
+  const got = await outcomeOf(
+    new Present(roster, { hedgeMs: 700, patienceMs: 5_000 }).recent(),
+    pass,
+  );
+  assert.equal(got instanceof ApiError && got.code, "not-ready");
+});
+
+test("one that is too busy to show handovers has not shown that there are none", async (t) => {
+  const { roster } = rosterOf(1, 0);
+  const peer = roster.peers[0] ?? assert.fail();
+  t.mock.method(peer, "fetch", () => say(["busy"]));
+  await assert.rejects(new Committee(network).catchUp(peer, t.signal), { code: "busy" });
+});
 
 for (const row of readFileSync("vectors/inquiries.txt", "utf8").match(/^\w.*/gm) ?? []) {
   const [kind = "", validators = "", followers = "", end = ""] = row.split(/ *\| */);

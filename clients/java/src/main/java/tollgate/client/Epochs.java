@@ -134,10 +134,10 @@ final class Epochs {
 
   private boolean take(Response response) {
     Lineage later;
+    if (!response.isOk()) {
+      throw new ApiException(ApiException.problemOf(response));
+    }
     try {
-      if (!response.isOk()) {
-        return false;
-      }
       later =
           new Lineage(network, committee()).following(Handover.listFrom(response.body().array()));
     } catch (MalformedException _) {

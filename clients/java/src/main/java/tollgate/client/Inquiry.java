@@ -29,7 +29,10 @@ final class Inquiry<T> implements Dispatch.Job {
   /** Before anyone is taken to be down in a search for an archive, it is asked again so often. */
   private static final int SEARCH_RETRIES = 4;
 
-  /** An error about what would prove itself proves nothing, so a few may end the read. */
+  /**
+   * Of what would prove itself, "not yet" proves nothing, so a few may end the read. All but the first
+   * are taken at random, so that no liars can end every try.
+   */
   private static final int FEW_DENIALS = 3;
 
   private static final Problem UNCONFIRMED =
@@ -117,7 +120,7 @@ final class Inquiry<T> implements Dispatch.Job {
       giveUp();
       return;
     }
-    while (awaited.size() < tally.wanted() + prunings.count()) {
+    while (awaited.size() < tally.wanted() + prunings.count() + furtherDenials()) {
       Optional<Peer> next = itinerary.next();
       if (next.isEmpty()) {
         onAllAsked();
@@ -125,6 +128,11 @@ final class Inquiry<T> implements Dispatch.Job {
       }
       ask(new Request(next.get()), patienceMs);
     }
+  }
+
+  /** Each brings two more, or over a third would have to be asked one by one. */
+  private int furtherDenials() {
+    return needsOneOnly ? Math.max(0, denials.count() - FEW_DENIALS) : 0;
   }
 
   private void onAllAsked() {
@@ -248,6 +256,9 @@ final class Inquiry<T> implements Dispatch.Job {
     }
     if (isDenial) {
       denials.hear(peer.identity(), problem);
+      if (needsOneOnly) {
+        itinerary.scatter();
+      }
     } else if (needsArchive) {
       itinerary.preferArchives();
       if (dispatch.isWitness(peer)) {
@@ -267,9 +278,10 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** It takes as many as an answer does, and they cannot end a search for an archive. */
   private boolean isBorneOut(Denials.Denial denial) {
+    boolean isNotYet = Set.of(ErrorCode.UNKNOWN, ErrorCode.BEHIND).contains(denial.problem().code());
     boolean areEnough =
         needsOneOnly
-            ? denial.count() >= FEW_DENIALS
+            ? isNotYet && denial.count() >= FEW_DENIALS
             : tally.witnesses().missing(denial.sayers()) == 0;
     return denial.count() >= enough() || (areEnough && denial.count() > prunings.count());
   }

@@ -38,7 +38,7 @@ final class Peer {
 
   private static final int IDLENESS_MAX = 24;
 
-  private static final Set<ErrorCode> OWN_FAULTS =
+  static final Set<ErrorCode> OWN_FAULTS =
       Set.of(
           ErrorCode.UNREACHABLE, ErrorCode.NOT_READY, ErrorCode.INTERNAL, ErrorCode.FALSE_ANSWER);
 

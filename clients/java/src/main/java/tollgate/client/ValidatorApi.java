@@ -125,8 +125,15 @@ public final class ValidatorApi {
 
   /** That it is the latest is this validator's word. */
   CompletableFuture<Checkpoint> latest() {
-    return certified(checkpointAt("latest"), this::verified)
+    return certified(checkpointAt("latest").exceptionallyCompose(this::asOwnFault), this::verified)
         .thenApply(CertifiedCheckpoint::checkpoint);
+  }
+
+  /** Every validator has a latest checkpoint, and its excuse must not pass for the answer to another read. */
+  private <T> CompletableFuture<T> asOwnFault(Throwable thrown) {
+    ErrorCode code = ApiException.problemOf(thrown).code();
+    return CompletableFuture.failedFuture(
+        code == ErrorCode.BUSY || Peer.OWN_FAULTS.contains(code) ? thrown : new ApiException(new Problem(ErrorCode.NOT_READY, base() + " gave no latest checkpoint")));
   }
 
   /** The same, if it is recent by this machine's clock. */

@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import org.junit.jupiter.api.Test;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,8 +60,36 @@ class InquiryTest {
       case "proved" -> client.proved(0, this::answer);
       case "cuts" ->
           dispatch.read(dispatch.withFollowers(List.of()), 0, this::answer, Agreement.ofCuts());
+      case "polled" -> polled(dispatch, 30);
       default -> client.borneOut(this::answer, identity());
     };
+  }
+
+  private CompletableFuture<String> polled(Dispatch dispatch, int tries) {
+    var read = dispatch.read(List.of(0, 1, 2), 0, this::answer, Agreement.ofCuts());
+    return tries == 1 ? read : read.exceptionallyCompose(_ -> polled(dispatch, tries - 1));
+  }
+
+  @Test
+  void anExcuseForACheckpointIsNoAnswerToAnotherRead() {
+    try (MockNetwork network = new MockNetwork(4);
+        Client client = network.open(Options.DEFAULT.withPatienceMs(5_000))) {
+      network.get(0).refuseReads(new Problem(ErrorCode.UNKNOWN, "no one publishes that name"));
+      network.get(0).refusedPath = "/v1/checkpoints/latest";
+      List.of(1, 2, 3).forEach(it -> network.get(it).stop());
+      assertThat(client.dispatch().onceCommitteeIsKnown(true).handle((_, thrown) -> wordOf(thrown)).join()).startsWith("not-ready");
+    }
+  }
+
+  @Test
+  void oneThatIsTooBusyToShowHandoversIsNoLiar() {
+    try (MockNetwork network = new MockNetwork(1);
+        Client client = network.open(Options.DEFAULT)) {
+      network.get(0).refuseReads(new Problem(ErrorCode.BUSY, "later"));
+      network.get(0).refusedPath = "/v1/handovers";
+      network.handOverTo(1);
+      assertThat(client.validator(0).latest().handle((_, thrown) -> wordOf(thrown)).join()).startsWith("busy");
+    }
   }
 
   private static List<String> scriptsIn(String cell) {

@@ -84,6 +84,7 @@ final class MockNetwork implements AutoCloseable {
     volatile boolean admitsFirst;
     volatile int readStatus = 200;
     volatile int codeOfStatus = 200;
+    volatile String refusedPath = "";
     volatile int repeats = 1;
     volatile byte[] lastBody = new byte[0];
 
@@ -156,7 +157,7 @@ final class MockNetwork implements AutoCloseable {
               ? exchange.getRequestBody().readAllBytes()
               : lastBody;
       URI uri = exchange.getRequestURI();
-      Optional<byte[]> routed = routes.apply(uri).or(() -> committeesOwn(uri));
+      Optional<byte[]> routed = routes.apply(uri).or(() -> committeesOwn(uri).filter(_ -> !uri.getPath().equals(refusedPath)));
       int routedCode = uri.getPath().equals("/v1/status") ? codeOfStatus : 200;
       exchange.sendResponseHeaders(routed.isPresent() ? routedCode : readStatus, 0);
       exchange.getResponseBody().write(routed.orElse(onRead));
