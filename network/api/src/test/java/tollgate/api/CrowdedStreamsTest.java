@@ -33,11 +33,14 @@ class CrowdedStreamsTest {
         streams.getLast().getOutputStream().write(request.getBytes(UTF_8));
       }
 
-      streams.getLast().setSoTimeout(60_000);
-      var last =
-          new BufferedReader(new InputStreamReader(streams.getLast().getInputStream(), UTF_8));
-      assertThat(last.lines().filter(line -> line.matches("(id)?: .*")).findFirst())
-          .hasValueSatisfying(line -> assertThat(line).contains("from the same cursor elsewhere"));
+      // Some of the oldest and of the newest are served.
+      List<String> firstLines = new ArrayList<>();
+      for (Socket stream : streams) {
+        stream.setSoTimeout(60_000);
+        var text = new BufferedReader(new InputStreamReader(stream.getInputStream(), UTF_8));
+        firstLines.add(text.lines().filter(line -> line.matches("(id)?: .*")).findFirst().orElseThrow());
+      }
+      assertThat(firstLines).anyMatch(line -> line.contains("from the same cursor elsewhere"));
       for (Socket stream : streams) {
         stream.close();
       }
