@@ -30,8 +30,8 @@ final class Inquiry<T> implements Dispatch.Job {
   private static final int SEARCH_RETRIES = 4;
 
   /**
-   * Of what would prove itself, "not yet" proves nothing, so a few may end the read. All but the first
-   * are taken at random, so that no liars can end every try.
+   * Of what would prove itself, "not yet" proves nothing, so a few may end the read. All but the
+   * first are taken at random, so that no liars can end every try.
    */
   private static final int FEW_DENIALS = 3;
 
@@ -278,7 +278,8 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** It takes as many as an answer does, and they cannot end a search for an archive. */
   private boolean isBorneOut(Denials.Denial denial) {
-    boolean isNotYet = Set.of(ErrorCode.UNKNOWN, ErrorCode.BEHIND).contains(denial.problem().code());
+    boolean isNotYet =
+        Set.of(ErrorCode.UNKNOWN, ErrorCode.BEHIND).contains(denial.problem().code());
     boolean areEnough =
         needsOneOnly
             ? isNotYet && denial.count() >= FEW_DENIALS

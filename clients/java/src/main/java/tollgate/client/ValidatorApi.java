@@ -129,11 +129,17 @@ public final class ValidatorApi {
         .thenApply(CertifiedCheckpoint::checkpoint);
   }
 
-  /** Every validator has a latest checkpoint, and its excuse must not pass for the answer to another read. */
+  /**
+   * Every validator has a latest checkpoint, and its excuse must not pass for the answer to another
+   * read.
+   */
   private <T> CompletableFuture<T> asOwnFault(Throwable thrown) {
     ErrorCode code = ApiException.problemOf(thrown).code();
     return CompletableFuture.failedFuture(
-        code == ErrorCode.BUSY || Peer.OWN_FAULTS.contains(code) ? thrown : new ApiException(new Problem(ErrorCode.NOT_READY, base() + " gave no latest checkpoint")));
+        code == ErrorCode.BUSY || Peer.OWN_FAULTS.contains(code)
+            ? thrown
+            : new ApiException(
+                new Problem(ErrorCode.NOT_READY, base() + " gave no latest checkpoint")));
   }
 
   /** The same, if it is recent by this machine's clock. */

@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import org.junit.jupiter.api.Test;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.schema.ErrorCode;
@@ -77,7 +77,13 @@ class InquiryTest {
       network.get(0).refuseReads(new Problem(ErrorCode.UNKNOWN, "no one publishes that name"));
       network.get(0).refusedPath = "/v1/checkpoints/latest";
       List.of(1, 2, 3).forEach(it -> network.get(it).stop());
-      assertThat(client.dispatch().onceCommitteeIsKnown(true).handle((_, thrown) -> wordOf(thrown)).join()).startsWith("not-ready");
+      assertThat(
+              client
+                  .dispatch()
+                  .onceCommitteeIsKnown(true)
+                  .handle((_, thrown) -> wordOf(thrown))
+                  .join())
+          .startsWith("not-ready");
     }
   }
 
@@ -88,7 +94,8 @@ class InquiryTest {
       network.get(0).refuseReads(new Problem(ErrorCode.BUSY, "later"));
       network.get(0).refusedPath = "/v1/handovers";
       network.handOverTo(1);
-      assertThat(client.validator(0).latest().handle((_, thrown) -> wordOf(thrown)).join()).startsWith("busy");
+      assertThat(client.validator(0).latest().handle((_, thrown) -> wordOf(thrown)).join())
+          .startsWith("busy");
     }
   }
 

@@ -157,7 +157,10 @@ final class MockNetwork implements AutoCloseable {
               ? exchange.getRequestBody().readAllBytes()
               : lastBody;
       URI uri = exchange.getRequestURI();
-      Optional<byte[]> routed = routes.apply(uri).or(() -> committeesOwn(uri).filter(_ -> !uri.getPath().equals(refusedPath)));
+      Optional<byte[]> routed =
+          routes
+              .apply(uri)
+              .or(() -> committeesOwn(uri).filter(_ -> !uri.getPath().equals(refusedPath)));
       int routedCode = uri.getPath().equals("/v1/status") ? codeOfStatus : 200;
       exchange.sendResponseHeaders(routed.isPresent() ? routedCode : readStatus, 0);
       exchange.getResponseBody().write(routed.orElse(onRead));

@@ -38,7 +38,8 @@ class CrowdedStreamsTest {
       for (Socket stream : streams) {
         stream.setSoTimeout(60_000);
         var text = new BufferedReader(new InputStreamReader(stream.getInputStream(), UTF_8));
-        firstLines.add(text.lines().filter(line -> line.matches("(id)?: .*")).findFirst().orElseThrow());
+        firstLines.add(
+            text.lines().filter(line -> line.matches("(id)?: .*")).findFirst().orElseThrow());
       }
       assertThat(firstLines).anyMatch(line -> line.contains("from the same cursor elsewhere"));
       for (Socket stream : streams) {
