@@ -42,14 +42,15 @@ So a trace may only speak against a disk. It holds the last vote, and [the time 
 
 **Proof makes it lost.** A disk that lacks a vote of its key's is lost, whoever shows the vote: a peer, `KEY.voted`, or the trace. A vote in a later epoch is such a vote, unless the disk has noted its move there.
 
-**Suspicion makes it no witness.** A copy may be current, so it is not lost. But it needs the answers of all, and of more originals than a quorum leaves out, or else its operator's word. It says in its answers that it is a copy.
+**Suspicion makes it no witness.** A copy may be current, so it is not lost. But it says in its answers that it is a copy, and counts towards no one's nine-tenths, not even its own.
 
 | Tried or weighed | Why not |
 |---|---|
 | A trace of the epoch alone, which barred that epoch | It missed restores within an epoch, and [had no way out](bugs/mended-fork-leaves-a-mute-validator.md) |
 | No trace, only marks on disks | `rsync -c` of a whole folder takes them along |
 | A trace on the machine's own disk | An image takes it along, and a key on another volume already gives as much |
-| A copy answers that it is lost | It needs no new frame, but one moved folder of four would then need operators after a blackout |
+| A copy answers that it is lost | It needs no new frame, but a quorum of current copies could then never be resumed |
+| Only copies distrust copies | It spared operators after a move, and [a tester forked it](bugs/noticed-copy-bears-out-images.md) |
 | Every restart of all needs operators | It alone stops [images](bugs/restored-disks-can-still-fork.md), and gives up power cuts |
 | Deleting a trace when its validator stops or leaves | That is when it is needed. A key has one, of 4 KiB, until the next reboot. Only throwaway networks delete theirs |
 

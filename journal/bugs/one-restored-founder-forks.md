@@ -14,6 +14,6 @@ With no word from anyone, [each sign of its own](../trusting-a-disk.md#what-spea
 
 **What failed.** The first fix had only the trace, and named it after the data's path. A tester forked it with a new path, and a reboot did as well. It ignored the marks of later epochs, and let copies bear each other out.
 
-**Cost.** If a quorum's folders are all copies, such as a sole validator's after a move, their operators must `resume` them. A caller whose hello is refused keeps its connection for up to 1 s.
+**Cost.** After a stop of all, copied folders can need `resume`, as a sole validator's does after a move. A caller whose hello is refused keeps its connection for up to 1 s.
 
 An image on a rebooted machine that hears nothing has no sign at all. [No fix exists for that](restored-disks-can-still-fork.md).

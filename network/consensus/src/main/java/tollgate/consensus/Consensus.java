@@ -100,7 +100,7 @@ public final class Consensus implements Ordering {
 
   /**
    * Before the start: says that the disk is a copy, and so may be old. In a stall, nothing then
-   * stands in for the answers of silent peers, and it bears out no other copy.
+   * stands in for the answers of silent peers, and it bears no one out.
    */
   public void doubtDisk() {
     trust.setCopy(true);

@@ -16,14 +16,14 @@ import java.util.stream.IntStream;
  * <ul>
  *   <li><b>More are ready than a quorum leaves out.</b> One of them is in every quorum, and a ready
  *       validator has forgotten nothing. This holds however many disks were restored.
- *   <li><b>Nine-tenths of all have answered, and are not lost.</b> They share over 2/3 - 1/10 =
- *       17/30 of the committee with every quorum, all of whom would have to be restored unnoticed,
- *       or lie. A lost disk remembers nothing, so its answer is no better than silence.
+ *   <li><b>Nine-tenths of all have answered, and are neither lost nor copies.</b> They share over
+ *       2/3 - 1/10 = 17/30 of the committee with every quorum, all of whom would have to be
+ *       restored unnoticed, or lie. A lost disk remembers nothing, so its answer is no better than
+ *       silence.
  * </ul>
  *
- * <p>A disk that is known to be a copy makes a wide restore likely. So it also waits for the last
- * tenth, and for more <i>originals</i> than a quorum leaves out: disks that are neither lost nor
- * copies. Copies alone cannot even show that their committee is still the network's.
+ * <p>A disk that is known to be a copy is no witness, not even for itself. It makes a wide restore
+ * likely, and so also waits for the last tenth.
  *
  * <p>Within the fault limit over two-thirds are ready, so the first holds, except where no one is
  * ready yet: at a launch, after a handover, and in a recovery. There the process has a reason of
@@ -118,9 +118,8 @@ final class DiskTrust {
   boolean isBorneOut() {
     return ready.cardinality() > context.committee().faultsMax()
         || (hasHeardAll() && mayOutwait())
-        || (10 * (unlost.cardinality() + 1) >= 9 * context.committee().size()
-            && (!isCopy
-                || (hasHeardAll() && originals.cardinality() > context.committee().faultsMax())));
+        || (10 * members(this::isOriginal).size() >= 9 * context.committee().size()
+            && !isUnheardCopy());
   }
 
   /** See {@link Warnings#awaited}. It is empty if time alone will end the wait. */
@@ -129,7 +128,11 @@ final class DiskTrust {
       return List.of();
     }
     List<Integer> missing = members(it -> it != context.self() && !unlost.get(it));
-    return missing.isEmpty() ? members(it -> !originals.get(it)) : missing;
+    return missing.isEmpty() ? members(it -> !isOriginal(it)) : missing;
+  }
+
+  private boolean isOriginal(int member) {
+    return member == context.self() ? !isCopy : originals.get(member);
   }
 
   List<Integer> lostPeers() {

@@ -89,6 +89,13 @@ final class Recovery {
     return standing;
   }
 
+  /**
+   * To a peer, ready means that we vote and have forgotten nothing, as holds from an unvoted start.
+   */
+  Standing standingToTell() {
+    return trust.isUnvoted() && mayVote() ? Standing.READY : standing;
+  }
+
   VoteMemory voteMemory() {
     if (standing != Standing.LOST && !reliesOnSurvivors) {
       return VoteMemory.OWN;
@@ -128,13 +135,10 @@ final class Recovery {
     reliesOnSurvivors = isAfterDisaster && !survivors.get(context.self());
     unheardSurvivors.or(survivors);
     unheardSurvivors.clear(context.self());
-    if (isAfterDisaster) {
-      // The operators say which disks count, and some members may never answer.
-      trust.setCopy(false);
-    }
     if (reliesOnSurvivors) {
       // Whatever the disk says: the operators did not vouch for it.
       standing = Standing.LOST;
+      trust.setCopy(false);
     }
   }
 
@@ -212,7 +216,8 @@ final class Recovery {
     trust.onAnswer(peer, answer.standing(), isFromCopy);
     if (answer.standing() != Standing.LOST) {
       answeredUnlost.set(peer);
-      unheardSurvivors.clear(peer);
+      // A backup brings the order back too, long after the operators vouched for the disk.
+      unheardSurvivors.set(peer, unheardSurvivors.get(peer) && isFromCopy);
       if (answer.standing() == Standing.READY) {
         answeredReady.set(peer);
       }
@@ -255,7 +260,7 @@ final class Recovery {
       voteLog.markCovered();
       standing = Standing.INTACT;
     }
-    if (isAfterDisaster && unheardSurvivors.isEmpty()) {
+    if (isAfterDisaster && unheardSurvivors.isEmpty() && !trust.isCopy()) {
       trust.presumeCurrent();
     }
     if (isUnbroken) {

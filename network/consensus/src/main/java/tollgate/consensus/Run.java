@@ -349,7 +349,10 @@ final class Run implements Recovery.Progress {
     }
     var answer =
         new Message.Answer(
-            ask.nonce(), recovery.standing(), certificates.frontier(), order.clocks().ownMs());
+            ask.nonce(),
+            recovery.standingToTell(),
+            certificates.frontier(),
+            order.clocks().ownMs());
     boolean ownsUp = recovery.isUnprovenCopy() && context.peers().reads(peer, Message.FromCopy.TAG);
     context.peers().reply(peer, ownsUp ? new Message.FromCopy(answer) : answer);
   }

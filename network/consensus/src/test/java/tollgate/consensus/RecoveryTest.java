@@ -149,10 +149,10 @@ final class RecoveryTest {
   }
 
   @Test
-  void copiesGoOnOnceAllHaveAnsweredAndOverAThirdAreOriginals() {
-    Cluster cluster = busy(4);
+  void aCopyGoesOnOnceAllHaveAnsweredAndNineTenthsAreOriginals() {
+    Cluster cluster = busy(10);
     cluster.members.forEach(Member::losePower);
-    cluster.members.subList(0, 2).forEach(member -> member.isCopy = true);
+    cluster.get(0).isCopy = true;
     cluster.members.forEach(Member::start);
     cluster.awaitReady();
   }

@@ -154,23 +154,30 @@ public record NodeFiles(
    * for one that has never voted, and could vote twice.
    */
   public void format() throws IOException {
+    formatDisk();
+    launchToken().issue();
+    voteTrace().erase();
+  }
+
+  private void formatDisk() throws IOException {
     try (DataFolder data = openData()) {
       checkNeverRun();
       Validator.format(EpochDisk.of(data.disk(), network.newCommittee()));
       data.copyWatch().onTrusted();
-      launchToken().issue();
-      voteTrace().erase();
     }
   }
 
   /**
    * Comes before every start, and so before any vote. A follower whose key has never run is
-   * formatted, so that it can join the committee as a whole disk, even if its handover has come.
+   * formatted, so that it can join the committee as a whole disk, even if its handover has come. A
+   * backup can say that too, so this issues no launch token.
    */
-  public void formatIfNewFollower() throws IOException {
-    if (NewKeyMark.spend(config.key()) && config.follow().isPresent() && seemsNew()) {
-      format();
+  public boolean formatIfNewFollower() throws IOException {
+    boolean isNew = NewKeyMark.spend(config.key()) && config.follow().isPresent() && seemsNew();
+    if (isNew) {
+      formatDisk();
     }
+    return isNew;
   }
 
   /** Whether neither its data folder, its key nor its machine shows that it has run. */

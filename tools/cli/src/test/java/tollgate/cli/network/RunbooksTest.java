@@ -242,6 +242,30 @@ class RunbooksTest {
   }
 
   @Test
+  void aFollowerThatFormatsItselfIsPresumedNewOnlyOnceItHasSeenThePresent() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
+    Path joiner = newJoiner();
+    String api = "127.0.0.1:" + FoundingCommandsTest.freePortPair();
+    Process follow = FollowCommandTest.spawn(dir, "follow", "--dir", joiner, "--listen", api);
+    try {
+      while (!Files.exists(joiner.resolve("data/store/votes-intact"))) {
+        assertThat(follow.isAlive()).isTrue();
+        Thread.sleep(100);
+      }
+      Thread.sleep(1_000);
+      var token = NodeFiles.read(NodeConfig.read(joiner.resolve(NodeConfig.NAME))).launchToken();
+      assertThat(token.exists()).isFalse();
+
+      devnet.up(_ -> {});
+      while (!token.exists()) {
+        Thread.sleep(100);
+      }
+    } finally {
+      follow.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
   void oneWhoJoinedAfterTheFoundersCanRecover() throws Exception {
     Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false)).up(_ -> {});
     Path joiner = newJoiner();

@@ -16,6 +16,7 @@ import tollgate.codec.Hash;
 import tollgate.consensus.Standing;
 import tollgate.consensus.VoteTrace;
 import tollgate.crypto.Ballot;
+import tollgate.host.Loop.Worker;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.sim.world.Member;
 
@@ -39,6 +40,15 @@ class RestoredDisksTest {
     rig.member(0).rollBack(new MemoryDisk());
     rig.members().forEach(rig::start);
     assertWait(range(1, 4), List.of(0));
+  }
+
+  @Test
+  void norOnceItIsKnownToBeACopy() {
+    MemoryDisk backup = restoreTwoOfFour().getFirst();
+    rig.member(0).rollBack(backup);
+    rig.members().forEach(rig::start);
+    rig.at(0).doubtDisk();
+    assertWait(range(0, 4), List.of(0));
   }
 
   @ParameterizedTest
@@ -161,6 +171,33 @@ class RestoredDisksTest {
       lost.memory.write(LATER_VOTE);
     }
     epochs.machines.forEach(it -> it.start(recovery));
+    epochs.awaitEpoch(1);
+    epochs.audit();
+  }
+
+  @Test
+  void survivorsThatAreCopiesCarryNoRecovery() {
+    EpochRig epochs = new EpochRig(1, 4, 4);
+    var recovery = epochs.change(range(0, 4), 0, 1);
+    epochs.machines.subList(2, 4).forEach(it -> it.wipe(0));
+    epochs.machines.forEach(it -> it.start(recovery));
+    range(0, 2).forEach(it -> epochs.at(it).validator().doubtDisk());
+    epochs.world.runFor(30 * SECOND);
+    assertThat(epochs.handovers).isEmpty();
+  }
+
+  @Test
+  void oneRestartAtAHandoverWithAMemberDownNeedsNoOperator() {
+    EpochRig epochs = new EpochRig(1, 4);
+    EpochRig.Machine late = epochs.at(1);
+    epochs.at(3).losePower();
+    epochs.world.runFor(5 * SECOND);
+    late.loop().setJobMicros(worker -> worker == Worker.BULK ? 20 * SECOND : 100);
+    epochs.propose(0, epochs.change(range(0, 4)));
+    epochs.world.runFor(8 * SECOND);
+    assertThat(epochs.handovers).isEmpty();
+
+    late.start();
     epochs.awaitEpoch(1);
     epochs.audit();
   }
@@ -303,8 +340,8 @@ class RestoredDisksTest {
     rig.members().forEach(it -> rig.member(it).losePower());
   }
 
-  /** Of the three that made the last cuts, only validator 0 remembers them. */
-  private void restoreTwoOfFour() {
+  /** Of the three that made the last cuts, only validator 0 remembers them. Returns all images. */
+  private List<MemoryDisk> restoreTwoOfFour() {
     rig = new Rig(2);
     rig.payFor(1);
     rig.kill(1);
@@ -315,6 +352,7 @@ class RestoredDisksTest {
     range(2, 4).forEach(it -> rig.member(it).rollBack(images.get(it)));
     // So that the story's own assertion is what fails.
     rig.cluster.expectFork();
+    return images;
   }
 
   private void assertWait(List<Integer> members, List<Integer> awaited) {
