@@ -188,6 +188,11 @@ class TollsTest {
 
     assertThat(deploy("blind", "for (it <- @\"adverts\") { it!(1) }", "").errorCode())
         .isEqualTo("toll-unknown");
+    desk.run("deploy blind.rho --out blind.json");
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      assertThat(client.submit(DeploymentFile.read(folder.resolve("blind.json"))).join().attempts())
+          .isZero();
+    }
     assertThat(runs("offer", "for (it: Name<20> <- @\"adverts\") { it!(1) }", ""))
         .containsExactly("1");
   }
