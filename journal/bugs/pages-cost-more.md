@@ -18,4 +18,14 @@ When the state moved into pages, four tests were loosened or removed, though non
 
 **Cause.** A call rewrites whole pages, and more of them as a table grows deeper. Values lie in the terms that hold them.
 
-**Not tried.** Meeting the bounds needs another layout of the state, and a migration of all of it.
+**Tried: smaller pages,** which need no migration. They met neither bound, and made the registry's work worse.
+
+| A page's weight | Bytes that the bid writes (8,000) | Work of a registration (46,660) |
+|---|---|---|
+| 2,048 | 25,323 | 52,101 |
+| 1,024 | 25,262 | 53,483 |
+| 512 | 25,198 | 62,055 |
+
+So pages were the wrong cause for the bid. Of its bytes, 11,149 are one page, as the list of 5,000 prices lies whole in its term, and 12,677 are four nodes of the pot's stack.
+
+**Not tried.** The first three bounds need large values in records that terms share, as under rules 3. That is another layout of the state and of its deposits, and a migration of all of it.
