@@ -130,16 +130,21 @@ final class FlowGraph {
 
   private Step fallible(
       int at, Step done, @Nullable Term otherwise, int to, Step next, boolean isShortfall) {
-    return otherwise == null
-        ? done
-        : pass(done, step(new Step.Branch(at, done, next, isShortfall), flow(otherwise, to, next)));
+    if (otherwise == null) {
+      return done;
+    }
+    Step meeting = pass(next); // The next may be the end, which a return reaches too.
+    Step.Branch failure = new Step.Branch(at, done, meeting, isShortfall, !completes(otherwise));
+    return pass(done, step(failure, flow(otherwise, to, meeting)));
   }
 
   private Step conditional(Term.If it, int to, Step meeting) {
     Step then = flow(it.then(), to, meeting);
     Step otherwise = flow(it.otherwise(), to, meeting);
-    Step yes = branch(it.at(), then, otherwise, completes(it.otherwise()) ? meeting : null);
-    Step no = branch(it.at(), otherwise, then, completes(it.then()) ? meeting : null);
+    Step yes =
+        branch(it.at(), then, otherwise, completes(it.otherwise()) ? meeting : null, it.then());
+    Step no =
+        branch(it.at(), otherwise, then, completes(it.then()) ? meeting : null, it.otherwise());
     boolean wasInRequirement = isInRequirement;
     isInRequirement = (aborts(it.then()) || aborts(it.otherwise())) && isPlain(it.condition());
     isInRequirement |= wasInRequirement;
@@ -148,8 +153,8 @@ final class FlowGraph {
     return first;
   }
 
-  private Step branch(int at, Step own, Step other, @Nullable Step meeting) {
-    return step(new Step.Branch(at, other, meeting, false), own);
+  private Step branch(int at, Step own, Step other, @Nullable Step meeting, Term code) {
+    return step(new Step.Branch(at, other, meeting, false, !completes(code)), own);
   }
 
   private Step test(Term condition, Step yes, Step no) {

@@ -36,41 +36,42 @@ final class Payments {
    */
   private record Skip(Step.Branch branch, String name, boolean isOptional, int returnAt) {}
 
+  /** What a path may know of how much the caller gave. An empty stack too can skip a price. */
+  private enum Amount {
+    UNSEEN,
+    COUNTED,
+    NONE
+  }
+
   /**
    * A token on one path.
    *
    * @param count a place with a count that includes it, and so is not 0
-   * @param isCounted whether the path may depend on how much the caller gave
    */
   private record Token(
-      Origin origin,
-      int place,
-      int count,
-      boolean isCounted,
-      boolean hasChanged,
-      @Nullable Skip skip) {
+      Origin origin, int place, int count, Amount amount, boolean hasChanged, @Nullable Skip skip) {
     Token(Origin origin, int place) {
-      this(origin, place, Step.AWAY, false, origin != Origin.CALLER, null);
+      this(origin, place, Step.AWAY, Amount.UNSEEN, origin != Origin.CALLER, null);
     }
 
     Token in(int other) {
-      return new Token(origin, other, count, isCounted, hasChanged, skip);
+      return new Token(origin, other, count, amount, hasChanged, skip);
     }
 
     Token countIn(int other) {
-      return new Token(origin, place, other, isCounted, hasChanged, skip);
+      return new Token(origin, place, other, amount, hasChanged, skip);
     }
 
-    Token counted() {
-      return new Token(origin, place, count, isCallers(), hasChanged, skip);
+    Token seen(Amount seen) {
+      return new Token(origin, place, count, isCallers() ? seen : amount, hasChanged, skip);
     }
 
     Token changed() {
-      return new Token(origin, place, count, isCounted, true, skip);
+      return new Token(origin, place, count, amount, true, skip);
     }
 
     Token with(@Nullable Skip other) {
-      return new Token(origin, place, count, isCounted, hasChanged, other);
+      return new Token(origin, place, count, amount, hasChanged, other);
     }
 
     boolean isCallers() {
@@ -159,8 +160,9 @@ final class Payments {
                   .in(places.contains(token.place()) ? Step.AWAY : token.place())
                   .countIn(places.contains(token.count()) ? Step.AWAY : token.count()));
       case Step.Count it when it.stack() == token.place() ->
-          Stream.of(token.counted().countIn(it.to()));
-      case Step.Zero it when it.number() == token.count() -> Stream.empty();
+          Stream.of(token.seen(Amount.COUNTED).countIn(it.to()));
+      case Step.Zero it when it.number() == token.count() ->
+          token.isCallers() ? Stream.of(token.seen(Amount.NONE)) : Stream.empty();
       case Step.Call it -> call(it, token);
       case Step.Branch it when skip == null -> Stream.of(branch(step, it, token));
       case Step.Return it when skip != null && skip.returnAt() == 0 ->
@@ -178,13 +180,28 @@ final class Payments {
     for (boolean isLastTurn : List.of(true, false)) {
       Step.Use here = own.use(token.place(), isLastTurn);
       Step.Use there = other.use(token.place(), isLastTurn);
-      boolean getsChange = token.isCallers() && here.share() == Step.Share.PART;
-      if (there.exceeds(here) && !getsChange) {
-        boolean isOptional = branch.isShortfall() || !token.isCounted();
+      if (skips(branch, token, here, there)) {
+        boolean isOptional =
+            branch.isShortfall()
+                || token.amount() == Amount.UNSEEN
+                || (token.amount() == Amount.NONE && there.share() == Step.Share.ALL);
         return token.with(new Skip(branch, there.name(), isOptional, 0));
       }
     }
     return token;
+  }
+
+  /**
+   * A caller may be charged either of two prices, unless it gets out of the later by giving less.
+   */
+  private static boolean skips(Step.Branch branch, Token token, Step.Use here, Step.Use there) {
+    if (!token.isCallers() || here.share() != Step.Share.PART) {
+      return there.exceeds(here);
+    }
+    return branch.exits()
+        && branch.meeting() != null
+        && there.share() != Step.Share.NONE
+        && (branch.isShortfall() || token.amount() != Amount.UNSEEN);
   }
 
   private Stream<Token> call(Step.Call call, Token token) {

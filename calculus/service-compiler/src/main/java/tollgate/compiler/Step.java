@@ -47,8 +47,9 @@ final class Step {
    *
    * @param meeting where the other way joins this one, if it can
    * @param isShortfall whether this is the {@code else} of a split or a timer, which cannot be made
+   * @param exits whether this way never comes to the meeting
    */
-  record Branch(int at, Step other, @Nullable Step meeting, boolean isShortfall)
+  record Branch(int at, Step other, @Nullable Step meeting, boolean isShortfall, boolean exits)
       implements Action {}
 
   record Return(int at) implements Action {}

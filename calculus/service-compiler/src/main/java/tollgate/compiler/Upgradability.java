@@ -109,11 +109,11 @@ final class Upgradability {
   }
 
   private static void addNames(String path, SourceType type, List<String> lines) {
+    // A signature has its parameters' names.
+    if (!path.endsWith("()") && type.names().stream().anyMatch(it -> !it.isEmpty())) {
+      lines.add(KeptNames.line(path, type.names()));
+    }
     for (int i = 0; i < type.parts().size(); i++) {
-      // A signature has its parameters' names.
-      if (type.is(Type.Kind.TUPLE) && !path.endsWith("()") && !type.names().get(i).isEmpty()) {
-        lines.add("`%s` at %s.%s".formatted(type.names().get(i), path, i));
-      }
       addNames(path + "." + i, type.parts().get(i), lines);
     }
   }

@@ -115,4 +115,38 @@ class MovesTest {
             .formatted(code);
     assertThat(Sources.compile(source)).isInstanceOf(Compilation.Failed.class);
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | settle(pay) at time else return
+          false | if (count(pay) == 0) { return }; PRICE
+          false | if (count(pay) > 0) { PRICE }
+          false | if (count(pay) < 100) { FEE; return }; PRICE
+          false | deposit(pay.split(100) else { FEE; return }, owner)
+          true | let tip = count(pay); if (tip > 0) { deposit(pay, owner) }
+          true | if (time > 0) { FEE; return }; PRICE
+          true | if (time > 0) { PRICE }
+          true | if (count(pay) > 100) { PRICE } else { deposit(pay, owner) }
+          """)
+  void aCallerGetsOutOfNoPriceByGivingLess(boolean isSound, String code) {
+    String source =
+        """
+        purse owner
+        service "s" ends by 9000 to owner {
+          cell sold: Nat
+          private method settle(pay: Stack) { deposit(pay, owner) }
+          method buy(time: Int, pay: Stack) { sold += 1; %s }
+        }"""
+            .formatted(code)
+            .replace("PRICE", "deposit(pay.split(100) else abort \"no\", owner)")
+            .replace("FEE", "deposit(pay.split(1) else abort \"no\", owner)");
+    assertThat(
+            Sources.compile(source) instanceof Compilation.Failed(var errors)
+                ? errors.getFirst().message()
+                : "sound")
+        .contains(isSound ? "sound" : "go back to its home");
+  }
 }

@@ -6,6 +6,8 @@ import static tollgate.state.Exchange.MONEY;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +110,24 @@ class ServiceUpgradeTest {
             .replace("view version", "table more: Nat -> (a: Nat, b: Nat)\n view version");
     byte[] fit = story.successor(desk, grown).orThrow().program().bytes();
     assertThat(Exchange.faults(story.post(0, desk, fit))).isEmpty();
+  }
+
+  @Test
+  void theNamesOfAMuchUsedTypeFitItsProgram() {
+    String columns =
+        IntStream.range(0, 16)
+            .mapToObj("columnName%d: Nat"::formatted)
+            .collect(Collectors.joining(", "));
+    String views =
+        IntStream.range(0, 50)
+            .mapToObj("view lookUpOrder%d(d: R): R { return d }\n"::formatted)
+            .collect(Collectors.joining());
+    String source =
+        story.sourceOf(
+            "wide",
+            "ends never upgradable by owner after 0 { type R = (%s)\n%s }"
+                .formatted(columns, views));
+    assertThat(Prover.prove(source).orThrow().program().bytes().length).isLessThan(16_000);
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import tollgate.codec.Hash;
 import tollgate.kernel.Data;
 
 /**
@@ -14,19 +15,29 @@ public final class KeptNames {
   /** No source can declare or call it. */
   public static final String VIEW = "column names";
 
+  private static final int DIGEST_DIGITS = 12;
+
   private KeptNames() {}
 
-  /** Each line gives a column's place and its name. */
+  /** Where a tuple is, and a short digest of its names, since one type may be used many times. */
+  public static String line(String path, List<String> names) {
+    return path + " " + Hash.ofText(String.join(",", names)).toString().substring(0, DIGEST_DIGITS);
+  }
+
   public static Routine view(int at, List<String> lines) {
     Term text = new Term.Literal(new Data.Text(String.join("\n", lines)));
     Signature signature = new Signature(VIEW, false, true, List.of(), Type.UNIT, Cost.ZERO);
     return new Routine(at, signature, 0, new Term.Block(List.of(text, Term.UNIT)));
   }
 
-  /** The first line that the next code lacks, or null. */
+  /** The first tuple whose names the next code does not keep, or null. */
   static @Nullable String lost(Service last, Service next) {
     Set<String> kept = new TreeSet<>(in(next));
-    return in(last).stream().filter(it -> !kept.contains(it)).findFirst().orElse(null);
+    return in(last).stream()
+        .filter(it -> !kept.contains(it))
+        .findFirst()
+        .map(it -> it.split(" ", 2)[0])
+        .orElse(null);
   }
 
   private static List<String> in(Service service) {

@@ -59,7 +59,7 @@ public final class Succession {
     Service was = Objects.requireNonNull(last.service());
     String column = KeptNames.lost(was, Objects.requireNonNull(next.service()));
     if (column != null) {
-      return "each column must keep its name and its place, and this has no " + column;
+      return "the columns of `" + column + "` must keep their names and places";
     }
     int cells = was.cells().size();
     if (!fillsOnly(Objects.requireNonNull(next.direct()).entry().body(), cells)) {
