@@ -31,7 +31,7 @@ No one else has checked the door's `StrangersTest`, of which one case demanded t
 
 - After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`). That is [fixed](bugs/honest-sources-accused-after-a-handover.md).
 - Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes.
-- In seven of 24,000 receipts, `charge.held` passed the purse's net change. Two were a long window's deposit.
+- In seven of 24,000 receipts, `charge.held` passed the purse's net change. Two were a long window's deposit. We repeated that case, and the charge is true: the unit is held, while the same call released the purse's older money. The other five were not traced.
 - `call` accepts an argument that the method lacks, `upgrade` refuses `PUBLISHER@ID`, and Java's `news` fails with a wait of `Long.MAX_VALUE`.
 - After a jar's time changed, the JVM's warnings broke `--json`.
 - We thought that nothing stops 0.6.0 on data of rules 7. Started 10 s and 150 s after a switch, it exited with its reason, changed no file's size, and lost none of 582 receipts.
