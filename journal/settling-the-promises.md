@@ -21,7 +21,7 @@ The rule for each: the brief and 0.5.0 are the promise. Fix the system, or list 
 | 14 | A refusal is free | A long window's unit is held, and comes back. The page on costs now says so |
 | 15 | When a plain timer fires | [A bug](bugs/deadline-beats-endless-call.md) beyond what full cuts force |
 | 16 | How old a balance can be | A validator's bound is 10 s. A client allows 30, since its own clock may be wrong |
-| 17 | Starting at 0 | The command's `0` is the libraries' `0.0`, and it says what it passed over. [One case is silent](bugs/reader-skips-a-down-archive.md) |
+| 17 | Starting at 0 | The command's `0` is the libraries' `0.0`, and it says what it passed over. [The silent case is fixed](bugs/reader-skips-a-down-archive.md) |
 | 18 | An ended service keeps nothing | What cannot be paid waits for its heir. The promise now says so |
 | 19, 20, 22 | A call after the end, `denied_disk`, and streams | One document each was out of date |
 

@@ -12,3 +12,5 @@
 **Fix.** In both clients, a validator that gives no latest checkpoint is at fault, whatever it says.
 
 **Cost.** None.
+
+A case of `network.test.ts` rested on the bug: its stand-ins said `pruned` of the latest checkpoint too. They now say so only of history.

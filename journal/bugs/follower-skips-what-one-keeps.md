@@ -14,4 +14,4 @@ The command says where it starts, if older heights are pruned. At first it also 
 
 **What failed.** At first a stale validator was asked for any height that it had. Two of them then ended a first page early, which `twoStaleValidatorsDoNotBearEachOtherOut` forbids.
 
-**Limit (K14).** An archive that the client names as a follower is [awaited even when down](follower-archive-not-ready-is-skipped.md), and a voting one can be named so too. A client cannot tell an unnamed archive that is down from any other dead validator, and if `0.0` waited for all of them, one could stop it for good. A follower from height 0 gets `pruned` and skips nothing.
+**Cost.** A stale validator is asked too. An archive that is down was [another bug](reader-skips-a-down-archive.md).

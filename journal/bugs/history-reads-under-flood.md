@@ -30,4 +30,4 @@ The later seconds are probably spent behind pieces, which still go first. Pricin
 **Still open.** A crowd that keeps coming on new connections, faster than about 60 a second, looks just like so many honest readers until its searches have run. Credit for earlier small pages would not help a newcomer, and a flooder can earn it.
 Turns by address would need to know the proxies in front. `aSearchOvertakesACrowdThatKeepsComing` is marked as expected to fail.
 
-**Cost.** Under such a flood, `busy` for a large answer can take over a minute to come.
+**Cost.** `CrowdedStreamsTest` expected the newest of 100 streams to be crowded out, and now looks among all. Under such a flood, `busy` for a large answer can take over a minute to come.

@@ -117,9 +117,10 @@ export class Histories {
         return { ...page, more: page.more || isOld };
       };
     const { roster, timing } = this;
-    const page = await inquire({ ask: asking(false), tally, waitMs, signal }, roster, timing);
+    const how = { awaitsEveryone: leg.isForward, signal };
+    const page = await inquire({ ...how, ask: asking(false), tally, waitMs }, roster, timing);
     if (!tally.needsProof) return page;
-    const proof = { ask: asking(true), tally: tally.ofProvedPages(), signal };
+    const proof = { ...how, ask: asking(true), tally: tally.ofProvedPages() };
     const proved = await inquire(proof, roster, timing);
     if (leg.isForward && proved.more) {
       this.#provedHeight = Math.max(this.#provedHeight, parseCursor(proved.cursor)[0]);

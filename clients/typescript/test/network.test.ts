@@ -438,7 +438,14 @@ test("a stream resumes on another validator with no gap, repeat or stranger", as
   const found = archived.client.events(payee, 1);
   assert.equal(((await found.next()).value as News).receipt.id, first.id);
   await found.return(undefined);
-  const pruned = await clientWith(t, [gone, gone, hangingUp, hangingUp]);
+  const lacking = onlyAt(/history/, gone);
+  const held = new AbortController();
+  const unsure = await clientWith(t, [lacking, lacking, lacking, hangingUp], {
+    patienceMs: 3_000,
+    onBehind: () => held.abort(),
+  });
+  assert.equal((await unsure.client.events(payee, 1, held.signal).next()).done, true);
+  const pruned = await clientWith(t, [lacking, lacking, lacking, lacking]);
   await assert.rejects(pruned.client.events(payee, 1).next(), { code: "pruned" });
 });
 

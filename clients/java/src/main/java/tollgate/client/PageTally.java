@@ -59,6 +59,12 @@ final class PageTally implements Tally<History> {
     return leg;
   }
 
+  /** A reader who goes forward never comes back for what it has passed over. */
+  @Override
+  public boolean awaitsEveryone() {
+    return leg.isForward();
+  }
+
   @Override
   public void hear(PublicKey validator, History page) {
     vouched.put(validator, reachOf(page));

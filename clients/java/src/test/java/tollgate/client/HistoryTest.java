@@ -350,9 +350,6 @@ class HistoryTest {
 
   /** Only validator 0 has the first four heights. An error would be a right answer too. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/reader-skips-a-down-archive.md",
-      withExceptions = AssertionError.class)
   void allThatIsKeptDoesNotBeginAfterWhatAVotingArchiveThatIsDownHas() {
     IntStream.range(1, 4).forEach(i -> ledger.serveFrom(network.get(i), 5));
     network.get(0).stop();
