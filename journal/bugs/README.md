@@ -8,53 +8,31 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 
 | Bug | Ids | Test |
 |---|---|---|
-| [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.aVolumeReadsItsDirectoryAgainOnceTheCacheHasDroppedIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
+| [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
-| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentASecondSooner`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
-| [After a restart of nearly all as an epoch ends, the wait for silent validators comes twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
-| [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32, K38 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
+| [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`IntakeTest.everySoundDeploymentOfAFinalCutIsAnswered`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) is expected to fail |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [Two one-core runs on a fresh machine had p99s of 17 and 18 s](fresh-machine-slow-runs.md) | K49 | none yet |
 | [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none yet |
-| [Timers and plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | [`CutSharesTest.aTimerThatAStackPaysForAddsNoRowsPastTheCapacity`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [Plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | [`CutSharesTest.plainCallsThatDrawNothingDoNotEither`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail. [`CutSharesTest.aTimerThatAStackPaysForAddsNoRowsPastTheCapacity`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.deploymentsThatEachFitDoNotPassTheCapacityTogether`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) and [`RandomHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/RandomHistoriesTest.java) pass |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatKeepsComing`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
-| [A leader that fills its own cuts can censor a validator for its whole term](leader-censors-for-its-term.md) | K39 | [`ObjectionsTest.soDoesOneThatFillsItsOwnCuts`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) is expected to fail |
-| [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoSevenOfThem`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 6 s. These pass: [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
-| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
-| [A lone archive that is away for two minutes loses deployments, and an upgraded network cannot be replayed](lone-archive-loses-cuts.md) | K10 | [`LastCopyTest.soDoesOneThatNoValidatorLists`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) is expected to fail |
-| [Liars in several regions can make one relay ignore another for 10 s](made-up-ballots-cost-a-relay-its-peers.md) | none | [`HostileTest.norDoFalseVotesThatItSharesWithOtherRelays`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
+| [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoThirteen`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 8 s. These pass: `soDoSevenOfThem`, [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
-| [After a fork is mended, a trace from the dropped branch can keep a validator from voting](mended-fork-leaves-a-mute-validator.md) | none | none yet |
-| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
-| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
-| [Disks restored from before a committee grew can go on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
-| [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
-| [Beside a payment between others, a contract still shows a purse its own money as a payment](own-money-is-a-payment-by-a-decoy.md) | `own-money-is-a-payment-by-a-decoy` | [`ItemsTest.aPaymentBetweenOthersMakesNoPaymentOfOwnMoney`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
-| [A timer for the past fires some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
-| [A pause across a service's latest end drops a repeating timer's last periods](pause-across-the-latest-end-drops-periods.md) | `pause-across-the-end-drops-due-periods` | [`ServiceEndTest.norDoesOneAcrossTheLatestEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
-| [Any program can choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | [`ItemsTest.aPaymentNamesThePurseThatItWasDrawnFrom`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) is expected to fail |
-| [A reader from `0.0` skips what only an archive that is down has, with no error](reader-skips-a-down-archive.md) | K14 | [`HistoryTest.allThatIsKeptDoesNotBeginAfterWhatAVotingArchiveThatIsDownHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) is expected to fail |
-| [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | [`StateOnDiskTest.oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) is expected to fail |
 | [A bursty run refused 10,261 of 14,067 bids, for a cause that is only likely](refused-bids-unexplained.md) | K54 | none yet |
-| [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) passes. [`SmallHeapTest.idsThatOtherLanesBringPastTheCeilingTakeNoMoreHeap`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) is expected to fail |
-| [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
-| [Restored disks can fork history if over half are restored, or a third and operators `resume`](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
-| [Three forms of `return` still keep a sale and refund its payment](return-still-keeps-goods-unpaid.md) | `return-still-keeps-goods-unpaid` | [`MovesTest.aReturnInALaterBranchKeepsNoUnpaidSale`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), [`MovesTest.norDoesOneInAPrivateMethod`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), [`MovesTest.norOneThatDropsWhatEarlierTurnsGathered`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | none yet |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
-| [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) |
+| [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
 | [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none yet |
 | [A sponsor who uses `sign --key` on a file with no other signer pays what it draws](sponsor-as-the-only-signer.md) | K28 | [`SponsoringTest.norDoesTheCommand`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java) |
 | [TypeScript streams lagged by 123 s in a starved process](starved-typescript-streams-lag.md) | K40 | none yet |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
 | [The training network once did not start](training-network-did-not-start.md) | K52 | none yet |
-| [A true payment vanishes from the items beside a rehoming the other way](true-payment-is-netted-away.md) | `true-payment-still-vanishes` | [`ItemsTest.soDoesOneThatWasRehomedToItsOwnHome`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
-| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, and `andInOneThatOnlyAnotherWayOutLowers` for what is open |
+| [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, and `andByAllThatItPaysOut` for what is open |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
-| [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.aKeyThatIsSetAndDeletedAgainIsNoGrowth`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
+| [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
 | [Near or past its limit the network turns honest deployments away, and recovers slowly](waits-near-the-limit.md) | N27, N38, N39, K34 | [`OverloadTest.soTheyAreThreeSecondsAfterAShortOverload`](../../network/validator/src/test/java/tollgate/validator/door/OverloadTest.java) is expected to fail, and [`CommitteeTest.waitsAreAsUsualFiveSecondsAfterABurst`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) passes. Both are for N38 |
 
 ## Shown to have no fix
@@ -63,8 +41,16 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 |---|---|---|
 | [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | K23 | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
 | [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none: the fault is in released builds |
+| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
+| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [Money that a contract gives to another, and later pays back, is a payment](money-taken-and-paid-back.md) | `own-money-is-still-a-payment`, K11 | [`ItemsTest.norInALaterReceipt`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
+| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed |
+| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
+| [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
+| [Cuts that everyone has pruned are lost, and a network that lacks some cannot be replayed](pruned-cuts-cannot-be-replayed.md) | K10 | [`LastCopyTest.aListedArchiveThatKeepsUpHoldsNothingThoughItRestarts`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) shows a late archive's gap |
+| [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
+| [Images of over half the disks, on rebooted machines, can fork history](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) and [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) are expected to fail. [`RestoredDisksTest.norDoTheyOnMachinesThatStayedUp`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) holds what was mended |
 | [Keys of a past committee can deceive a client with an old network file](retired-keys-deceive-old-clients.md) | K31 | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java) |
 | [After a power cut everywhere, a slow clock whose vote is needed holds time back](slow-clock-after-a-blackout.md) | N42, K21 | [`SlowClockTest.aSlowClockHoldsNothingBackAfterAPowerCutEverywhere`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java), [`SlowClockTest.norDoTwoFastClocksAfterAllHaveStopped`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
 | [After a switch of rules that left a validator behind, one more fault can stall the network](switch-leaves-no-spare.md) | N34, K20 | [`BoundsUnderFaultsTest.aValidatorThatSupportsASwitchAndThenFallsSilentStopsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
@@ -95,6 +81,8 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`audit` says `clean` while a validator reports a fork](audit-calls-a-fork-clean.md) | `edges/audit-calls-a-fork-clean` | [`LoadCommandTest.aValidatorThatReportsAForkIsAViolation`](../../tools/cli/src/test/java/tollgate/cli/load/LoadCommandTest.java) |
 | [While cuts were full, the audit doubted the winners and refusals of plain auctions](audit-doubts-late-closes.md) | none | [`LateClosesTest`](../../tools/load/src/test/java/tollgate/load/audit/LateClosesTest.java) |
 | [The audit called no run with other shapes clean](audit-refuses-other-shapes.md) | none | [`ShapesTest`](../../tools/load/src/test/java/tollgate/load/audit/ShapesTest.java) |
+| [A leaver that missed its handover kept its peer port from its successor](away-leaver-keeps-its-port.md) | none | [`RunbooksTest.aLeaverThatMissedItsHandoverLetsGoOfItsPeerPort`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
+| [A backup that held a recovery order repeated the recovery, and forked history](backup-repeats-a-recovery.md) | none | [`RestoredDisksTest.survivorsThatAreCopiesCarryNoRecovery`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Lost receipts at an epoch's end stop `replay`, though every cut is there](bad-sector-at-a-handover-blocks-replay.md) | none | [`VotingArchiveTest.anEpochsLastCutIsServedThoughItsReceiptsAreLost`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [One bad sector, found at a start, makes an archive drop every later receipt in that file](bad-sector-drops-later-receipts.md) | `storage/bad-sector-drops-later-receipts` | [`ShelfTest.aZeroedSectorThatIsFoundAtAStartCostsOnlyTheHeightsInIt`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [Bare hexadecimal could burn a payment](bare-hexadecimal.md) | N13, N66 | [`SignedAsShownTest.aPlaceholderInAListIsNotPaid`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java), [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java): `hexadecimalThatAnotherContractCouldPayLaterIsRefused`, `aDigestExcusesNoOtherHexadecimal`, `hexadecimalInSourceIsFoundHoweverItIsWritten` |
@@ -106,6 +94,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`deploy` refused a built program that peeks at its state, though its source proved](built-peeker-refused.md) | none | [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A block that its bundler had fetched did not reach the next leader](bundler-drops-a-fetched-block.md) | none | [`HostileTest.aBundlerPassesOnABlockThatItHadToFetchAndOnlyOnce`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [On thin links, one burst stopped all receipts for two minutes](burst-on-thin-links.md) | `record/burst-on-thin-links`, `break-order/far-validator-gets-no-blocks` | [`ThinLinksTest`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
+| [One `busy` from an archive ends a feed as `pruned`](busy-archive-ends-the-feed-as-pruned.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
 | [A TypeScript stream of one busy purse fell behind without bound](busy-purse-outruns-typescript.md) | `exchange4/busy-purse-outruns-typescript` | [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [A buyer voided a timer that collects](buyer-voids-a-collecting-timer.md) | `buyer-voids-a-collecting-timer` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
 | [A stranger halted a validator by sending bytes after closing TLS](bytes-after-tls-close-kill-validators.md) | `outside/bytes-after-tls-close-kill-validators` | [`StrangersTest.theEndOfTlsIsTheEndOfItsSocket`](../../network/api/src/test/java/tollgate/api/StrangersTest.java) |
@@ -121,6 +110,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A cheap read waits behind a whole crowd of dear ones](cheap-reads-wait-behind-dear.md) | none | [`FloodTest.aCheapReadOvertakesACrowdOfDearOnesThatCameTogether`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
 | [The prover finds a proof that the checker refuses](checker-refuses-and.md) | N56 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [The witness and the audit called runs clean that they had not checked](checkers-say-clean.md) | `checkers-say-clean` | [`AuditTest.aRefusalOnAPurseThatIsNotFollowedIsJudgedFromALaterBalance`](../../tools/load/src/test/java/tollgate/load/audit/AuditTest.java), [`GapsTest`](../../tools/witness/tests/test_progress.py) |
+| [A liar's error about its checkpoint passes for the answer of a view](checkpoint-error-passes-for-the-answer.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
 | [A node could not reach an https source whose key is P-521 or Ed25519](client-refuses-larger-curves.md) | none | [`ClientTlsTest`](../../tools/cli/src/test/java/tollgate/cli/network/ClientTlsTest.java) |
 | [Tests of the Java client failed now and then on a busy machine](client-tests-need-quick-mocks.md) | none | [`HistoryTest`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`SubmitTest`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java) |
 | [Clients failed at a handover, called honest validators liars, and never moved to the new committee](clients-at-a-handover.md) | `clients/reads-die-at-handover`, `clients/slow-link-cannot-follow-handover`, `clients/java-follow-committee-freezes`, D | [`HandoverTest`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -165,6 +155,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The documented upgrade of an idle network from before 0.3.0 leaves data that no release will run](documented-upgrade-strands-idle-network.md) | `operator/documented-upgrade-strands-idle-network` | [`NodeCommandTest.aRefusedStartLeavesAnEarlierReleasesFolderAsItWas`](../../tools/cli/src/test/java/tollgate/cli/network/NodeCommandTest.java) |
 | [The door calls a deployment `invalid` that runs after a switch of rules](door-calls-invalid-what-can-run.md) | `commands/x1-invalid-then-runs`, X1 | [`SwitchingRulesTest.aProgramThatOnlyTheNewCheckerReadsIsTurnedAwayUntilTheSwitch`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java), [`AdmittedTest.aProgramOfAVersionThatNoReleaseKnowsYetIsNotCalledInvalid`](../../tools/sim/src/test/java/tollgate/sim/stories/AdmittedTest.java) |
 | [`a.f(b)` skips the service's own `f`](dot-call-skips-own-method.md) | `contracts/dot-call-skips-own-method` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a dot calls the service's own method too" |
+| [After a restart of nearly all as an epoch ends, the wait for silent validators came twice](doubt-waited-twice.md) | `record6/doubt-waited-twice`, K65 | [`HandoverCrashTest.aRestartOfNearlyAllAsAnEpochEndsWaitsOnceForTheSilent`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [A stranger voids an escrow by a fixed key, a choice of literals, a sum or a set of Ints](doubts-too-trusting.md) | `break-programs/missing-value-voids-escrow`, `break-programs/sum-overflow-voids-state`, `break-programs/text-or-int-set-voids-escrow`, `break-heap/sentinel-or-minus-voids-escrow`, `break-heap/timer-contract-voids-escrow` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A stop of all just after a handover can cost archives the last epoch's cuts](downtime-ages-past-epochs.md) | none | [`VotingArchiveTest.aStopOfAllJustAfterAHandoverDoesNotAgeTheEndedEpochsCuts`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
 | [`a * b / c` overflows at 64 bits in a draw's amount](draw-amount-overflows.md) | `contracts/draw-amount-overflows` | [`ServiceCallsTest.aDrawsAmountIsExactLikeOtherArithmetic`](../../ledger/state/src/test/java/tollgate/state/ServiceCallsTest.java) |
@@ -183,6 +174,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Eight more changes of committee made an archive's successor forget the leaver](eight-changes-forget-leaver.md) | `ops4/eight-changes-forget-leaver`, `break-saved4/marked-archive-forgets-leaver` | [`MovedValidatorsTest.anArchiveStillKnowsALeaverAfterManyChanges`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java), [`BackfillTest.oneThatLeftLongAgoIsAskedByAnArchiveUntilTheGapIsGivenUp`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Builds that run side by side can leave empty jars in Maven's cache](empty-jars-in-maven-cache.md) | none | none: it is a race inside Maven |
 | [A list of no items hid a huge type](empty-list-hides-a-huge-type.md) | `empty-list-hides-a-huge-type` | [`ServiceRulesTest.java`](../../calculus/kernel/src/test/java/tollgate/kernel/service/ServiceRulesTest.java) |
+| [A `return` for an empty stack, or after a fee, kept a sale](empty-or-part-payment-keeps-the-sale.md) | `empty-or-part-payment-keeps-the-sale` | [`MovesTest.aCallerGetsOutOfNoPriceByGivingLess`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [`()` proves as an import's stack of an asset, and aborts](empty-stack-aborts-an-import.md) | `contracts/empty-stack-aborts-an-import` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "an import's empty stack names its asset" |
 | [`endAt` drops timers that were due, and a late timer's `endAt` is dropped](end-drops-due-timers.md) | `plain/end-in-the-past-drops-due-timers`, `ledger/late-renewal-pays-but-service-ends` | [`ServiceEndTest.anEndInThePastDropsNoTimerThatWasDue`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A call to an upgradable contract holds its publisher's timers after it has ended](ended-call-holds-deadlines.md) | `break-machine3/ended-call-holds-deadlines` | [`DeadlineTest.aRunThatHasEndedHoldsNoneOfThatPublishersTimers`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
@@ -205,6 +197,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [After a failed sync, a restart trusts votes that never reached the disk](failed-sync-trusted.md) | N49, H | [`LogTest.whatAFailedSyncLeftInTheCacheIsNotTakenForDurable`](../../foundation/host/src/test/java/tollgate/host/LogTest.java), [`ThreadLoopTest.aDiskThatFailsAJobWhileTheLoopClosesIsReported`](../../network/node/src/test/java/tollgate/node/host/ThreadLoopTest.java) |
 | [A payment that ran, or could still run, was said never to have run](false-never-ran.md) | `clients/n21-false-expired`, `commands/x1-invalid-then-runs`, N21, X1 | [`HandoverTest.thoseWhoHaveLeftCannotCallAPaymentExpired`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`OneValidatorsWordTest.whatLaterRulesMayTakeIsNotInvalid`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One validator's false pin bound a call to code that was not yet on the ledger](false-pin.md) | `commands/x13-false-pin`, X13 | [`OneValidatorsWordTest.aPinIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [Liars who are most of a region can make themselves its only relays](false-reports-of-presence.md) | N32, K38 | [`BoundsUnderFaultsTest.norDoTheyIfTheyAreMostOfOneRegion`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BypassTest`](../../network/consensus/src/test/java/tollgate/consensus/BypassTest.java) |
 | [A fast clock's announcement of new rules outlived its validator](fast-clock-announces-for-long.md) | none | [`SwitchCertificateTest.aFastClocksAnnouncementCountsNoLongerThanAnyOther`](../../network/validator/src/test/java/tollgate/validator/rules/SwitchCertificateTest.java) |
 | [A bad index, key or size can fault every call before it takes the pot](fault-bars-the-way.md) | `prover/fault-bars-the-way` | [`LocksTest.anImportsAnswerMayBarTheWayToo`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.soMayAnIndexAKeyOrASize`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), [`LocksTest.norDoesALength`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A fault put an entry back behind the empty one, and a gift was paid again](fault-leaves-an-empty-entry.md) | `programs4/fault-leaves-empty-entry` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
@@ -238,6 +231,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Formatting keys that have voted starts a second history](format-starts-second-history.md) | `upkeep/format-starts-second-history` | [`FoundingCommandsTest.aHostKeepsItsOperatorsSettingsAndNeverFormatsAKeyThatHasVoted`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java), [`VoteMarkTest.aVoteInAnyEpochOfThisNetworkShows`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
 | [`format` passed without the list of balances](format-without-balances.md) | none | [`FoundingCommandsTest.genesisNeedsOnlyCardsAndEachOperatorFormatsOnce`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [Validators that had left were witnesses again once one said `pruned`](former-validators-bear-out.md) | none | [`HandoverTest.norCanTheyBearOutAnAnswerOnceALiarCallsItPruned`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "those who have left bear out nothing" |
+| [A small past committee could plant false history under a gap](founder-forges-history-under-a-gap.md) | none | [`BackfillTest.aCertificateThatTodaysLiarsCouldHaveMadeProvesNoUnlinkedBatch`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
 | [Liars who were a quorum of an ended epoch stop today's network for good](founder-stops-grown-network.md) | `consensus/founder-stops-grown-network` | [`HearsayTest.aSoleFoundersFalseCheckpointStopsOnlyThoseWhoHearItFromMoreThanCanLie`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [A stack goes back to its payer in a frozen payment's `else`](frozen-else-loses-the-piece.md) | `contracts/frozen-else-loses-the-piece`, `contracts/manuals-else-overwrites-a-debt` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "the else of a frozen payment says what becomes of the stack" |
 | [Frozen money could be pledged to another service](frozen-stack-pledged.md) | none | [`AssetsTest`](../../ledger/state/src/test/java/tollgate/state/AssetsTest.java) |
@@ -270,6 +264,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One missing height in an archive makes its successor give up all that is older](hole-hides-older-history.md) | `ops/hole-hides-older-history` | [`BackfillTest.anArchiveIsNotDoneUntilItHasWhatLiesUnderTheHoldersHoles`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`LeaverApiTest.itGivesTheHighestThatALeaverCanProveInAGap`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
 | [A validator that had not heard of a handover accused honest peers of a bad snapshot](honest-peer-blamed.md) | `record6/honest-peer-blamed` | [`HandoverCrashTest.aWipedValidatorThatHasNotHeardOfAHandoverBlamesNoOneForTheLastState`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [On four validators, honest peers drop a large fetch's requests, so it fails again and again](honest-peers-drop-a-fetchs-requests.md) | `scale/honest-peers-drop-a-fetchs-requests` | [`HearsayTest.aPeersOtherRequestsTakeNoPlaceOfItsFetch`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
+| [A node that was an epoch behind accused honest sources of a bad snapshot](honest-sources-accused-after-a-handover.md) | none | [`HandoverCrashTest.norDoesAFollowerForTheStatesOfTheNextEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
 | [`host start --archive` does nothing for validators that run, or for an archive's successor](host-archive-ignored.md) | `ops4/host-archive-ignored` | [`FoundingCommandsTest.aHostRefusesNewSettingsForThoseThatRunAndMakesAnArchivesSuccessorOne`](../../tools/cli/src/test/java/tollgate/cli/network/FoundingCommandsTest.java) |
 | [After the data has moved, `host start --data` starts a follower's archive empty, at the old path](host-follower-ignores-data.md) | `operator/host-follower-ignores-data` | [`FollowCommandTest.aHostsFollowersTakeItsAddressAndMoveWithItsData`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [`host start` opens a follower on every address, though the host was narrowed with `--listen`](host-follower-ignores-listen.md) | `operator/host-follower-ignores-listen` | [`FollowCommandTest.aHostsFollowersTakeItsAddressAndMoveWithItsData`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
@@ -283,6 +278,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A service that never ends lost its import, and locked its money](import-that-ends-locks-money.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [An incomplete audit exits with 0](incomplete-audit-exits-0.md) | `commands/K18-incomplete-audit-exits-0`, K18 | [`LoadCommandTest.anAuditThatLeavesSomethingOutFails`](../../tools/cli/src/test/java/tollgate/cli/load/LoadCommandTest.java) |
 | [The Java client took a 1xx response for the answer](interim-response.md) | `clients/interim-response` | [`EndpointTest.anInterimResponseIsNotTheAnswer`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java) |
+| [A payment that 0.6.0 called `invalid` ran after the switch to rules 7](invalid-payment-runs-after-the-switch.md) | `invalid-payment-runs-after-the-switch` | [`WideFormulasTest`](../../ledger/state/src/test/java/tollgate/state/WideFormulasTest.java) |
 | [One `join()` in a callback freezes the Java client for every thread](java-callback-freezes-client.md) | `edges/java-callback-freezes-client` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
 | [A Java follower that caught up kept every page, and ran out of heap](java-catch-up-fills-heap.md) | `exchange4/java-catch-up-fills-heap` | [`HistoryTest.aPageThatWasHandedOverIsNotKeptForTheRestOfItsWait`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [Closing a Java client can leave `feed.next()` waiting for ever](java-feed-hangs-at-close.md) | `clients/java-feed-hangs-at-close` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
@@ -295,6 +291,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A joint purse's call to a contract that checks its caller and emits halts every validator](joint-caller-halts.md) | `proofs/caller-check-halts`, `ledger/joint-caller-halts-network` | [`PublishingTest`](../../calculus/machine/src/test/java/tollgate/machine/PublishingTest.java) |
 | [Batches of empty entries stall a validator, and then end it](junk-batches.md) | `guards/junk-batches-out-of-memory` | [`ReservationTest.leavingBuysNoMoreOfTheDoorsTime`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java), [`CrossingTest`](../../network/api/src/test/java/tollgate/api/CrossingTest.java) |
 | [A junk committee change stops all of a validator's reads for 2 s](junk-changes-stop-all-reads.md) | `api/junk-changes-stop-all-reads` | [`ApiTest.junkIsNotChargedAsAChangeOfCommittee`](../../network/api/src/test/java/tollgate/api/ApiTest.java) |
+| [The kept names of columns made a sound service too large](kept-names-overflow-the-program.md) | `kept-names-overflow-the-program` | [`ServiceUpgradeTest.theNamesOfAMuchUsedTypeFitItsProgram`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [A pool paid one party twice when a share was kept and the rest dropped](kept-share-refunds-wrong-party.md) | `contracts/kept-share-refunds-wrong-party` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A large answer ends a validator, freezes its API, or is never sent](large-answers.md) | `guards/batch-answer-out-of-memory`, `guards/large-json-answer-dropped`, `guards/large-receipt-reads-freeze-api`, the lead on JSON `/v1/cuts` | [`HeavyRequestsTest.aBatchOfCopiesOfALargeReceiptGetsAnAnswerForEach`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`HeavyRequestsTest.receiptsWhoseJsonExceedsEveryBufferComeInAPageInAStreamAndWithTheirCuts`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java), [`ReservationTest.answersAreMadeInTurnAndNotForThoseWhoHaveLeft`](../../network/api/src/test/java/tollgate/api/http/ReservationTest.java) |
 | [A call with over 768 KiB of imports is never judged beside other traffic](large-imports-starved.md) | `core/large-imports-starved` | [`IntakeTest.aCallWhoseImportsOutweighACutStillRunsBesideOthers`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) |
@@ -304,12 +301,16 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A lost disk never comes back once the state is over 1 GiB for each peer](large-state-never-fetched.md) | `storage/large-state-never-fetched` | [`PeersTest.aPeerIsServedHoweverMuchItHasHad`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java), [`SlowFetchTest.aFetchThatEveryServerInterruptsKeepsWhatItHasGot`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java), [`DiskTest.aLoaderGoesOnFromTheChunksOfUnfinishedOnes`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Under a low limit on open files, a growing state halts the validator and blames the disk](large-state-runs-out-of-files.md) | `scale/large-state-runs-out-of-files` | [`StateLogTest.onlySoManySegmentsAreOpenHoweverLongTheLogIs`](../../network/validator/src/test/java/tollgate/validator/snapshot/StateLogTest.java) |
 | [A validator that had crashed at a handover fed a false page](last-cut-fed-without-its-handover.md) | none | [`QuickChangesTest.aSourceThatCrashedJustBeforeItsMoveFeedsNoFalsePage`](../../tools/sim/src/test/java/tollgate/sim/stories/QuickChangesTest.java) |
+| [An `else return` in a method's last statement kept a sale unpaid](last-else-return-keeps-the-sale.md) | `last-else-return-keeps-the-sale` | [`MovesTest.aCallerGetsOutOfNoPriceByGivingLess`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [A validator that comes late to the epoch after a recovery may wait for its operator](late-after-a-recovery-waits.md) | none | [`HandoverCrashTest.soDoesOneThatHearsOfTheEndLate`](../../tools/sim/src/test/java/tollgate/sim/stories/HandoverCrashTest.java) |
+| [After a pause across the end, a timer got neither its next turn nor its `else`](late-batch-timer-skips-its-else.md) | `late-batch-timer-skips-its-else` | [`ServiceEndTest.aLateTimerThatGoesByTheClockGetsItsNextTurnOrItsElse`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [A joiner that runs `follow` after the handover joins as a lost disk, and the network halts](late-follower-joins-lost.md) | none | [`RunbooksTest.aJoinerThatFirstFollowsAfterItsHandoverVotes`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A leader that was 1 s late in everything was not replaced](late-leader-kept.md) | N63 | [`BoundsUnderFaultsTest.aLeaderThatIsLateInEverythingIsReplaced`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
 | [A late timer renewed its service, but could not set itself again](late-renewal-cannot-set-its-next-timer.md) | `late-renewal-cannot-set-its-next-timer` | [`ServiceEndTest.aLateTimerThatRenewsItsServiceSetsItselfAgain`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [An upgrade that was built during an earlier one's notice resets live cells](late-upgrade-resets-cells.md) | `contracts/late-upgrade-resets-cells` | [`ServiceUpgradeTest.codeThatWasBuiltBeforeTheLastUpgradeResetsNoCell`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
+| [`upgrade --withdraw` exits with 0 though the new code already runs](late-withdrawal-says-nothing.md) | none | [`DeceptionTest.aWithdrawalThatTakesNothingBackFails`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [An archive that was removed two changes after its own epoch serves nothing](later-leaver-serves-nothing.md) | `ops5/archive-away-two-changes-serves-nothing` | [`ChangingCommitteeTest.oneThatWasRemovedTwoChangesLaterServesItsHeightsAndDeniesNoReceipt`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java) |
+| [A leader that fills its own cuts can censor a validator for its whole term](leader-censors-for-its-term.md) | K39 | [`ObjectionsTest.soDoesOneThatFillsItsOwnCuts`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java), and the two that follow it |
 | [A lying leader could leave out a few lanes, or leave one region behind, for its whole term](leader-leaves-out-a-lane.md) | N31 | [`BoundsUnderFaultsTest.aLeaderCannotLeaveOutOneLaneForItsTerm`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItPassOverMostOfALane`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.norCanItLeaveARegionBehind`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`ObjectionsTest`](../../network/consensus/src/test/java/tollgate/consensus/ObjectionsTest.java) |
 | [Four slips in the machine's own fixes](leads-in-rules-5.md) | none | [`RightPartyTest.norDoesOneKeepAFaultyCloseInTheSameRunFromRetiringIt`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`RightPartyTest.aPublishersProgramsThatAreNoVersionsKeepNoneOfEachOthersMessages`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java), [`HeldUpTest.notEvenIfTheStrangerHurriesItOn`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`WholeCallsTest.aRehearsalPassesOverWhatTheCallWill`](../../calculus/machine/src/test/java/tollgate/machine/WholeCallsTest.java) |
 | [An archive's successor takes a leaver's read error for a denial, and a denial for silence](leaver-misread.md) | `break-saved/leavers-read-error-is-final`, `break-saved/late-leaver-never-read` | [`ChangingCommitteeTest.aLeaverDeniesNothingThatItsDiskMayYetGiveBack`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), [`LeaverApiTest.itGivesTheHighestThatALeaverCanProveInAGap`](../../network/node/src/test/java/tollgate/node/LeaverApiTest.java) |
@@ -345,6 +346,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`load --history` and `bench merge --plot` overwrite a key file](load-and-bench-overwrite-a-key.md) | `commands/load-and-bench-overwrite-a-key` | [`DeceptionTest.noRecordOrPlotReplacesAKey`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
 | [`load` fails if no validator answers in its first three seconds](load-gives-up-at-start.md) | none; seen once in CI | [`OpeningsTest`](../../tools/load/src/test/java/tollgate/load/drive/OpeningsTest.java) |
 | [When the state shrinks, its log keeps the old size](log-stays-after-state-shrinks.md) | `storage/log-stays-after-state-shrinks` | [`JournalTest.theLogShrinksWithTheState`](../../ledger/state/src/test/java/tollgate/state/store/JournalTest.java) |
+| [A lone archive that was away for two minutes lost deployments](lone-archive-loses-cuts.md) | K10 | [`LastCopyTest.soDoesOneThatNoValidatorLists`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java), [`LastCopyTest.soDoesOneWhoseFolderWasCopiedToAnotherThatKeptUp`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java), [`CutHoldTest`](../../network/validator/src/test/java/tollgate/validator/feed/CutHoldTest.java) |
 | [Two validators that are behind never fetch the one current snapshot, so a whole quorum stays stalled](lone-snapshot-never-fetched.md) | `storage/lone-snapshot-never-fetched` | [`HearsayTest.onePeersSnapshotIsFetchedIfNoOneServesTheCuts`](../../tools/sim/src/test/java/tollgate/sim/stories/HearsayTest.java) |
 | [One long head ends every stream of a shared connection](long-head-ends-shared-streams.md) | K30, `api/K30-long-head-ends-shared-streams` | [`MultiplexerTest.aHeadOfSeveralFramesEndsNoOtherStream`](../../network/api/src/test/java/tollgate/api/http/MultiplexerTest.java), [`ProxiesTest`](../../network/api/src/test/java/tollgate/api/ProxiesTest.java) |
 | [A stranger's long keys block everyone's short ones](long-keys-block-short-ones.md) | `contracts/long-keys-block-confirmations` | [`RightPartyTest.norDoReceivesThatAskForWhatHasNoKey`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -359,11 +361,13 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One height's lost receipts stop `replay` and other archives for ever, though every cut is there](lost-receipt-blocks-all-later-cuts.md) | `followers/lost-receipt-blocks-all-later-cuts` | [`LastCopyTest.theCutsAboveManyLostReceiptsAreStillFetched`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Calls wait for lost state untold, if a contract passed it on from an inner body](lost-state-goes-unnoticed.md) | none | [`CollectorTest.soTheyAreIfItWasPassedOnFromAnInnerBody`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java), [`CollectorTest.butOnlyOnceAnAnswerThatItWaitedForHasLostIt`](../../calculus/machine/src/test/java/tollgate/machine/CollectorTest.java) |
 | [One failed status request makes a follower from `0.0` skip what a live validator keeps](lost-status-skips-archive.md) | `break-clients6/lost-status-skips-archive` | [`HistoryTest.oneThatFailsToSayWhereItsHistoryBeginsIsAskedAgain`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), and its like in [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [Liars in several regions could make one relay ignore another for 10 s](made-up-ballots-cost-a-relay-its-peers.md) | none | [`HostileTest.norDoFalseVotesThatItSharesWithOtherRelays`](../../network/consensus/src/test/java/tollgate/consensus/HostileTest.java) |
 | [The manual contradicted itself](manual-contradicts-itself.md) | X2, X3, X4, X5, X6, X7, X8, X9, X10, X11, X12, X14, X15, X17, X18 | none: it is prose |
 | [Held tokens were looked up in quadratic time](many-homes-take-quadratic-time.md) | `kernel/many-homes-take-quadratic-time` | [`HoldsTest`](../../calculus/service-runtime/src/test/java/tollgate/runtime/HoldsTest.java) |
 | [A join of lists of many deployments' names runs a validator out of heap](many-owners-fill-heap.md) | none | [`HeavyTermsTest.noActivationTakesOrPublishesTheNamesOfMoreOwnersThanTwoTermsHold`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A flood that marks itself as retries goes before honest newcomers](marked-retries-shut-newcomers-out.md) | `api/K37-marked-retries-shut-newcomers-out`, K37 | [`StrangersTest.itsSendersWordThatItIsARetryEarnsItNothing`](../../network/validator/src/test/java/tollgate/validator/door/StrangersTest.java), [`SubmitTest.aNewcomerSoonGoesBackToADoorThatWasBusyAndNotAlwaysToALiar`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
 | [Two members that flooded a validator could keep its loop busy](members-fill-the-loop.md) | none | [`ThrottleTest.liarsTogetherLeaveTheLoopItsRestAndHonestMembersAllTheirs`](../../network/node/src/test/java/tollgate/node/link/ThrottleTest.java), [`PeersTest.allPeersTogetherGetNoMoreThanTheUploadRate`](../../network/validator/src/test/java/tollgate/validator/peers/PeersTest.java) |
+| [After a fork was mended, a trace from the dropped branch kept a validator from voting](mended-fork-leaves-a-mute-validator.md) | none | [`RestoredDisksTest.aTraceOfALaterEpochLastsOnlyUntilItsKeyHasVotedInThisOne`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.norDoesItKeepALostDiskOutOfARecovery`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [The receipt of a service's message passed for the tail of a longer run](message-taken-for-a-tail.md) | none | [`MixedTrafficTest`](../../ledger/state/src/test/java/tollgate/state/MixedTrafficTest.java) |
 | [A timer's message counted against a purse that had not chosen it](messages-count-against-a-stranger.md) | `kernel/stranger-blocks-a-purse`, `plain/buyer-voids-a-timers-send` | [`CutSharesTest.aTimersMessageDoesNotCountAgainstTheHomeOfItsFuel`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.aBuyerWhoIsBehindVoidsNoSend`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
 | [Timers that mint over 2^63 in one cut are said to have burnt](mints-wrap-to-a-burn.md) | `kernel/receipt-calls-a-mint-a-burn` | [`BooksAddUpTest.timersThatOnlyMintBurnNothing`](../../ledger/state/src/test/java/tollgate/state/BooksAddUpTest.java) |
@@ -388,6 +392,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The advised look-up denied a payment that had run or would run](no-receipt-advice.md) | `clients/no-receipt-advice`, `clients/receipt-denied-by-cut-off`, `commands/wait-exits-0-running` | [`UserCommandsTest.aPaymentWithNoReceiptIsNotDeniedAndCanBeSettled`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.aLongRunIsNotPassedOffAsOverOrAsItsLastCut`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`HistoryTest.staleValidatorsDoNotDenyAReceipt`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`OneValidatorsWordTest.aLedgerWhoseTimeLagsIsWaitedFor`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java) |
 | [On a nearly full disk, a gap of one height is never mended](no-spare-never-ready.md) | `break-core/no-spare-never-ready` | [`SmallDiskTest.aSmallGapIsMendedWithNoSpaceToSpare`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [With a noexec temporary folder, `transfer` pays and then says that there is no receipt yet](noexec-tmp-pays-but-says-no-receipt.md) | `outside/noexec-tmp-pays-but-says-no-receipt` | [`DeceptionTest.nothingIsSentIfNoReceiptCouldBeVerified`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java) |
+| [A disk that was known to be a copy still counted as a witness](noticed-copy-bears-out-images.md) | none | [`RestoredDisksTest.norOnceItIsKnownToBeACopy`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [A follower from now was given old payments](now-replays-old-payments.md) | `users/now-replays-old-payments` | [`HistoryTest.nowIsNotWhereALiarsOldReceiptsEnd`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java) |
 | [In a backlog of long calls, an entry seemed missing while a call that had it waited for other state](old-calls-cut-in.md) | none | [`LongSearchTest.soItDoesIfACallWaitsForOtherStateWhileItHasTheEntry`](../../calculus/machine/src/test/java/tollgate/machine/LongSearchTest.java), [`PassedCallsTest`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [A long run acts at the time when it began, on what it learnt later](old-now.md) | `programs/sealed-auction-late-bid`, `programs/known-N58-countdown-runs-out`, N58 | [`RightPartyTest.aRunThatIsCarriedIsToldThePresent`](../../calculus/machine/src/test/java/tollgate/machine/RightPartyTest.java) |
@@ -398,6 +403,8 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [One bad bit makes an archive delete 16 MiB of whole receipts](one-bit-deletes-a-volume.md) | `operator/one-bit-deletes-archived-receipts` | [`ShelfTest.aFlippedBitCostsAtMostItsOwnHeight`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java), [`ShelfTest.anArchiveKeepsWhatLiesBeyondDamageThatItFindsAsItOpens`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
 | [One validator's `unknown` skips the trial of a deployment's tolls](one-denial-skips-toll-check.md) | `apps/lead-toll-probe` | [`TollsTest.oneValidatorsDenialDoesNotPassForATrial`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [One validator chose the error of a read, such as "it never ran"](one-error-is-the-verdict.md) | `apps/liars-error-is-the-verdict`, `apps/liar-blocks-events-from-0`, `break-clients/liars-unknown-is-the-verdict` | [`OneValidatorsWordTest.oneValidatorDoesNotChooseTheErrorOfARead`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
+| [With one of four down, one restart at a handover stalled the network until `resume`](one-restart-at-a-handover-needs-resume.md) | none | [`RestoredDisksTest.oneRestartAtAHandoverWithAMemberDownNeedsNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
+| [Disks restored from before a committee grew went on in their ended epoch](one-restored-founder-forks.md) | none | [`RestoredDisksTest.aSoleFoundersBackupDoesNotGoOnInItsEndedEpoch`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`RestoredDisksTest.aQuorumOfCopiesNeedsItsOperatorsWordThoughAllHaveAnswered`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java), [`ResumeTest.anImageIsKnownToBeOldWhereverOnItsMachineItIsStarted`](../../tools/cli/src/test/java/tollgate/cli/network/ResumeTest.java), [`VoteMarkTest`](../../network/node/src/test/java/tollgate/node/config/VoteMarkTest.java) |
 | [One long run shuts out all payments on small disks, though its receipts fit](one-run-halts-small-disks.md) | `break-core/one-run-halts-small-disks` | [`SmallDiskTest.oneRunThatTakesHalfOfTheRoomHoldsUpNoPayment`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [With `--validator`, a contract cannot be called once its first receipt is pruned](one-validator-old-name.md) | `break-clients/one-validator-old-name` | [`OldNameTest`](../../tools/cli/src/test/java/tollgate/cli/user/OldNameTest.java) |
 | [One validator, or many reads, could freeze a client or fill its heap](one-validator-stops-a-client.md) | `clients/admitted-flood`, `clients/java-large-frame-exhausts-heap`, `clients/java-dns-freezes-client`, `clients/java-reads-starve-payments`, `clients/java-close-hangs`, N52 | [`EndpointTest`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java), [`OneValidatorsWordTest.aFloodOfAnswersIsAFalseAnswer`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`SubmitTest.readsThatWaitLeaveRoomForPayments`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`SubmitTest.whatIsAskedOfAClosingClientEndsToo`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`PeerTest`](../../clients/java/src/test/java/tollgate/client/PeerTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
@@ -411,6 +418,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A stranger's loop with its own row in hand kept another's deadline open](other-row-holds-deadline.md) | `break-machine4/other-row-holds-deadline` | [`PassedCallsTest.norIfItHasAnotherRowOfThatNameInHand`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
 | [The followers of devnet and host were strangers to their own validators](own-followers-are-strangers.md) | none | [`FollowCommandTest`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [A contract shows a purse its own money as a payment](own-money-as-a-payment.md) | `commands/K11-own-money-shows-as-a-payment`, K11 | [`ItemsTest.norByWayOfOtherHomes`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
+| [Beside a payment between others, a contract still showed a purse its own money as a payment](own-money-is-a-payment-by-a-decoy.md) | `own-money-is-a-payment-by-a-decoy` | [`ItemsTest.aPaymentBetweenOthersMakesNoPaymentOfOwnMoney`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), [`RandomPaymentsTest`](../../ledger/state/src/test/java/tollgate/state/RandomPaymentsTest.java) |
 | [A stranger passes `caller() == deployer()` through a send on the program's own name](own-name-speaks-for-deployer.md) | `programs/own-published-name-speaks-for-deployer` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.anUpgradeDoesNotCallItsOwnProgramAsTheDeployerForAStranger`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [A change that was proposed from a file with its own routes halted every validator](own-route-halts-all.md) | `ops4/own-route-halts-all`, `ops4/recover-says-propose-again` | [`RunbooksTest.aChangeIsNotProposedWithTheProposersOwnRouteToAValidator`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFirstChangeThatWouldUndoALaterMoveIsRefused`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [One validator freezes either client again and again, with a padded `busy`](padded-error-freezes-client.md) | `clients/padded-error-freezes-client` | [`bounds.test.ts`](../../clients/typescript/test/bounds.test.ts), [`OneValidatorsWordTest`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java) |
@@ -418,8 +426,10 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A look-up leaves out follow-ups in silence, or calls a part of a run whole](partial-look-ups.md) | `storage/filling-hides-follow-ups`, `clients/verify-part-of-run` (the API) | [`WholeHistoryTest.aLookUpSaysWhenFollowUpsMayBeMissing`](../../tools/sim/src/test/java/tollgate/sim/stories/WholeHistoryTest.java), [`HeavyRequestsTest.aRunThatGoesOnIsNotShownAsWhole`](../../network/api/src/test/java/tollgate/api/HeavyRequestsTest.java) |
 | [The queue of delayed deployments could outgrow its limit](passed-over-waiters-free-their-room.md) | `passed-over-waiters-free-their-room` | [`LongWaitsTest.java`](../../ledger/state/src/test/java/tollgate/state/LongWaitsTest.java) |
 | [A read error that passes makes an archive drop whole files of receipts](passing-read-error-loses-history.md) | `break-core/passing-read-error-loses-history` | [`DamagedHistoryTest.readErrorsThatPassLoseNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/DamagedHistoryTest.java) |
+| [A timer for the past fired some cuts late beside a long run](past-timers-fire-late.md) | K41 | [`DeadlineTest.aTimerForThePastFiresInTheNextCutBesideALongRun`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) |
 | [A repeating timer that starts in the past holds off its service's due timers](past-timers-hold-off-due-ones.md) | `past-timers-hold-off-due-payments` | [`CutSharesTest.aTimerThatRepeatsInThePastHoldsOffNoDuePayment`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) |
 | [A pause across its end stopped a lease that had a period left to renew in](pause-across-the-end-drops-due-periods.md) | `pause-across-the-end-drops-due-periods` | [`ServiceEndTest.aPauseAcrossTheEndDropsNoPeriod`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
+| [A pause across a service's latest end drops a repeating timer's last periods](pause-across-the-latest-end-drops-periods.md) | `pause-across-the-end-drops-due-periods` | [`ServiceEndTest.norDoesOneAcrossTheLatestEnd`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [After a pause inside a read, a node says `ready` but answers no read](pause-in-a-read-stops-reads.md) | `api/pause-in-a-read-stops-reads` | [`PaceTest.aPauseInsideAnErrandIsNotChargedAsWork`](../../network/validator/src/test/java/tollgate/validator/pace/PaceTest.java) |
 | [An archive that was paused skipped cuts that another archive had](paused-archive-skips-cuts.md) | `tester/paused-archive-skips-cuts` | [`FollowersTest.anArchiveThatWasCutOffLooksForItsCutsBeforeItSkipsThem`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [The status shows a paused validator as up](paused-peer-shown-as-up.md) | N53 | [`MeshTest.aPausedPeerIsFoundSilentThoughItsLinkStays`](../../network/node/src/test/java/tollgate/node/link/MeshTest.java) |
@@ -438,6 +448,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A pool pays one saver in another's tokens, and then refunds him too](pool-refunds-wrong-saver.md) | `programs/pool-refunds-wrong-saver`, `programs/known-N7-pool-passed-whole`, N7 | [the story `pool-interest.txt`](../../calculus/machine/src/test/resources/scenarios/pool-interest.txt), [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt), [`MeaningTest.aPoolGoesWholeOnlyToAProgramThatCannotSplitIt`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java), [`MeaningTest.anUpgradeDoesNotLeaveAPieceOfAKeptPoolToGoHome`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [Past column 4,095, a direct debit takes from another party's purse](positions-as-identities.md) | `programs/long-line-draws-wrong-purse` | [`MeaningTest.aSourceOnOneLongLineIsTheSameProgram`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java) |
 | [The commands did not show the code of an upgrade until it was too late](posted-code-unreadable.md) | none | [`TermsTest.postedCodeCanBeReadByItsSignersAndDuringItsNotice`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
+| [Any program could choose a payment's counterparty](program-chooses-the-counterparty.md) | K13 | [`ItemsTest.aPaymentNamesThePurseThatItWasDrawnFrom`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), [`RandomPaymentsTest`](../../ledger/state/src/test/java/tollgate/state/RandomPaymentsTest.java) |
 | [A proved plain timer divides by zero with a stack in hand](proved-timer-divides-by-zero.md) | none | [`LocksTest.aTimerThatHoldsAStackIsCheckedThoughNoOneCanCallIt`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
 | [A payment ran after its client had said that it would not](pruned-by-wrong-clock.md) | `users/pruned-by-wrong-clock` | [`SubmitTest.norThatItWillNotRunNow`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java); [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "a clock that is ahead" |
 | [A look-up by id leaves out pruned follow-ups without `moreFollowUps`](pruned-follow-ups-not-marked.md) | `record/pruned-follow-ups-not-marked` | [`ShelfTest`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) |
@@ -449,9 +460,11 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Asking where a purse's tokens are brought a shelved run back, and made the validator drift](read-unshelves-run.md) | none | [`HoldingsTest`](../../calculus/machine/src/test/java/tollgate/machine/HoldingsTest.java) |
 | [A caller who only reads is left holding the deposit for another's state](reader-pays-for-state.md) | `ledger/reader-pays-for-state` | [`DepositTest.aReaderWhoseRunSpansCutsLeavesTheStateItsDepositors`](../../ledger/state/src/test/java/tollgate/state/DepositTest.java) |
 | [A reader who takes several messages and puts them back moves their deposits](reader-pays-for-wide-state.md) | `ledger/reader-pays-for-state` (its last remark), `break-machine/wide-reader-waits-for-room` | [`HeldUpTest.aReaderWhoTakesFortyMessagesAtOnceLeavesThemTheirDepositors`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.eachRowThatIsPutBackKeepsItsOwnDepositorOverManyCuts`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.aReaderOfManyRowsThatAddsNothingDoesNotWaitForRoom`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) |
+| [A reader from `0.0` skips what only an archive that is down has, with no error](reader-skips-a-down-archive.md) | K14 | [`HistoryTest.allThatIsKeptDoesNotBeginAfterWhatAVotingArchiveThatIsDownHas`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [A crowd of readers could hide a fork](readers-hide-a-fork.md) | none | [`ForkTest.aCrowdOfReadersHidesNoFork`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
 | [A contract's state, a dry run and a purse's holdings were one validator's word](reads-without-proof.md) | N20 | [`OneValidatorsWordTest.aContractsStateIsNotOneValidatorsToChoose`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [A validator said ready before the receipts that it had fetched were on its disk](ready-before-history-is-synced.md) | `record4/ready-before-history-is-synced` | [`BackfillTest.whatWasFetchedOutlivesAPowerCutOnceNothingIsSought`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), [`BackfillTest.soDoesWhatAKilledProcessLeftUnsynced`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) |
+| [`/v1/ready` says ready for 6 s of a hung disk, and a starting validator counts as in for 2 s](ready-lags-a-hung-disk.md) | K18 | [`StateOnDiskTest.oneWhoseDiskHasHungForTwoSecondsIsNotCalledReady`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java), [`WhoIsOutTest.oneThatIsStartingNeverCountsAsIn`](../../tools/sim/src/test/java/tollgate/sim/stories/WhoIsOutTest.java) |
 | [A validator says `ready` with damaged state, and after a fetch never looks](ready-with-damaged-state.md) | `storage/scrub-abandoned-after-fetch`, B, N25 | [`StateOnDiskTest.aSlowDiskIsNotCalledReadyWithDamageInItWhetherItReplaysOrFetches`](../../tools/sim/src/test/java/tollgate/sim/stories/StateOnDiskTest.java) |
 | [One validator's error could pass for `pruned` by its reason](reason-passes-for-pruned.md) | none | [`HistoryTest.noReasonMakesOneLiarsErrorSayThatTheNewsIsPruned`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`work.test.ts`](../../clients/typescript/test/work.test.ts) |
 | [Long output filled the history for a few tokens](receipt-bytes-unmetered.md) | `receipt-bytes-unmetered` | [`ServiceAbuseTest.longOutputIsPaidForAndACutHoldsLittleOfIt`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
@@ -464,6 +477,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A recovery that also removes a validator can leave the network down](recovery-that-removes-stays-down.md) | `ops5/recovery-that-removes-stays-down` | [`RecoveryRefusalsTest.aRecoveryMustLeaveAQuorumWhoeverStartsLate`](../../tools/cli/src/test/java/tollgate/cli/user/RecoveryRefusalsTest.java) |
 | [A recovery during the upgrade from 0.3.0 makes no handover for three days](recovery-under-rules-3.md) | `operator/recovery-under-rules-3-leaves-no-trace` | [`SwitchingRulesTest.aRecoveryWaitsForNoAbsentValidatorToGetTheRulesThatItsHandoverNeeds`](../../tools/sim/src/test/java/tollgate/sim/stories/SwitchingRulesTest.java) |
 | [A start that refuses an old network still marks its data, so the old release refuses it too](refused-upgrade-locks-the-data.md) | `operator/refused-upgrade-locks-the-data` | [`NodeCommandTest.aRefusedStartLeavesAnEarlierReleasesFolderAsItWas`](../../tools/cli/src/test/java/tollgate/cli/network/NodeCommandTest.java) |
+| [Ten minutes of payments filled the heap with ids](remembered-ids-fill-the-heap.md) | `scale/remembered-ids-fill-the-heap` | [`SmallHeapTest.fourMillionIdsFitAlsoAtAStartAndAreTooManyUntilTheirWindowsClose`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java), [`SmallHeapTest.idsThatOtherLanesBringPastTheCeilingTakeNoMoreHeap`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java), [`ScratchFilesTest`](../../network/validator/src/test/java/tollgate/validator/snapshot/ScratchFilesTest.java) |
 | [In 1 GiB, a start at full size after a heavy load nearly fills the heap](replay-fills-a-small-heap.md) | none | [`JournalTest.whatALargeCacheLeftIsReplayedInASmallOne`](../../ledger/state/src/test/java/tollgate/state/store/JournalTest.java) |
 | [`replay` exits 0 after checking next to nothing, if its first source is not ready](replay-passes-on-a-part.md) | `followers/replay-passes-on-a-part` | [`FollowCommandTest.aReplayTakesNoHeightFromASourceThatIsBehind`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
 | [`replay` overwrites the config of any follower that has `everyCut`](replay-takes-an-archives-folder.md) | none | [`FollowCommandTest.aReplayLeavesAnAuditingArchivesFolderAlone`](../../tools/cli/src/test/java/tollgate/cli/network/FollowCommandTest.java) |
@@ -474,17 +488,21 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A healthy validator runs out of heap at every start](restart-out-of-heap.md) | `storage/restart-out-of-heap` | [`DiskTest.readingAllRecordsOfAKindLeavesTheCacheWithinItsLimit`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [Restarted with its source, a follower says ready and shows a balance from before payments that it confirmed](restarted-follower-shows-old-balance.md) | `record/restarted-follower-shows-old-balance` | [`FollowersTest.oneThatRestartsWithItsSourceIsNeverReadyBelowWhatItHasShown`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
 | [An archive that has left serves no history after a restart unless it is fed, and its successor gives the receipts up](restarted-leaver-serves-no-history.md) | `operator/restarted-leaver-serves-no-history` | [`VotingArchiveTest.oneThatHasLeftShowsItsHistoryAfterARestartThoughNoOneFeedsIt`](../../tools/sim/src/test/java/tollgate/sim/stories/VotingArchiveTest.java) |
+| [Restarts let a validator fill a short disk, and halt](restarts-fill-a-short-disk.md) | `restarts-fill-a-short-disk` | [`SmallDiskTest.restartsForgiveNoDebt`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [A restored archive overwrites a whole file of cuts with its older copy](restored-archive-overwrites-its-cuts.md) | `followers/restored-archive-overwrites-its-cuts` | [`LastCopyTest.anOlderCopyOfAFileOfCutsDoesNotReplaceIt`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [Restored backups vote twice, and fork history](restored-backups-fork.md) | N10, `break-saved/chmod-stops-resume`, `break-saved/old-backup-not-noticed`, `break-saved/recovery-stalls-on-moved-disk` | [`RecoveryTest.disksThatAreKnownToBeCopiesNeverOutwaitThePeerThatKnowsBetter`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java), [`DataFolderTest.onlyARestoredFolderIsACopyAndOnlyUntilItIsTrusted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [Backups that are copied slowly, or laid over their folder, go unnoticed](restored-copy-unnoticed.md) | N10, `ops6/restored-copy-unnoticed`, `break-saved7/hot-copy-of-0.4.0-unnoticed` | [`RunbooksTest.aRunningValidatorsBackupThatIsLaidOverItsFolderIsKnownToBeOld`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A third of the validators, restored from images of their disks, can fork history](restored-images-fork.md) | N10 | [`ForkTest.restoredImagesNeverStartASecondBranch`](../../tools/sim/src/test/java/tollgate/sim/stories/ForkTest.java) |
+| [A restored joiner formatted itself again, erased its trace, and forked history](restored-joiner-formats-itself.md) | none | [`RunbooksTest.aKeyWhoseMachineSawItVoteDoesNotSeemNew`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java), [`RunbooksTest.aFollowerThatFormatsItselfIsPresumedNewOnlyOnceItHasSeenThePresent`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [TypeScript ends a resubmission as `pruned` after one passing fault of the archive](resubmission-says-pruned-of-busy-archive.md) | `edges/resubmission-says-pruned-of-busy-archive` | [`testimony.test.ts`](../../clients/typescript/test/testimony.test.ts) |
 | [A retired name locks what a service collects](retired-name-locks-collected-money.md) | `plain/retired-name-locks-collected-money` | [`PlainAndServicesTest.whatIsCollectedNeedsAWayOutThatCannotRetire`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java) |
 | [A retired quorum could certify a later height](retired-quorum-forges-a-chain.md) | none | [`HandoverTest.aRetiredQuorumCertifiesNoLaterHeightByWayOfAnEarlierOne`](../../clients/java/src/test/java/tollgate/client/HandoverTest.java), [`committee.test.ts`](../../clients/typescript/test/committee.test.ts) |
 | [Near the limit, a deployment that had been turned away twice waited 9 s](retries-follow-one-route.md) |  | [`SubmitTest.whatWasRefusedRoomThriceGoesToAnyValidator`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), and its like in [`failover.test.ts`](../../clients/typescript/test/failover.test.ts) |
 | [A `return` still sent a row's stack to the wrong party](return-drops-a-taken-stack.md) | `contracts/K7-return-refunds-a-split-stack`, K7 | [`MovesTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [A `return` in a loop kept what earlier turns did, and refunded the payment](return-in-a-loop-keeps-goods-unpaid.md) | `return-in-a-loop-keeps-goods-unpaid`, `sound-sources-refused` | [`MovesTest.aCallersPaymentIsJudgedOnEachPathAndTurn`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
+| [Three forms of `return` still kept a sale and refunded its payment](return-still-keeps-goods-unpaid.md) | `return-still-keeps-goods-unpaid` | [`UnpaidSalesTest`](../../ledger/state/src/test/java/tollgate/state/UnpaidSalesTest.java), [`MovesTest.aReturnInALaterBranchKeepsNoUnpaidSale`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), [`MovesTest.norDoesOneInAPrivateMethod`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java), [`MovesTest.norOneThatDropsWhatEarlierTurnsGathered`](../../calculus/service-compiler/src/test/java/tollgate/compiler/MovesTest.java) |
 | [A returning archive ends its own hold, and its source prunes the only copy](returning-archive-ends-its-own-hold.md) | none | [`LastCopyTest.soDoesOneThatReachesThePresentBeforeItFillsItsGap`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
+| [A source that skipped to a snapshot dropped the cuts that it held for an archive](returning-source-drops-held-cuts.md) | `returning-source-drops-held-cuts`, `restarted-source-hides-held-cuts` | [`LastCopyTest.soDoesOneWhoseOnlySourceHasSinceSkippedToASnapshot`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) |
 | [A returning validator's fetch fills a short disk, halts it, and stalls all who share that disk](returning-validator-fills-disk.md) | `storage/returning-validator-fills-disk` | [`SmallDiskTest.aFetchWaitsForRoom`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) |
 | [Under rules 4, a cut can write or import more than the heap holds](rules-4-cut-outgrows-heap.md) | `machine/rules-4-cut-outgrows-heap`, N41 | [`SmallHeapTest`](../../ledger/state/src/test/java/tollgate/state/SmallHeapTest.java) |
 | [`run` failed on any call that sent on a plain name](run-fails-on-a-sent-message.md) | none | [`SentMessagesTest`](../../tools/cli/src/test/java/tollgate/cli/language/SentMessagesTest.java) |
@@ -501,6 +519,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A key file that is not valid JSON puts its secret in the log](seed-in-log.md) | `operator/seed-in-log` | [`JsonTest.aComplaintDoesNotQuoteASecret`](../../network/schema/src/test/java/tollgate/schema/JsonTest.java) |
 | [A send is left out for its toll, and the rest of the deal goes on](send-left-out.md) | `programs/known-N14-N65-send-left-out`, N14, N65 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A chain of services overflowed the stack](services-overflow-the-stack.md) | `services-overflow-the-stack` | [`ServiceAbuseTest.java`](../../ledger/state/src/test/java/tollgate/state/ServiceAbuseTest.java) |
+| [An archive did not read its newest file of cuts again after damage, until newer cuts came](set-aside-newest-cuts-stay-unread.md) | none | [`CutLogFaultsTest`](../../network/validator/src/test/java/tollgate/validator/feed/CutLogFaultsTest.java) |
 | [`genesis` reads `1000,000` as 1,000 tokens, against `--decimal-mark .`](sheet-ignores-decimal-mark.md) | `operator/sheet-ignores-decimal-mark` | [`BalanceSheetTest.aNumberThatContradictsTheDecimalMarkOrNeedsItIsRefused`](../../network/node/src/test/java/tollgate/node/genesis/BalanceSheetTest.java) |
 | [A third of the validators' keys could forge the receipt that clients took by default](short-receipt-by-default.md) | N11, N12 | [`OneValidatorsWordTest.theFullFormIsTheDefault`](../../clients/java/src/test/java/tollgate/client/OneValidatorsWordTest.java), [`network.test.ts`](../../clients/typescript/test/network.test.ts) |
 | [A look-up with a timeout misses an entry that a long call has in hand, and can pay twice](short-timeout-pays-twice.md) | `final4/short-timeout-pays-twice` | [`GapsTest.aTimeoutShowsNothingIfACallMayKeepTheEntry`](../../calculus/prover/src/test/java/tollgate/prover/GapsTest.java), [`PassedCallsTest.noNewContractHasThoseFlaws`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) |
@@ -567,6 +586,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
 | [Three archives that name each other stall for 2 s in every 7, with no fault](three-archives-stall-in-turn.md) | `followers/three-archives-stall-in-turn` | [`FollowersTest.threeThatNameEachOtherStallOnlyOnce`](../../tools/sim/src/test/java/tollgate/sim/stories/FollowersTest.java) |
+| [Three liars freeze TypeScript's feed](three-liars-freeze-the-feed.md) | none | [`InquiryTest`](../../clients/java/src/test/java/tollgate/client/InquiryTest.java), [`inquiry.test.ts`](../../clients/typescript/test/inquiry.test.ts) |
 | [Exit 0 with the answer lost, a true proof called damaged, and another network called ready](three-small-falsehoods.md) | `clients6/three-small-falsehoods` | [`MainTest.anAnswerThatCannotBeWrittenIsAnErrorUnlessItsReaderHasLeft`](../../tools/cli/src/test/java/tollgate/cli/MainTest.java), [`UserCommandsTest.aSavedListOfBalancesVerifiesUntilItIsEdited`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), [`UserCommandsTest.theStatusOfAnotherNetworkAtTheSameAddressesIsNotThisOnes`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java) |
 | [Three upgrades aborted a timer that was set without `try`](three-upgrades-abort-a-safe-timer.md) | `three-upgrades-abort-a-safe-timer` | [`ServiceUpgradeTest.aTryInTheFirstCodeDoesNotCoverTimersThatLaterCodeSet`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [An index that grew with the time faulted every call before it took the pot](time-index-bars-the-way.md) | `break-prover5/time-index-bars-the-way` | [`LocksTest.soMayTheTimeOrAPartysOwnEntry`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java) |
@@ -577,6 +597,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A program that a later checker accepts would split a network that still runs rules 4](too-new-program-splits-rules-4.md) | C | [`OtherRulesTest.soItIsUnderLaterRulesThatKnowOnlyTheOlderVersion`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
 | [The training failed on a busy machine, and a whole run of the tests with it](training-gave-up-on-a-busy-machine.md) | none | none |
 | [Four traps of freezes, heirs and homes compiled](traps-that-compiled.md) | `contracts/K9-foreign-home-voids-an-auction`, K9, `contracts/K9-freeze-runs-out-a-loan`, `contracts/K9-late-debtor-pays-the-heir`, `contracts/K9-publisher-takes-stray-assets` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a freeze stops no deadline", and the two stories after it |
+| [A true payment vanished from the items beside a rehoming the other way](true-payment-is-netted-away.md) | `true-payment-still-vanishes` | [`ItemsTest.soDoesOneThatWasRehomedToItsOwnHome`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), [`RandomPaymentsTest`](../../ledger/state/src/test/java/tollgate/state/RandomPaymentsTest.java) |
 | [An upgrade that says `try` aborted timers that were set without it](try-lets-an-upgrade-abort-old-timers.md) | `try-lets-an-upgrade-abort-old-timers` | [`ServiceUpgradeTest.aTryInNewCodeDoesNotCoverTimersThatOldCodeSet`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
 | [A caller can have a `try` skip the mark of a payment, and be paid again](try-skips-a-mark.md) | `prover/try-skips-a-mark`, `break-prover5/try-skips-retire-or-credit` | [`MarksTest.whatATrySkipsBesideAPaymentDecidesNoPayment`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java), [`MarksTest.norDoesWhatItTellsAnotherProgram`](../../calculus/prover/src/test/java/tollgate/prover/MarksTest.java) |
 | [A TypeScript backend that follows thousands of idle purses stops paying](ts-followers-starve-backend.md) | `break-clients/ts-followers-starve-backend` | [`liars.test.ts`](../../clients/typescript/test/liars.test.ts), "idle followers make few requests" and the two after it; [`HistoryTest.followersShareWhatAValidatorSaysOfItself`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java); [`FloodTest.aCrowdThatAsksForTheStatusHoldsUpNoProbe`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java) |
