@@ -14,9 +14,12 @@ A follower's key now picks its eight validators. It drew them anew at each start
 
 **A first fix fell short.** It held cuts only for listed archives, and took two archives on copies of one folder for one.
 
+**So did the second,** as a model tester showed. A stranger's hold could make a small disk short, which pruned receipts older than the hour. Holds now end a quarter of the reserve before that (`SmallDiskTest.aHoldEndsBeforeItMakesTheDiskShortAndCostsOldReceipts`).
+And a copy that started before its original took the hold. A hold is now bound to the folder's path and inode, which only a disk's image repeats. Only the tester's script checks that.
+
 **Cost.** Anyone can make a validator keep about 1 GiB more of cuts, which it reads at its next start. A short disk prunes them at once.
 
 **Limits.** [Cuts that everyone has pruned](pruned-cuts-cannot-be-replayed.md) stay lost.
 
-**A tester's script relied on this bug.** That of `followers/fetched-cuts-never-written` kills an archive and waits for the validator to prune its cuts, which now takes 1 GiB. It runs as before if the validator is stopped, its `hold-*` files are deleted, and it is started again.
+**A tester's script relied on this bug.** That of `followers/fetched-cuts-never-written` kills an archive and waits for the validator to prune its cuts, which now takes 1 GiB. It runs as before if the validator is stopped, its `hold-*` files are deleted, and it is started again, and if it [waits for `filling`](archive-gives-up-on-a-named-source.md). It then passes.
 Six tests of `LastCopyTest` likewise have their archive ask for no hold, and assert what they did.

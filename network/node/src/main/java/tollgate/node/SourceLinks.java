@@ -1,9 +1,12 @@
 package tollgate.node;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,18 +64,20 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   private final Loop loop;
   private final List<Source> sources;
   private final int namedCount;
+  private final String place;
   private Receiver receiver = (_, _) -> {};
 
   /** Reaches those that are named, and no others. */
   SourceLinks(Loop loop, List<URI> named) {
-    this(loop, named, named.size());
+    this(loop, named, named.size(), "");
   }
 
   SourceLinks(Loop loop, NodeFiles files) {
-    this(loop, apisFor(files), files.follow().sources().size());
+    this(loop, apisFor(files), files.follow().sources().size(), placeOf(files.config().data()));
   }
 
-  private SourceLinks(Loop loop, List<URI> apis, int namedCount) {
+  private SourceLinks(Loop loop, List<URI> apis, int namedCount, String place) {
+    this.place = place;
     this.loop = loop;
     this.namedCount = namedCount;
     this.sources = apis.stream().map(Source::new).toList();
@@ -97,6 +102,15 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
     }
     return Stream.concat(follow.sources().stream(), validators.stream().limit(VALIDATORS_MAX))
         .toList();
+  }
+
+  /** Tells a folder from its copies, which must not take its holds over. */
+  private static String placeOf(Path data) {
+    try {
+      return data.toRealPath() + " " + Files.getAttribute(data, "unix:ino");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   List<URI> apis() {
@@ -124,8 +138,8 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   }
 
   /** An older release refuses it and is still a good source, so no failure counts against one. */
-  private static void remind(Source source, HoldRequest request) {
-    byte[] frame = request.disguisedFor(BaseUrl.of(source.api).toString()).toFrame();
+  private void remind(Source source, HoldRequest request) {
+    byte[] frame = request.disguisedFor(BaseUrl.of(source.api) + " " + place).toFrame();
     Thread.startVirtualThread(
         () -> {
           try {

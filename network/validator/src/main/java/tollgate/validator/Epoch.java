@@ -247,7 +247,7 @@ final class Epoch implements Feeder.Origin {
             .cutAge()
             .agedHeight(lasting.executor().executedHeight(), lasting.executor().executedTimeMs());
     long spareHeight =
-        lasting.keeper().history.ration().isShort()
+        lasting.keeper().history.ration().isNearlyShort()
             ? Long.MAX_VALUE
             : lasting.cutHold().limit(aged);
     prunePastCuts(spareHeight);

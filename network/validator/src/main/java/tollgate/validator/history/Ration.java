@@ -94,6 +94,11 @@ public final class Ration {
     return usage.bytesPastMark() > 0;
   }
 
+  /** Anyone can ask for a hold of cuts, so it must end before a short disk costs old receipts. */
+  public boolean isNearlyShort() {
+    return usage.bytesToMark() <= usage.reserveBytes() / 4;
+  }
+
   public boolean admitsDear() {
     return !isDeepInDebt() && admitsOrdinary();
   }

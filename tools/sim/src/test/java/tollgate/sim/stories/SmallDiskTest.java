@@ -3,6 +3,7 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tollgate.codec.Bytes;
@@ -10,6 +11,8 @@ import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Deployment;
 import tollgate.prover.Options;
 import tollgate.prover.Prover;
+import tollgate.sim.world.Follower;
+import tollgate.validator.Settings;
 import tollgate.validator.door.Admission;
 import tollgate.validator.history.Retention;
 import tollgate.validator.metrics.Count;
@@ -240,6 +243,25 @@ class SmallDiskTest {
     assertThat(brief.files(0, "history-")).contains(oldest);
     brief.start(3);
     brief.assertHasAllSaved(3);
+  }
+
+  @Test
+  void aHoldEndsBeforeItMakesTheDiskShortAndCostsOldReceipts() {
+    Settings archive = Rig.SETTINGS.withRetention(Retention.ARCHIVE);
+    Follower away = new Follower(rig.cluster, 7, List.of(rig.member(3)), archive, false);
+    rig.payFor(3);
+    away.losePower();
+    MemoryDisk disk = rig.member(3).disk();
+    rig.payFor(20);
+    long historyBytes = rig.at(3).status().history().bytes();
+    long markBytes = (2 * disk.sizeBytes() - historyBytes) / 3;
+    disk.setCapacityBytes(disk.sizeBytes() + markBytes * 11 / 10);
+    rig.world.runFor(SECOND);
+
+    away.restart();
+    rig.await("it serves", away::isReady);
+
+    assertThat(away.validator().status().cutGaps()).isNotEmpty();
   }
 
   private long usedBytes() {
