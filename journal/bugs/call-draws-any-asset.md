@@ -16,3 +16,6 @@
 **Fix.** Only the token is a default, in the command and in both libraries. `call` refuses any other as `unnamed-asset`, and prints the option to add.
 
 **Cost.** Every call that pays in an asset must name it. That includes the scripts of four other finds, which make the very call that this one forbids.
+
+**Those scripts.** `full-ledger-aborts-a-call-that-adds-nothing` and `K9-foreign-home-voids-an-auction` give no answer. The control of `K9-freeze-runs-out-a-loan` takes the refusal for a failed repayment, and reports its bug.
+We ran copies that only add `--arg NAME.asset=...`. The first two pass, with their controls, and so does that control.
