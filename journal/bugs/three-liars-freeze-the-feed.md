@@ -11,4 +11,6 @@
 
 **Fix.** In both clients three end a read only with `behind` or `unknown`, which say "not yet", and all but the first of them are taken at random. Any other error takes over a third. To ask so many at each poll of an idle feed would have cost 100 requests among 300.
 
+**Broken once.** Another model tester froze both feeds with `onlyFollowers` and one lying follower of two, and ended TypeScript's by `maybe-pruned`. Every follower is now asked once before an error counts, and the feed treats both words for pruned alike.
+
 **Cost.** A bad request is put to over a third of the committee. Idle polls go to far validators too.

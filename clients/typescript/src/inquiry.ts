@@ -110,7 +110,9 @@ class Inquiry<T> {
   /** Whether one that may be the archive has yet to say that it has pruned the answer too. */
   get #mayBeKept(): boolean {
     return (
-      this.#prunings.includesCode("pruned") &&
+      (this.question.awaitsEveryone === true
+        ? this.#prunings.count > 0
+        : this.#prunings.includesCode("pruned")) &&
       [...this.#unheard].some(
         ([peer, code]) => !this.#prunings.includes(peer.identity) && this.#mayYetAnswer(peer, code),
       )
@@ -127,7 +129,7 @@ class Inquiry<T> {
 
   /** @param patienceMs how long those whom it now asks may take before they are overdue */
   #advance(patienceMs: number): void {
-    const isDenied = this.#witnesses.size === 0 && this.#isBorneOut(this.#denials.commonest);
+    const isDenied = this.#witnesses.size === 0 && this.#isDenied;
     if (this.#tally.wanted === 0 || isDenied) {
       this.#finish();
       return;
@@ -162,7 +164,7 @@ class Inquiry<T> {
     const isVain =
       (this.#toAskAgain.length === 0 && !this.#tally.asksAgain) ||
       isSearchOver ||
-      this.#isBorneOut(this.#denials.commonest) ||
+      this.#isDenied ||
       haveTheFewAnswered;
     if ((this.#open.size === 0 && isVain) || (this.#awaited.size === 0 && willDo)) {
       this.#finish();
@@ -249,6 +251,15 @@ class Inquiry<T> {
     } else if (isOwnFault && this.#setback.code === "unreachable") {
       this.#setback = problem;
     }
+  }
+
+  /** A client of followers alone takes one's word, but not while another may have a proof. */
+  get #isDenied(): boolean {
+    const mayAFollowerProveIt =
+      this.roster.onlyFollowers &&
+      this.question.isProved === true &&
+      (this.#unheard.size < this.roster.peers.length || this.#awaited.size > 0);
+    return this.#isBorneOut(this.#denials.commonest) && !mayAFollowerProveIt;
   }
 
   /** It takes as many as an answer does, and they cannot end a search for an archive. */

@@ -25,7 +25,7 @@ export class Roster {
     prefer: readonly number[],
     followers: readonly string[] = [],
     /** Whether to ask no one else, and so take a follower's word for what has no proof. */
-    private readonly onlyFollowers = false,
+    readonly onlyFollowers = false,
   ) {
     this.#members = committee.validators;
     this.peers = inOrder(followers.map(seatOfFollower), []);

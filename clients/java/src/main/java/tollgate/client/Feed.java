@@ -35,7 +35,7 @@ public final class Feed {
     this.last = new Step(afterHeight);
   }
 
-  /** That of the last cut given. */
+  /** That of the last cut given, even if the caller has yet to read it. */
   public synchronized long height() {
     return last.reached();
   }

@@ -273,7 +273,12 @@ final class Inquiry<T> implements Dispatch.Job {
   }
 
   private boolean isDenied() {
-    return denials.commonest().filter(this::isBorneOut).isPresent();
+    return denials.commonest().filter(this::isBorneOut).isPresent() && !mayAFollowerProveIt();
+  }
+
+  /** A client of followers alone takes one's word, but not while another may have a proof. */
+  private boolean mayAFollowerProveIt() {
+    return dispatch.options().onlyFollowers() && tally.isProved() && (unheard.size() < dispatch.usableCount() || !awaited.isEmpty());
   }
 
   /** It takes as many as an answer does, and they cannot end a search for an archive. */
@@ -289,7 +294,7 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** Whether one that may be the archive has yet to say that it has pruned the answer too. */
   private boolean mayBeKept() {
-    return prunings.includes(ErrorCode.PRUNED)
+    return (tally.awaitsEveryone() ? prunings.count() > 0 : prunings.includes(ErrorCode.PRUNED))
         && unheard.entrySet().stream()
             .filter(it -> !prunings.includes(it.getKey().identity()))
             .anyMatch(it -> mayYetAnswer(it.getKey(), it.getValue()));

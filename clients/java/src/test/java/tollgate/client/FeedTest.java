@@ -1,5 +1,6 @@
 package tollgate.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +90,15 @@ class FeedTest {
     assertThat(order.chars().mapToObj(it -> pages.get(it - '0')))
         .flatMap(FeedTest::heightsOf)
         .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/cuts-that-a-caller-reads-and-drops.md", withExceptions = AssertionError.class)
+  void soAreCutsThatADroppedStageHasRead() {
+    ledger.cutsMax = 1;
+    haveCutsCome = true;
+    feed.next().thenApply(List::copyOf).join();
+    assertThat(heightsOf(feed.next().join())).startsWith(1L);
   }
 
   private static List<Long> heightsOf(List<Feed.Cut> cuts) {
