@@ -278,7 +278,9 @@ final class Inquiry<T> implements Dispatch.Job {
 
   /** A client of followers alone takes one's word, but not while another may have a proof. */
   private boolean mayAFollowerProveIt() {
-    return dispatch.options().onlyFollowers() && tally.isProved() && (unheard.size() < dispatch.usableCount() || !awaited.isEmpty());
+    return dispatch.options().onlyFollowers()
+        && tally.isProved()
+        && (unheard.size() < dispatch.usableCount() || !awaited.isEmpty());
   }
 
   /** It takes as many as an answer does, and they cannot end a search for an archive. */

@@ -1,6 +1,5 @@
 package tollgate.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 
@@ -93,7 +93,9 @@ class FeedTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/cuts-that-a-caller-reads-and-drops.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/cuts-that-a-caller-reads-and-drops.md",
+      withExceptions = AssertionError.class)
   void soAreCutsThatADroppedStageHasRead() {
     ledger.cutsMax = 1;
     haveCutsCome = true;
