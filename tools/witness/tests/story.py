@@ -184,6 +184,13 @@ def metrics(at_ms: int, view: int = 0, drifts: int = 0, more: str = "") -> Excha
     return Exchange("metrics", 1, "", at_ms, at_ms, 200, body)
 
 
+def stream(heights: range, receipts: list[tuple[bytes, int]]) -> Exchange:
+    """Of the shared purse's events."""
+    events = (f"data: {json.dumps({'id': i.hex(), 'height': at})}\n\n" for i, at in receipts)
+    subject = f"{SHARED.hex()} {heights.start} {heights.stop}"
+    return Exchange("stream", 0, subject, 20_300, 20_300, 200, "".join(events).encode())
+
+
 def page(
     at_ms: int,
     receipts: list[tuple[bytes, int]],

@@ -7,7 +7,7 @@ from contextlib import closing
 from pathlib import Path
 from unittest.mock import Mock
 
-from tests.story import PAID, Story, denial, metrics, page, transfer
+from tests.story import PAID, Story, denial, metrics, page, stream, transfer
 from witness import diary, record
 from witness.closing import Closer, watch_committee
 from witness.evidence import Evidence
@@ -30,6 +30,7 @@ class StoryApi(Api):
         self._story = Story(cuts, tuple(range(HEIGHTS + 1)))
         self._everyone = threading.Barrier(self.size, timeout=60)
         self._has_refused = False
+        self.streamed: list[int] = []
 
     def status(self, validator: int) -> Exchange:
         self._everyone.wait()
@@ -46,6 +47,10 @@ class StoryApi(Api):
 
     def history(self, validator: int, purse: bytes, cursor: str = "") -> Exchange:
         return page(0, [])
+
+    def stream(self, validator: int, purse: bytes, heights: range) -> Exchange:
+        self.streamed += heights
+        return stream(heights, [])
 
     def handovers(self, validator: int) -> Exchange:
         return Exchange("handovers", validator, "", 0, 0, 200, b"\0")
@@ -73,10 +78,12 @@ class ClosingTest(unittest.TestCase):
     def test_short_and_refused_pages_leave_no_gap_and_every_validator_is_heard(self) -> None:
         with closing(Recorder(self.file)) as recorder:
             recorder.write(Header(len(HOSTS)))
-            Closer(StoryApi(recorder), opening_height=3).close([PAID], [Signed(PAID.hex(), b"", 0)])
+            api = StoryApi(recorder)
+            Closer(api, opening_height=3).close([PAID], [Signed(PAID.hex(), b"", 0)])
         evidence = Evidence.of(record.read(self.file), Load())
         heights = [cut.checkpoint.height for cut in evidence.history]
         self.assertEqual(heights, list(range(4, HEIGHTS + 1)))
+        self.assertCountEqual(api.streamed, heights)
         heard = [s.exchange.validator for s in evidence.shown if s.exchange.kind == "checkpoint"]
         self.assertCountEqual(heard, range(len(HOSTS)))
 

@@ -7,13 +7,15 @@ from base64 import b64decode
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
-from witness import reads, record, wire
+from witness import bls, curve, reads, record, wire
 from witness.devnet import ROOT
 from witness.ed25519 import Key
 from witness.evidence import Evidence
 from witness.load import Load, Wait
 from witness.network import address_of
+from witness.promises_history import signed_by_a_quorum
 from witness.report import Report
 
 VECTORS = json.loads((ROOT / "vectors" / "ledger.json").read_bytes())
@@ -75,6 +77,29 @@ class FormatsTest(unittest.TestCase):
             (domain, keys, body[:-1] + bytes([body[-1] ^ 1])),
         ):
             self.assertEqual(broken(*spoiled), {"signed-by-a-quorum"})
+
+    def test_one_forgery_among_many_answers_is_found_wherever_it_is(self) -> None:
+        vector, keys = VECTORS["certifiedReceipts"][0], [m["voteKey"] for m in VECTORS["committee"]]
+        header = record.Header(len(keys), VECTORS["networkId"] + "00", keys)
+        body = bytes.fromhex(vector["bytes"])
+
+        def scaled(factor: int) -> bytes:
+            point = curve.times(factor % curve.ORDER, curve.read_signature(body[-96:]))
+            return body[:-96] + b"".join(each.real.to_bytes(48) for each in point or ())
+
+        def problems(forged: dict[int, bytes]) -> list[str]:
+            answers = (
+                record.Exchange("lookup", at, vector["id"], 0, 2**62, 200, forged.get(at, body))
+                for at in range(100)
+            )
+            return list(filter(None, signed_by_a_quorum(Evidence.of([header, *answers], Load()))))
+
+        self.assertEqual(problems({1: scaled(1)}), [])
+        # The errors of the last pair cancel in a plain sum.
+        for forged in ({1: scaled(2)}, {99: scaled(2)}, {50: scaled(3), 51: scaled(-1)}):
+            self.assertIn(f"validator {min(forged)}'s", "".join(problems(forged)))
+        with patch.object(bls, "_BATCH", 1):
+            self.assertEqual(len(problems({1: scaled(2), 99: scaled(3)})), 2)
 
     def test_a_short_receipt_holds_only_if_it_is_true_and_was_asked_for(self) -> None:
         keys, domain = [m["voteKey"] for m in VECTORS["committee"]], VECTORS["networkId"] + "00"

@@ -16,6 +16,7 @@ from tests.story import (
     denial,
     metrics,
     page,
+    stream,
     transfer,
 )
 from witness.devnet import ROOT
@@ -38,7 +39,7 @@ class PromisesTest(unittest.TestCase):
     def test_an_honest_record_is_clean_and_tests_every_promise(self) -> None:
         self.story.cuts[3][0].emitters = (b"", PAID + PAYER)
         self.story.load = [Answer(PAID, 1, digest(self.story.cuts[0][0].encode(1))[:4])]
-        self.story.lines = [page(20_300, [(LATER, 4), (REFUSED, 2)])]
+        self.story.lines = [page(20_300, [(LATER, 4), (REFUSED, 2)]), stream(range(3, 4), [])]
         report = self.story.report()
         self.assertTrue(report.is_clean(), report.text())
         untested = [name for name, looks in report.findings.items() if not looks]
@@ -99,6 +100,14 @@ class PromisesTest(unittest.TestCase):
         ):
             self.story.lines = [page(20_300, whole, is_last=True), spoiled]
             self.assert_breaks("pages-leave-nothing-out")
+
+    def test_a_stream_that_skips_repeats_or_reorders(self) -> None:
+        whole = [(PAID, 1), (REFUSED, 2), (LATER, 4)]
+        self.story.lines = [stream(range(1, 5), whole), stream(range(2, 4), whole[1:])]
+        self.assert_breaks()
+        for spoiled in (whole[1:], whole[::2], whole[:2], whole[::-1], whole[:1] + whole):
+            self.story.lines = [stream(range(1, 5), spoiled)]
+            self.assert_breaks("streams-leave-nothing-out")
 
     def test_a_gap_or_an_overlap_between_two_pages(self) -> None:
         whole = [(LATER, 4), (REFUSED, 2), (PAID, 1)]

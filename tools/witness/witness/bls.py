@@ -1,10 +1,15 @@
-"""Verifies a sum of votes, with Tate's pairing done the plain way: a third of a second each."""
+"""Verifies sums of votes in batches, with Tate's pairing done the plain way."""
 
-from functools import reduce
+import secrets
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from multiprocessing import get_context
 
 from witness import curve
 from witness.curve import ORDER, PRIME, Number, Point
 
+_BATCH = 1_000
+_WEIGHT_BITS = 64
 _SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 _GENERATOR = bytes.fromhex(
     "93e02b6052719f607dacd3a088274f65596bd0d09920b61ab5da61bbdc7f5049334cf11213945d57e5ac7d055d042b7e"
@@ -16,13 +21,52 @@ _Polynomial = list[int]
 _ONE = [1] + [0] * 11
 
 
-def verifies(keys: list[bytes], message: bytes, signature: bytes) -> bool:
-    key, signed = reduce(curve.add, map(curve.read_key, keys)), curve.read_signature(signature)
-    hashed = curve.hash_to_point(message, _SUITE)
-    generator = curve.read_key(_GENERATOR)
-    if not (key and signed and hashed and generator):
+@dataclass(frozen=True)
+class Claim:
+    """That the holders of these keys signed this message."""
+
+    keys: tuple[bytes, ...]
+    message: bytes
+    signature: bytes
+
+
+def some_false(claims: list[Claim]) -> set[Claim]:
+    """Verifies all, on every core. Of each batch that fails, it gives the first false claim."""
+    batches = [claims[at : at + _BATCH] for at in range(0, len(claims), _BATCH)]
+    if len(batches) < 2:
+        return set(filter(None, map(_first_false, batches)))
+    with ProcessPoolExecutor(mp_context=get_context("spawn")) as pool:
+        return set(filter(None, pool.map(_first_false, batches)))
+
+
+def _first_false(claims: list[Claim]) -> Claim | None:
+    if _all_hold(claims):
+        return None
+    while half := len(claims) // 2:
+        claims = claims[half:] if _all_hold(claims[:half]) else claims[:half]
+    return claims[0]
+
+
+def _all_hold(claims: list[Claim]) -> bool:
+    """With one pairing for each key. Random weights keep two errors from cancelling."""
+    signed: Point = None
+    hashed: dict[bytes, Point] = {}
+    for claim in claims:
+        signature = curve.read_signature(claim.signature)
+        if not signature:
+            return False
+        weight = 1 + secrets.randbits(_WEIGHT_BITS)
+        signed = curve.add(signed, curve.times(weight, signature))
+        point = curve.times(weight, curve.hash_to_point(claim.message, _SUITE))
+        for key in claim.keys:
+            hashed[key] = curve.add(hashed.get(key), point)
+    if not signed:
         return False
-    ratio = _multiply(_miller(signed, generator), _miller((hashed[0], -hashed[1]), key))
+    ratio = _ONE
+    for key, total in [(_GENERATOR, (signed[0], -signed[1])), *hashed.items()]:
+        if not (total and (at := curve.read_key(key))):
+            return False
+        ratio = _multiply(ratio, _miller(total, at))
     power = _ONE
     for bit in f"{(PRIME**12 - 1) // ORDER:b}":
         power = _multiply(power, power)

@@ -8,7 +8,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from itertools import count
+from itertools import count, pairwise
 from typing import TypeVar
 
 from witness import wire
@@ -74,7 +74,9 @@ class Closer:
         api = self._api
         api.recorder.write(Closing(now_ms()))
         follow(api)
+        first_height = self._next_height
         uses = self._read_history(await_ready(api))
+        self._stream(own_purses[0], range(first_height, self._next_height))
         purses = own_purses + [purse for purse, _ in uses.most_common(_PURSES_MAX)]
         starts = range(0, len(purses), _PURSES_A_READ)
         _insist(lambda at: api.balances(self._turn(), purses[at : at + _PURSES_A_READ], 0), starts)
@@ -102,6 +104,13 @@ class Closer:
         pages = _insist(lambda validator: api.history(validator, purse), everyone)
         cursors = [json.loads(page.body).get("cursor") or "" for page in pages]
         _insist(lambda at: api.history(everyone[at], purse, cursors[at - 1]), range(api.size))
+
+    def _stream(self, purse: bytes, heights: range) -> None:
+        """Each validator streams its share of the heights."""
+        api = self._api
+        ends = [at * len(heights) // api.size for at in range(api.size + 1)]
+        shares = zip(api.members, (heights[low:high] for low, high in pairwise(ends)), strict=True)
+        _insist(lambda share: api.stream(share[0], purse, share[1]), shares)
 
     def _read_history(self, last_height: int) -> Counter[bytes]:
         """Returns how often each purse was used."""

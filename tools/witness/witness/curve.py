@@ -70,10 +70,33 @@ def add(p: Point, q: Point, a: Number = _ZERO) -> Point:
 
 
 def times(count: int, point: Point, a: Number = _ZERO) -> Point:
-    total: Point = None
+    """Of a real point. The total is kept as (x / z², y / z³), which saves a division a step."""
+    if point is None:
+        return None
+    own_x, own_y = point[0].real, point[1].real
+    x, y, z = 1, 1, 0
     for bit in f"{count:b}":
-        total = add(add(total, total, a), point if bit == "1" else None, a)
-    return total
+        x, y, z = _twice(x, y, z, a.real)
+        if bit == "0":
+            continue
+        square = z * z % PRIME
+        run, rise = (own_x * square - x) % PRIME, (own_y * square * z - y) % PRIME
+        if not z:
+            x, y, z = own_x, own_y, 1
+        elif not run and not rise:
+            x, y, z = _twice(x, y, z, a.real)
+        else:
+            cube, shifted = run**3 % PRIME, x * run * run % PRIME
+            x = (rise * rise - cube - 2 * shifted) % PRIME
+            y, z = (rise * (shifted - x) - y * cube) % PRIME, z * run % PRIME
+    return (Number(x) / Number(z**2), Number(y) / Number(z**3)) if z else None
+
+
+def _twice(x: int, y: int, z: int, a: int) -> tuple[int, int, int]:
+    square = y * y % PRIME
+    rise, shifted = (3 * x * x + (a and a * z**4)) % PRIME, 4 * x * square % PRIME
+    x = (rise * rise - 2 * shifted) % PRIME
+    return x, (rise * (shifted - x) - 8 * square * square) % PRIME, 2 * y * z % PRIME
 
 
 def read_signature(data: bytes) -> Point:

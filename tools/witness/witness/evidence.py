@@ -82,6 +82,7 @@ class Evidence:
     """Of a purse's history, which is its validator's word."""
     runs: list[Exchange] = field(default_factory=list)
     """The same, of an echo's whole run in JSON."""
+    streams: list[Exchange] = field(default_factory=list)
     metrics: list[Exchange] = field(default_factory=list)
     handovers: dict[int, Handover] = field(default_factory=dict)
     """By the epoch that each begins."""
@@ -115,6 +116,8 @@ class Evidence:
                     evidence.pages.append(line)
                 case Exchange(code=200, kind="run"):
                     evidence.runs.append(line)
+                case Exchange(code=200, kind="stream"):
+                    evidence.streams.append(line)
                 case Exchange(code=200, kind="metrics"):
                     evidence.metrics.append(line)
                 case Exchange(code=200):

@@ -6,9 +6,10 @@ import re
 import secrets
 import threading
 from collections import deque
-from contextlib import suppress
+from collections.abc import Callable, Iterable
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -19,7 +20,7 @@ from witness.wire import Reader, Sizes, digest, many, nat, read_handovers, sized
 
 TIMEOUT_S = 6
 _BINARY = "application/octet-stream"
-_TEXTUAL = ("status", "history", "metrics", "run")
+_TEXTUAL = ("status", "history", "metrics", "run", "stream")
 _SHORT = "&form=short"
 _USERS_MAX = 40_000
 _INT, _STRING, _BYTES = b"\2", b"\3", b"\5"
@@ -156,6 +157,17 @@ def _data(value: int | str | bytes) -> bytes:
     return _STRING + sized(value.encode()) if isinstance(value, str) else _BYTES + sized(value)
 
 
+def _events(stop_height: int, lines: Iterable[bytes]) -> bytes:
+    """A cursor is `HEIGHT.INDEX` after a receipt, and `HEIGHT` after all of a cut."""
+    taken = []
+    for line in lines:
+        taken.append(line)
+        cursor = re.fullmatch(rb"id: (\d+)(\.\d+)?\n", line)
+        if cursor and int(cursor[1]) + (not cursor[2]) >= stop_height:
+            return b"".join(taken)
+    raise http.client.IncompleteRead(b"".join(taken))
+
+
 class Api:
     """Sends requests from any thread, and records each with whatever came back."""
 
@@ -220,13 +232,25 @@ class Api:
         path = f"/v1/purses/{purse.hex()}/history?limit=20" + (cursor and f"&cursor={cursor}")
         return self._ask("history", validator, path, purse.hex() + (cursor and f"@{cursor}"))
 
+    def stream(self, validator: int, purse: bytes, heights: range) -> Exchange:
+        """A purse's events, until a cursor has passed the heights. One that ends sooner fails."""
+        path = f"/v1/purses/{purse.hex()}/events?cursor={heights.start - 1}"
+        subject = f"{purse.hex()} {heights.start} {heights.stop}"
+        return self._ask("stream", validator, path, subject, read=partial(_events, heights.stop))
+
     def balances(self, validator: int, addresses: list[bytes], height_min: int) -> Exchange:
         body = b"\1" + many(addresses)
         path = f"/v1/balances?minHeight={height_min}"
         return self._ask("balances", validator, path, str(height_min), body)
 
     def _ask(
-        self, kind: str, validator: int, path: str, subject: str = "", body: bytes | None = None
+        self,
+        kind: str,
+        validator: int,
+        path: str,
+        subject: str = "",
+        body: bytes | None = None,
+        read: Callable[[http.client.HTTPResponse], bytes] | None = None,
     ) -> Exchange:
         connection = self._connection(validator)
         headers = {} if kind in _TEXTUAL else {"Accept": _BINARY, "Content-Type": _BINARY}
@@ -234,8 +258,12 @@ class Api:
         try:
             connection.request("POST" if body else "GET", path, body, headers)
             response = connection.getresponse()
-            code, answer = response.status, response.read()
-            self._idle[validator].append(connection)
+            if read and response.status == 200:
+                with response, closing(connection):
+                    code, answer = response.status, read(response)
+            else:
+                code, answer = response.status, response.read()
+                self._idle[validator].append(connection)
         except (OSError, http.client.HTTPException):
             connection.close()
             # Whatever broke this one has probably broken the others.

@@ -1,17 +1,16 @@
 """There is one history, and it keeps all that any client was told."""
 
 import json
+import re
 from collections.abc import Iterator
 from itertools import pairwise
 
 from witness import bls
-from witness.evidence import Evidence, Finding, expect
+from witness.evidence import Evidence, Finding, Shown, expect
 from witness.record import Exchange
 from witness.wire import Refusal, Status, digest, statement
 
 _KEPT_MS = 60 * 60_000
-_SIGNATURES = 30
-_SHORT_ONES = 5
 _SERVICES_SINCE_RULES = 6
 _VERDICT = 1
 _STAGES = {Status.RUNNING: _VERDICT - 1, Status.FOLLOW_UP: _VERDICT + 1}
@@ -23,19 +22,16 @@ def certified(evidence: Evidence) -> Iterator[Finding]:
 
 
 def signed_by_a_quorum(evidence: Evidence) -> Iterator[Finding]:
-    """An even sample. It starts at the newest, whose hash covers every checkpoint below it."""
-    proved = [shown for shown in evidence.shown if shown.chain and evidence.vote_keys]
-    proved.sort(key=lambda shown: -shown.chain[-1].height)
-    short = [shown for shown in proved if shown.is_short()]
-    sample = proved[:: 1 + len(proved) // _SIGNATURES] + short[:: 1 + len(short) // _SHORT_ONES]
-    last = {each.height: each for each in proved if each.exchange.kind == "handovers"}
-    for shown in [*sample, *last.values()]:
+    claims: dict[bls.Claim, Shown] = {}
+    for shown in (each for each in evidence.shown if each.chain and evidence.vote_keys):
         domain, all_keys = evidence.committee_at(shown.chain[-1].height)
         for votes in shown.chain[-1].votes:
-            keys = [key for voter, key in enumerate(all_keys) if votes.voters >> voter & 1]
+            keys = tuple(key for voter, key in enumerate(all_keys) if votes.voters >> voter & 1)
             message = statement("vote", domain, digest(votes.ballot))
-            is_signed = bls.verifies(keys, message, votes.signature)
-            yield expect(is_signed, f"{shown} was not signed by the voters that it names")
+            claims.setdefault(bls.Claim(keys, message, votes.signature), shown)
+    false = bls.some_false(list(claims))
+    for claim, shown in claims.items():
+        yield expect(claim not in false, f"{shown} was not signed by the voters that it names")
 
 
 def saved(evidence: Evidence) -> Iterator[Finding]:
@@ -94,6 +90,18 @@ def pages_leave_nothing_out(evidence: Evidence) -> Iterator[Finding]:
             if page["more"] and page.get("cursor"):
                 agrees &= ends.setdefault((purse, page["cursor"]), start + len(given)) == end
             yield expect(is_whole and agrees, f"validator {asked.validator}'s history of {purse}")
+
+
+def streams_leave_nothing_out(evidence: Evidence) -> Iterator[Finding]:
+    """A stream gives each of its purse's receipts once, and in order."""
+    for asked in evidence.streams:
+        purse, start, stop = asked.subject.split()
+        address, heights = bytes.fromhex(purse), range(int(start), int(stop))
+        cuts = (cut for cut in evidence.history if cut.checkpoint.height in heights)
+        expected = [(r.id.hex(), r.height) for c in cuts for r in c.receipts if r.concerns(address)]
+        events = map(json.loads, re.findall(rb"(?m)^data: (.*)", asked.body))
+        given = [(e["id"], e["height"]) for e in events if "id" in e and e["height"] < heights.stop]
+        yield expect(given == expected, f"validator {asked.validator}'s stream of {asked.subject}")
 
 
 def emitters_are_real(evidence: Evidence) -> Iterator[Finding]:

@@ -44,7 +44,8 @@ def certified_chain(network: Network) -> set[bytes]:
     votes = chain[-1].votes[0]
     keys = [bytes.fromhex(key) for i, key in enumerate(network.vote_keys) if votes.voters >> i & 1]
     message = wire.statement("vote", network.domain, wire.digest(votes.ballot))
-    require(bls.verifies(keys, message, votes.signature), "a false certificate")
+    claim = bls.Claim(tuple(keys), message, votes.signature)
+    require(not bls.some_false([claim]), "a false certificate")
     return {each.hash for each in chain}
 
 

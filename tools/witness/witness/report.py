@@ -25,6 +25,7 @@ PROMISES: dict[str, Callable[[Evidence], Iterator[Finding]]] = {
         history.saved,
         history.gaps_are_filled,
         history.pages_leave_nothing_out,
+        history.streams_leave_nothing_out,
         history.emitters_are_real,
         history.judged_once,
         history.no_fork,
