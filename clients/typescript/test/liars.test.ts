@@ -356,12 +356,17 @@ test("nor does it lead a follower over an archive's gap", async (t) => {
   assert.equal(((await after(high).next()).value as News).cursor, above.cursor);
 });
 
+/** A receipt that is not its cut's first. No client can choose a cut, so it pays until one is. */
+async function laterInItsCut(known: readonly News[]): Promise<News> {
+  const found = known.findLast(({ cursor }) => !cursor.endsWith(".0"));
+  if (found !== undefined) return found;
+  const paid = new Purse(1, [bob], "crowd");
+  await Promise.all(Array.from({ length: 20 }, () => net.submit(payment(paid))));
+  return laterInItsCut((await net.client.history(paid.address)).items.toReversed());
+}
+
 test("a liar who ends a history in the middle of a cut does not end it", async (t) => {
-  const last = all.findLast(({ cursor }) => !cursor.endsWith(".0"));
-  if (last === undefined) {
-    t.skip("no cut has two payments");
-    return;
-  }
+  const last = await laterInItsCut(all);
   const { id, height } = last.receipt;
   const liar = onlyAt(/history/, (response, { url }) => {
     const isBelow = url.searchParams.get("cursor") === last.cursor;

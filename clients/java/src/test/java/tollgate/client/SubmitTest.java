@@ -251,6 +251,20 @@ class SubmitTest {
   /** Its validators admit for some seconds yet. There are more deployments than saved copies. */
   @Test
   void theFirstCopyLeavesARegionThatServesNothingAndCostsNoBudget() {
+    submitWhileRegion0ServesNothing(1, 300);
+    assertThat(network.get(2).received).as("copies within the region").isEmpty();
+  }
+
+  /** Once validator 0 is passed over as an idler, its neighbour is rightly tried first. */
+  @Test
+  void soDoThoseOfLaterBursts() {
+    submitWhileRegion0ServesNothing(3, 100);
+    assertThat(network.get(2).received.stream().map(Deployment::id))
+        .as("copies within the region")
+        .doesNotContainAnyElementsOf(network.get(0).received.stream().map(Deployment::id).toList());
+  }
+
+  private void submitWhileRegion0ServesNothing(int bursts, int size) {
     reopen(PATIENT.withPatienceMs(30_000));
     network.get(0).admitsFirst = true;
     for (int i = 0; i < 2 * UsualWait.SAMPLES_MIN; i++) {
@@ -259,18 +273,14 @@ class SubmitTest {
     Stream.of(0, 2)
         .forEach(index -> network.get(index).onSubmit = _ -> Optional.of(Answer.Pending::new));
     List<Integer> neighbourNext = List.of(0, 2, 1, 3);
-    for (int round = 0; round < 3; round++) {
+    for (int burst = 0; burst < bursts; burst++) {
       teachRegion0(Dispatch.Waits::admission, NEVER_MS);
       Stream.generate(this::deployment)
-          .limit(100)
+          .limit(size)
           .map(each -> client.submit(each, neighbourNext))
           .toList()
           .forEach(result -> receiptOf(result.join()));
     }
-    // Once validator 0 is passed over as an idler, its neighbour is rightly tried first.
-    assertThat(network.get(2).received.stream().map(Deployment::id))
-        .as("copies within the region")
-        .doesNotContainAnyElementsOf(network.get(0).received.stream().map(Deployment::id).toList());
     assertThat(network.get(1).received).hasSize(300);
     assertThat(spendSavedCopies()).isEqualTo(200);
   }

@@ -1,5 +1,6 @@
 package tollgate.hostile;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tollgate.codec.Hash;
 import tollgate.kernel.Limits;
@@ -67,6 +69,37 @@ class HostileTest {
     int stackBytes = family instanceof ServiceFamily ? SERVICE_STACK_BYTES : SMALL_STACK_BYTES;
     Thread.ofPlatform().stackSize(stackBytes).start(allocatedBytes);
     assertThat(allocatedBytes.get() / program.length).isLessThan(ALLOCATED_PER_BYTE_MAX);
+  }
+
+  /**
+   * A frame's size depends on how its method was compiled, so each case has a JVM of its own. Each
+   * limit is within 32 KiB of the need.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "160, -XX:-TieredCompilation -Xbatch",
+    "208, -Xint",
+    "320, -XX:TieredStopAtLevel=3 -Xbatch -XX:CompileThresholdScaling=0.1"
+  })
+  void checkingAServiceNeedsLittleStackUnderEachCompiler(String stackKib, String options)
+      throws Exception {
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    ProcessBuilder command = new ProcessBuilder(java, getClass().getName(), stackKib);
+    command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    command.environment().put("JDK_JAVA_OPTIONS", options);
+    Process jvm = command.redirectErrorStream(true).start();
+    String output = new String(jvm.getInputStream().readAllBytes(), UTF_8);
+    assertThat(jvm.waitFor()).as(output).isZero();
+  }
+
+  public static void main(String[] args) throws Exception {
+    for (ServiceFamily family : ServiceFamily.values()) {
+      byte[] program = family.program(Limits.PROGRAM_BYTES_MAX, 1);
+      Checker.check(program);
+      FutureTask<?> check = new FutureTask<>(() -> Checker.check(program));
+      Thread.ofPlatform().stackSize(Long.parseLong(args[0]) << 10).start(check);
+      check.get();
+    }
   }
 
   /** Mutants that are accepted breed, so the search gets past the decoder and into the rules. */

@@ -20,20 +20,19 @@ class MultiplexerTest {
   private static final String ENDED = "<ended>";
   private static final String RESET = "<reset>";
   private static final int CANCEL = 8;
-  private static final int SPARE_BYTES = 203_392;
 
-  private final Bench bench = withRoomFor(1);
+  private final Bench bench = withRoomFor(1, 203_392);
   private final Crowd crowd = bench.server.crowd();
   private final Proxy proxy = new Proxy(bench.connect(true));
 
-  private static Bench withRoomFor(int sockets) {
-    int bytesMax = sockets * Multiplexer.HELD_BYTES + SPARE_BYTES;
+  private static Bench withRoomFor(int sockets, int spareBytes) {
+    int bytesMax = sockets * Multiplexer.HELD_BYTES + spareBytes;
     return new Bench(new Limits(20, 2, 40_000, bytesMax, 10_000, 60_000, 2, 25, 40, 3));
   }
 
   @Test
   void aSocketWithNoStreamIsDropped() {
-    Bench bench = withRoomFor(2);
+    Bench bench = withRoomFor(2, 6_784);
     Crowd crowd = bench.server.crowd();
     Proxy proxy = new Proxy(bench.connect(true));
     var silent = bench.connect(true).send(PREFACE.substring(0, 18));

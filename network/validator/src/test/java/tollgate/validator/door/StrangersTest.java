@@ -16,6 +16,7 @@ import tollgate.validator.metrics.Metrics;
 class StrangersTest {
   private static final long KNOWN = 1_000;
   private static final long STRANGER = 1_001;
+  private static final long RETURN_MICROS = 250_000;
 
   private final World world = new World(1);
   private final Host host = new Host(new FakeLoop(world), null, null, world.random());
@@ -37,11 +38,11 @@ class StrangersTest {
     assertThat(denialOn(STRANGER)).contains(Denial.BACKLOG);
     assertThat(denialOn(KNOWN)).isEmpty();
 
-    runACut(Gate.RETURN_MICROS_MIN - 1);
+    runACut(RETURN_MICROS - 1);
     assertThat(denialOn(STRANGER)).contains(Denial.BACKLOG);
     runACut(1);
     assertThat(denialOn(STRANGER)).contains(Denial.BACKLOG);
-    runACut(Gate.RETURN_MICROS_MIN);
+    runACut(RETURN_MICROS);
     assertThat(gate.isEasy()).isFalse();
     assertThat(denialOn(STRANGER)).isEmpty();
   }
@@ -50,7 +51,7 @@ class StrangersTest {
   void itsSendersWordThatItIsARetryEarnsItNothing() {
     runACut(Backlog.WAIT_MICROS);
     gate.holdBackAsRetry(payment.id());
-    runACut(Gate.RETURN_MICROS_MIN);
+    runACut(RETURN_MICROS);
 
     assertThat(denialOn(STRANGER)).contains(Denial.BACKLOG);
   }

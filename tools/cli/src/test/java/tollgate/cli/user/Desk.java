@@ -45,7 +45,7 @@ record Desk(Path folder) {
   }
 
   /** Types a page's console blocks. Each line shown must begin a line that is printed. */
-  void follow(String page) throws IOException {
+  int follow(String page) throws IOException {
     saveListings(page);
     List<List<String>> steps =
         SESSION
@@ -62,6 +62,7 @@ record Desk(Path folder) {
       String printed = type(step.getFirst(), isBad);
       shown.forEach(line -> assertThat("\n" + printed).as(step.getFirst()).contains("\n" + line));
     }
+    return steps.size();
   }
 
   private static String text(String page) throws IOException {

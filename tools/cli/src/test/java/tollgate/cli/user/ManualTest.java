@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tollgate.launch.Devnet;
+import tollgate.protocol.DevelopmentPurses;
 
 /** Does what the manual tells its reader to do. The TypeScript client tests its own programs. */
 @Timeout(1800)
@@ -23,7 +24,7 @@ class ManualTest {
   @Test
   void theTutorialsCommandsPrintWhatItShows() throws IOException {
     try {
-      desk.follow("tutorial.md");
+      assertThat(desk.follow("tutorial.md")).as("commands typed").isGreaterThan(15);
     } finally {
       desk.run("devnet down --dir net");
     }
@@ -57,6 +58,10 @@ class ManualTest {
       desk.follow("cli.md");
       assertThat(desk.run("state alice.key lot/8").out()).containsPattern("100 of asset .*/dollar");
       assertThat(runJava("Buy.java").lines()).contains("EXECUTED [1]");
+
+      desk.saveListings("rholang.md");
+      assertThat(desk.type("tollgate deploy holder.rho --key dev:0 --arg publisher=dev:0", false))
+          .contains("output      " + DevelopmentPurses.purse(2, 0).address().hex());
     }
   }
 

@@ -26,6 +26,7 @@ import tollgate.crypto.FakeSignatures;
 import tollgate.crypto.PublicKey;
 import tollgate.host.Disk;
 import tollgate.host.Host;
+import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.host.fake.FakeLinks;
 import tollgate.host.fake.FakeLoop;
@@ -137,7 +138,7 @@ final class EpochRig {
     longestSilenceMicros = 0;
   }
 
-  /** Each job takes so long from an epoch's end until the next ledger is open. */
+  /** Each job takes so long from an epoch's end until the next ledger is open. A running validator saves its move afterwards, so its bulk jobs stay slow until that is done. */
   void slowMoves(long micros) {
     moveJobMicros = OptionalLong.of(micros);
     machines.forEach(machine -> machine.slowMoves(micros));
@@ -306,7 +307,7 @@ final class EpochRig {
 
     private void slowMoves(long micros) {
       loop.setJobMicros(
-          _ -> hasSeenTheEnd() || validator().phase() == Phase.STARTING ? micros : 100);
+          worker -> hasSeenTheEnd() || (recordedEpoch < epoch && worker == Loop.Worker.BULK) || validator().phase() == Phase.STARTING ? micros : 100);
     }
 
     boolean hasSeenTheEnd() {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -12,6 +14,7 @@ import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.hostile.Family;
 import tollgate.kernel.check.VerifiedProgram;
+import tollgate.kernel.service.Service;
 import tollgate.load.workload.Example;
 import tollgate.load.workload.Invocation;
 import tollgate.protocol.Deployment;
@@ -41,6 +44,7 @@ class FloodTest {
   private final Rig rig = new Rig(1, DOORS, Settings.STANDARD);
 
   private final List<Admission> honest = new ArrayList<>();
+  private final Map<String, VerifiedProgram> examples = new HashMap<>();
   private int served;
   private int sent;
   private long longestWaitMicros;
@@ -114,18 +118,54 @@ class FloodTest {
 
   @Test
   void drawsOfAnAssetThatAreBoundToBeRefusedAreThrottledFromManyKeys() {
-    VerifiedProgram pay = Prover.prove(Example.read("services/pay.rho")).orThrow().program();
+    int holders = 8;
+    Deployment issuer = example("voucher.rho", 0, "", holders);
+    Hash asset = new Service.Asset("voucher", false).idIn(issuer.id());
+    rig.deploy(0, issuer);
+    for (int i = 0; i < holders; i++) {
+      rig.deploy(0, example("pay.rho", 0, asset, Deployments.address(FIRST_HOSTILE_USER + i), 1));
+    }
     IntConsumer hostile =
-        door -> {
-          int user = hostileUser();
-          Invocation call =
-              new Invocation(pay, DevelopmentPurses.key(user))
-                  .arguments(Hash.ofText("an asset"), Hash.ZERO, 1)
-                  .purse(DevelopmentPurses.purse(user, 0));
-          send(door, call.sign(Cluster.DOMAIN, rig.window(30_000), sent));
-        };
+        door -> send(door, example("pay.rho", hostileUser(), asset, Hash.ZERO, 2));
 
     assertThat(flood(1000, hostile).entries()).isLessThan(350);
+
+    // Meanwhile those who have the asset, and have run nothing, are let in.
+    int earlier = honest.size();
+    run(
+        1,
+        1000,
+        door -> {
+          hostile.accept(door);
+          if (sent % 125 == 0) {
+            int holder = FIRST_HOSTILE_USER + sent / 125 % holders;
+            rig.at(door)
+                .submit(1, example("pay.rho", holder, asset, Hash.ZERO, 1).toBytes(), honest::add);
+          }
+        });
+    assertThat(honest.subList(earlier, honest.size()))
+        .allMatch(Admission.Admitted.class::isInstance);
+  }
+
+  @Test
+  void soAreDrawsOfAnAssetThatNoOneIssued() {
+    Hash asset = Hash.ofText("an asset");
+    IntConsumer hostile =
+        door -> send(door, example("pay.rho", hostileUser(), asset, Hash.ZERO, 1));
+
+    assertThat(flood(1000, hostile).entries()).isLessThan(350);
+  }
+
+  private Deployment example(String file, int user, Object... arguments) {
+    return new Invocation(
+            examples.computeIfAbsent(file, FloodTest::prove), DevelopmentPurses.key(user))
+        .arguments(arguments)
+        .purse(DevelopmentPurses.purse(user, 0))
+        .sign(Cluster.DOMAIN, rig.window(30_000), sent);
+  }
+
+  private static VerifiedProgram prove(String file) {
+    return Prover.prove(Example.read("services/" + file)).orThrow().program();
   }
 
   /** The flood and the bound of release 0.3.0. */
