@@ -61,7 +61,7 @@ class ManualTest {
 
       desk.saveListings("rholang.md");
       assertThat(desk.type("tollgate deploy holder.rho --key dev:0 --arg publisher=dev:0", false))
-          .contains("output      " + DevelopmentPurses.purse(2, 0).address().hex());
+          .contains("output      " + DevelopmentPurses.purse(2, 0).address());
     }
   }
 
