@@ -24,8 +24,11 @@ Two leads were true, and are mended: an upgrade of a service with no source [swa
 - **The audit's `EscrowCheck`** let a service that ended early keep a unit of deposit. It is again that of 0.6.0. So it would accuse a network whose kept labels had filled a 64th of its capacity.
 - **`ChangingCommitteeTest` and `HandoverCrashTest`** demanded progress without the joiner, which is the fork. They now start the joiner, and are otherwise as strict. **`FarBehindTest`** had dropped a case, and has it again.
 - **`ItemsTest`, the soundness model, `PieceWindowTest` and the tests of history's ceiling** follow changed rules, and are as strict.
-
-No one else has checked the door's `StrangersTest`, of which one case demanded that a retry's mark be believed, or `LoadRunTest`. That stalled the client through a callback, which no longer can, and now stalls the client's thread itself. Its times and assertions are the same.
+- **`LoadRunTest`** stalled the client through a callback, and now stalls the client's thread itself. It is as strict: its times and assertions are the same, and it fails without the stall.
+- **The door's `StrangersTest`** had demanded that a retry's mark be believed, which was the bug, and now fails if it is. But it took a stranger's wait from the door's own constant, so a longer wait passed too. It now demands 250 ms, and fails at 300.
+- **`MultiplexerTest`** keeps its spare memory beside a larger socket. Its case of two sockets had gone from 6,784 spare bytes to 203,392, and has 6,784 again. The long head's case is unchanged, and fails with the old ceiling.
+- **Java's `FeedTest`** is as strict in every case that used to pass. The one that was expected to fail now demands that dropped cuts come, once and in order, and fails without the fix.
+  It no longer demands that `height()` stay behind them, and it does not: a program that drops a list in an outer future, saves `height()` and restarts from there still skips those cuts. [The fix](bugs/java-feed-skips-after-timeout.md) says why.
 
 ## Leads that no one has followed
 

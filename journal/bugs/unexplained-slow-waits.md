@@ -28,3 +28,8 @@ Another search, of 670 seeds under random faults on 4, 7 and 13 validators, foun
 **Since [stand-ins](../stand-ins.md)** that test passes. Over twelve seeds its longest wait fell from 2.3 to 2.9 s to 0.8 to 1.2 s, but for one seed at 3.0 s. The runs on real validators are still not explained.
 
 **Why no test is expected to fail.** After [the later mends](../after-a-skip.md), seeds 1 to 30 of that test give 0.79 to 1.09 s. So no simulated cause is left, and the two real runs kept nothing from which to build another.
+
+**The upgrade was repeated on three cores of its own,** from 0.6.0 to `843d09ab`: the witness with seed 5101, on four validators at 50 deployments a second. It was clean. The p99s were 413 to 721 ms, and 522 in the round that had given 2,191.
+On the same cores [starved](saturated-cores-break-bounds.md), one restart gave 4,566. The rejoining third of 300 was not repeated.
+
+Killing all at the switch stopped receipts for 23 s, against 34 s then. That is past the fault limit. By one validator's log, 3 s were the outage, 5 s its start and 5 s its wait to vote. After 2 s more it had replayed to the switch, and 4 s later it was ready.

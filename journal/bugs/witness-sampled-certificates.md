@@ -14,4 +14,4 @@ Each signature gets a random weight of 64 bits, since two errors can cancel in a
 
 **Syncing** is no check that the witness could make: a killed process keeps its page cache. Only a power cut shows it, in the simulator, or on other machines with `witness record` watching.
 
-**Cost.** CERTCOST
+**Cost.** A record of three minutes had 7,231 signatures, of which the sample took 44. Judging it all took 79 s of CPU, which is spread over the cores.

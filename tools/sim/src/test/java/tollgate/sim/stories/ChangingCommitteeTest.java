@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.codec.Hash;
 import tollgate.codec.Invariant;
@@ -95,6 +96,20 @@ final class ChangingCommitteeTest {
   @Test
   void norDoesOneWhoseStepsTakeTwiceAsLong() {
     assertNoSilenceOfTwoSeconds(500_000);
+  }
+
+  /** Every job takes a tenth of a second, votes and cuts too. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/saturated-cores-break-bounds.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneOnStarvedMachines() {
+    EpochRig rig = new EpochRig(1, 4);
+    rig.machines.forEach(it -> it.loop().setJobMicros(_ -> 100_000));
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3)));
+    rig.world.runFor(20 * SECOND);
+    Invariant.check(rig.at(0).epoch() == 1, "the committee has changed");
+    assertThat(rig.longestSilenceMicros).isLessThan(2 * SECOND);
   }
 
   private static void assertNoSilenceOfTwoSeconds(long stepMicros) {
