@@ -138,7 +138,10 @@ final class EpochRig {
     longestSilenceMicros = 0;
   }
 
-  /** Each job takes so long from an epoch's end until the next ledger is open. A running validator saves its move afterwards, so its bulk jobs stay slow until that is done. */
+  /**
+   * Each job takes so long from an epoch's end until the next ledger is open. A running validator
+   * saves its move afterwards, so its bulk jobs stay slow until that is done.
+   */
   void slowMoves(long micros) {
     moveJobMicros = OptionalLong.of(micros);
     machines.forEach(machine -> machine.slowMoves(micros));
@@ -307,7 +310,12 @@ final class EpochRig {
 
     private void slowMoves(long micros) {
       loop.setJobMicros(
-          worker -> hasSeenTheEnd() || (recordedEpoch < epoch && worker == Loop.Worker.BULK) || validator().phase() == Phase.STARTING ? micros : 100);
+          worker ->
+              hasSeenTheEnd()
+                      || (recordedEpoch < epoch && worker == Loop.Worker.BULK)
+                      || validator().phase() == Phase.STARTING
+                  ? micros
+                  : 100);
     }
 
     boolean hasSeenTheEnd() {
