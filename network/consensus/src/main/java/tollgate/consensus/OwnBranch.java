@@ -50,12 +50,6 @@ final class OwnBranch {
     return Stream.concat(own, entries.stream().skip(before.size())).toList();
   }
 
-  /** Whether a mark that is kept off the disk may name a vote that has been dropped. */
-  static boolean hasNotVotedSinceFork(List<Entry> entries) {
-    int fork = entries.lastIndexOf(new Entry.Forked());
-    return fork >= 0 && entries.stream().skip(fork).noneMatch(Entry.Cast.class::isInstance);
-  }
-
   private static boolean follows(Ballot ballot, Cut tip, Set<Cut.Link> held, long view) {
     return ballot.kind() == Ballot.Kind.SKIP
         ? ballot.number() <= view

@@ -25,7 +25,10 @@ final class Run implements Recovery.Progress {
 
   private final Context context;
   private final Application application;
-  private final boolean resumesAfterFork;
+
+  /** With the votes that a mended fork has dropped, which a mark may still name. */
+  private final VoteRecord votesOnDisk;
+
   private final VoteLog voteLog;
   private final Archive archive;
   private final Certificates certificates;
@@ -66,13 +69,18 @@ final class Run implements Recovery.Progress {
         new Delivery(context, application, chain, order.blocks(), new Stores(voteLog, archive));
     delivery.replayArchive();
     List<Ballot> votes = restore(OwnBranch.of(entries, chain.tip().cut(), context.terms()));
-    resumesAfterFork = OwnBranch.hasNotVotedSinceFork(entries);
     long nonce = host.random().nextLong(Long.MIN_VALUE, Message.Ask.POLL.nonce());
     recovery = new Recovery(context, certificates, voteLog, trust, nonce);
     skimmer = new Skimmer(context, certificates);
     // Without its snapshot the chain ends below the archive, whose votes the log has let go.
     long finalView = Math.max(chain.tip().cut().view(), archive.newestView());
     VoteRecord record = new VoteRecord(context.self(), finalView, votes, this::trace);
+    List<Ballot> logged =
+        entries.stream()
+            .filter(Entry.Cast.class::isInstance)
+            .map(it -> ((Entry.Cast) it).ballot())
+            .toList();
+    votesOnDisk = new VoteRecord(context.self(), finalView, logged, _ -> {});
     safetyWatch = new SafetyWatch(context, application, order, archive, recovery, record);
     placement = new Placement(context);
     clockWatch = new ClockWatch(context, order, placement);
@@ -103,10 +111,7 @@ final class Run implements Recovery.Progress {
 
   void begin(long votedView, BitSet survivors, boolean isUnbroken) {
     recovery.relyOn(survivors);
-    if (!resumesAfterFork) {
-      safetyWatch.expectVoteIn(votedView);
-      safetyWatch.expectLastVoteOf(trace);
-    }
+    safetyWatch.checkMarks(votesOnDisk, votedView, trace);
     if (isUnbroken) {
       recovery.carryOn();
     }

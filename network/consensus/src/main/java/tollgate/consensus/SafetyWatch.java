@@ -55,16 +55,13 @@ final class SafetyWatch {
     return twins;
   }
 
-  /** Takes the word of something that outlives our disk. */
-  void expectVoteIn(long view) {
-    if (record.endsBelow(view)) {
+  /** Takes the word of what outlives our disk: a view in which we have voted, and the trace. */
+  void checkMarks(VoteRecord onDisk, long view, VoteTrace trace) {
+    if (onDisk.endsBelow(view)) {
       recovery.onOldDisk("this key has voted in view " + view + ", which the disk does not reach");
     }
-  }
-
-  void expectLastVoteOf(VoteTrace trace) {
     long epoch = context.committee().domain().epoch();
-    if (trace.read().filter(it -> it.epoch() == epoch && record.lacks(it.vote())).isPresent()) {
+    if (trace.read().filter(it -> it.epoch() == epoch && onDisk.lacks(it.vote())).isPresent()) {
       recovery.onOldDisk(trace + " holds a vote that the disk lacks");
     }
   }

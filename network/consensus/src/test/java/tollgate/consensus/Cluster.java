@@ -247,6 +247,7 @@ final class Cluster {
     private long ranMicros;
     private double busyMicros;
     boolean isCopy;
+    long markedView;
     double seemingBusyShare;
 
     Member(int index) {
@@ -284,6 +285,7 @@ final class Cluster {
       if (isCopy) {
         consensus.doubtDisk();
       }
+      consensus.expectVoteIn(markedView);
       consensus.start(snapshot);
       collectGarbage();
     }

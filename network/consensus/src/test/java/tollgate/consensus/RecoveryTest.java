@@ -169,6 +169,24 @@ final class RecoveryTest {
   }
 
   @Test
+  void aDiskThatWasKeptFromAForkIsHeldToLaterMarks() {
+    Cluster cluster = busy(4);
+    Member member = cluster.get(1);
+    member.consensus.stop();
+    member.loop.kill();
+    MemoryDisk kept = member.disk.copy();
+    member.start();
+    assertResumes(cluster);
+
+    member.loop.kill();
+    member.markedView = member.consensus.status().votedView();
+    member.disk = kept;
+    member.snapshot = Anchor.genesis(cluster.committee);
+    member.start();
+    assertThat(member.consensus.status().standing()).isEqualTo(Standing.LOST);
+  }
+
+  @Test
   void aTwinStopsVotingUntilTheOtherHasGone() {
     Cluster cluster = busy(4);
     Member twin = cluster.get(2);
