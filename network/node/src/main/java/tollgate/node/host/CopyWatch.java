@@ -68,7 +68,7 @@ public final class CopyWatch {
   }
 
   /** As {@link #isCopy}, with no warning: the file that an operator deletes to vouch for a copy. */
-  public Optional<Path> doubt() throws IOException {
+  public synchronized Optional<Path> doubt() throws IOException {
     List<String> births = births();
     if (births.stream().anyMatch(name -> !name.equals(nameFor(name))) || hasBackdatedLog(births)) {
       presumeCopy();
@@ -89,7 +89,7 @@ public final class CopyWatch {
   }
 
   /** For a store that has just been formatted, or from which this run has come to vote. */
-  public void onTrusted() {
+  public synchronized void onTrusted() {
     noteBirth();
     try {
       if (Files.deleteIfExists(verdict)) {

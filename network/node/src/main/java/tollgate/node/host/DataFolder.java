@@ -39,10 +39,12 @@ public final class DataFolder implements AutoCloseable {
   private final Path path;
   private final FileChannel lock;
   private final FileDisk store;
+  private final CopyWatch copyWatch;
 
   private DataFolder(Path path, FileChannel lock) {
     this.path = path;
     this.lock = lock;
+    this.copyWatch = new CopyWatch(path);
     this.store = new FileDisk(path.resolve("store"));
   }
 
@@ -122,7 +124,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Tells whether the folder has been copied or restored since its validator last ran. */
   public CopyWatch copyWatch() {
-    return new CopyWatch(path);
+    return copyWatch;
   }
 
   public ReachMark reachMark(Committee committee) {

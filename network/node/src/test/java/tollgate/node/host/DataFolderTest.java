@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,19 @@ class DataFolderTest {
   private static final String SLOWLY = "sleep 0.4; touch " + LOG;
 
   @TempDir Path folder;
+
+  @Test
+  void aFolderCanBeInspectedWhileItsBirthIsNoted(@TempDir Path own) throws IOException {
+    try (DataFolder data = DataFolder.open(own, Hash.ZERO, KEY)) {
+      var noting =
+          CompletableFuture.runAsync(
+              () -> IntStream.range(0, 200).forEach(_ -> data.copyWatch().onTrusted()));
+      while (!noting.isDone()) {
+        assertThat(data.copyWatch().isCopy()).isFalse();
+      }
+      noting.join();
+    }
+  }
 
   @Test
   void aMissingFolderOpensAsAnEmptyDiskWithAPinnedStamp() throws IOException {
