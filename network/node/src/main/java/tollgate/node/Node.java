@@ -306,7 +306,7 @@ final class Node {
         OpenFiles.fit(
             files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,
             OpenFiles.limit(),
-            files.network().validators().size()),
+            files.network().validators().size()).within(Runtime.getRuntime().maxMemory(), listen.apiTls().isPresent()),
         files.config().listedFollowers(),
         listen.apiProxies());
   }

@@ -34,6 +34,10 @@ public record Limits(
   public static final Limits FOLLOWER =
       new Limits(8192, 65_536, 512 << 10, 96 << 20, 20_000, 90_000, 2, 250, 40, 40_960);
 
+  private static final long STREAM_KIB = 3;
+  private static final long SHARED_STREAM_KIB = 4;
+  private static final long TLS_STREAM_KIB = 11;
+
   /** For a server that speaks no HTTP/2. */
   public Limits(
       int connectionsMax,
@@ -61,6 +65,15 @@ public record Limits(
   /** The share for streams that are behind, and again for those that may skip. */
   int laggardPercent() {
     return Math.min(25, Math.ceilDiv(2 * readPercent, 5));
+  }
+
+  /** Streams may take a quarter of the heap. Buffers pass a validator's only within a 32nd. */
+  public Limits within(long heapBytes, boolean hasTls) {
+    long wantedKiB = streamsMax * (hasTls ? TLS_STREAM_KIB : STREAM_KIB) + sharedStreamsMax * SHARED_STREAM_KIB;
+    double share = Math.min(1, heapBytes / 4.0 / (wantedKiB << 10));
+    return new Limits(connectionsMax, (int) (share * streamsMax), bodyBytesMax,
+        (int) Math.min(bufferedBytesMax, Math.max(heapBytes / 32, DEFAULT.bufferedBytesMax)),
+        transferMsMax, idleMsMax, wastePercent, readPercent, arrivalPercent, (int) (share * sharedStreamsMax));
   }
 
   public Limits withConnectionsMax(int connections, int streams) {
