@@ -10,26 +10,31 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 |---|---|---|
 | [An archive's heap grows with its age](archive-heap-grows-with-age.md) | none | [`ShelfTest.nothingOfAVolumeThatIsLongUnusedStaysInTheHeap`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) is expected to fail. [`ShelfTest.aShelfKeepsOnlyTheDirectoriesThatItLastUsed`](../../network/validator/src/test/java/tollgate/validator/history/ShelfTest.java) covers the part that is fixed |
 | [A cut of many payments takes over 100 ms on a cold ledger](cold-cut-of-payments.md) | K45 | none, for the reason below |
+| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
+| [Java's plain `next()` does not give cuts again that the caller's own stage read and dropped](cuts-that-a-caller-reads-and-drops.md) | none | [`FeedTest.soAreCutsThatADroppedStageHasRead`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) is expected to fail |
 | [A deadline still beats a long call after 10 s, or once a later call comes; and a flood of timers fires late](deadline-beats-endless-call.md) | N40, K41 | [`DeadlineTest.aCallThatWasAcceptedInTimeComesFirstHoweverLongItTakes`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) is expected to fail. [`DeadlineTest.butOnlyForAWhileAfterItWasAccepted`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.andItHoldsUpNoLaterCaller`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java), [`DeadlineTest.aJamDoesNotPostponeADeadline`](../../calculus/machine/src/test/java/tollgate/machine/DeadlineTest.java) pass |
 | [Filing the names of over a thousand deployments takes a cut past its limit](filing-names-cannot-stop.md) | N41, K45 | [`HeavyTermsTest.aListOfManyOwnersNamesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A full cut can drop a deployment unjudged, though its block is final](final-cut-drops-deployments.md) | the first disagreement of [the promises](../settling-the-promises.md) | [`IntakeTest.everySoundDeploymentOfAFinalCutIsAnswered`](../../ledger/state/src/test/java/tollgate/state/IntakeTest.java) is expected to fail |
 | [A flood of valid, dear deployments slows honest users](floods-slow-honest-users.md) | N37, K37 | [`CommitteeTest.freightKeepsItsWaitBesideAPaidFloodFromManyKeys`](../../network/validator/src/test/java/tollgate/validator/door/CommitteeTest.java) |
 | [Two one-core runs on a fresh machine had p99s of 17 and 18 s](fresh-machine-slow-runs.md) | K49 | none yet |
-| [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none yet |
+| [A follower of 1 GiB with TLS passes that when its API is full](full-api-passes-one-gib.md) | none | [`MemorySharesTest`](../../tools/launch/src/test/java/tollgate/launch/MemorySharesTest.java) is expected to fail. [`LeastMemoryTest`](../../network/api/src/test/java/tollgate/api/http/LeastMemoryTest.java) passes |
+| [A start at full size in 1 GiB once took over two minutes, or hung](full-size-start-in-a-small-heap.md) | K48 | none, since no hang was seen |
 | [Plain calls can grow the ledger past its capacity, and plain output costs no steps](growth-past-capacity.md) | K32 | [`CutSharesTest.plainCallsThatDrawNothingDoNotEither`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail. [`CutSharesTest.aTimerThatAStackPaysForAddsNoRowsPastTheCapacity`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java), [`CutSharesTest.deploymentsThatEachFitDoNotPassTheCapacityTogether`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) and [`RandomHistoriesTest`](../../ledger/state/src/test/java/tollgate/state/RandomHistoriesTest.java) pass |
 | [A flood of large history reads makes other pages of history wait](history-reads-under-flood.md) | K42, `api/K42-large-reads-hold-small-pages` | [`FloodTest.aSearchOvertakesACrowdThatKeepsComing`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdThatHasJustCome`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`FloodTest.aSearchOvertakesACrowdWhoseLargeAnswersFoundNoRoom`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java), [`LargePagesTest.aSmallPageIsServedBeforeACrowdOfLargeOnesAndNoneIsRefused`](../../network/validator/src/test/java/tollgate/validator/history/LargePagesTest.java) |
 | [Lying leaders in a row add up, past the 5 s in which finality should resume](leaders-in-a-row.md) | N24, N33, K36 | [`BoundsUnderFaultsTest.soDoThirteen`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, with a silence of about 8 s. These pass: `soDoSevenOfThem`, [`LeadersInARowTest`](../../network/consensus/src/test/java/tollgate/consensus/LeadersInARowTest.java), [`BoundsUnderFaultsTest.liarsWhoLeadInARowCostFiveSecondsInAll`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java), [`BoundsUnderFaultsTest.aLiarGainsNoTimeByThoseWhoLedBeforeIt`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) |
+| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [One payer's many services put off everyone's timers](many-services-hold-up-timers.md) | `ledger/one-payers-services-hold-up-all-timers` | [`CutSharesTest.manyServicesWithDearTimersHoldUpNoCheapOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) passes, and [`CutSharesTest.norADearOne`](../../ledger/state/src/test/java/tollgate/state/CutSharesTest.java) is expected to fail |
+| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed |
+| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
+| [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
-| [A bursty run refused 10,261 of 14,067 bids, for a cause that is only likely](refused-bids-unexplained.md) | K54 | none yet |
-| [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | none yet |
+| [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnStarvedMachines`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
-| [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none yet |
+| [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none, since no fault of a validator was seen |
 | [A sponsor who uses `sign --key` on a file with no other signer pays what it draws](sponsor-as-the-only-signer.md) | K28 | [`SponsoringTest.norDoesTheCommand`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java) |
 | [TypeScript streams lagged by 123 s in a starved process](starved-typescript-streams-lag.md) | K40 | none yet |
 | [Strangers can make a run that outgrows its deposit wait, with its contract's state, for minutes or longer](strangers-hold-a-contract.md) | `ledger/N2-strangers-hold-a-contract`, `break-machine/second-row-skips-rehearsal`, N2, K22 | [`HeldUpTest.norDoesOneThatAsksAnotherProgramWhileItHasTheState`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) is expected to fail. [`HeldUpTest.aCallThatCopiesGrownStateHoldsNoOtherCallerUp`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java), [`HeldUpTest.norDoesOneWhoseOwnCodeUsesUpItsRoomMeanwhile`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) and [`HeldUpTest.aPayerWhoPutsUpSpareRoomNeverWaitsAndGetsTheRestBack`](../../ledger/state/src/test/java/tollgate/state/HeldUpTest.java) pass |
-| [The training network once did not start](training-network-did-not-start.md) | K52 | none yet |
 | [A total of all tokens ever paid in or out can be driven to overflow, and lock the pot](turnover-overflows.md) | `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6 | [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, and `andByAllThatItPaysOut` for what is open |
 | [Waits passed 2 s once as a cut-off third rejoined, and once in a rolling upgrade](unexplained-slow-waits.md) | N60, N61, K51 | [`HealingTest.leadersThatAreOnlyHalfLinkedCostNoWaitOverTwoSeconds`](../../network/consensus/src/test/java/tollgate/consensus/HealingTest.java) |
 | [Some Rholang that ends is refused, or reserves far more than it uses](valid-rholang-refused.md) | N57, K47 | [`OpenBugsTest.aRecursionThatItsAnswersSteerHasABound`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java), [`OpenBugsTest.soHasQuicksort`](../../calculus/prover/src/test/java/tollgate/prover/OpenBugsTest.java) |
@@ -41,13 +46,8 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 |---|---|---|
 | [A liar who stays busy holds up a reader who starts below what anyone keeps](busy-liar-hides-pruned.md) | K23 | [`HistoryTest.aLiarWhoStaysBusyDoesNotHoldUpAFollowerOfAllThatIsKept`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), marked as expected to fail |
 | [The command of 0.5.0 shows too low a deposit, and its clients cannot read cuts with refusals of assets](clients-of-0.5.0.md) | K16 | none: the fault is in released builds |
-| [A deployment sent to a validator that has just been cut off waits past 2 s](cut-off-door-admits.md) | N29, K43 | [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes |
 | [Floods get more into cuts than under 0.3.0, and their tests had been loosened to match](floods-get-more-in.md) | T2, T3, T4, T5, T12, K37 | [`FloodTest.onePayerGetsAtMost1200ASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`WideFloodTest`](../../network/validator/src/test/java/tollgate/validator/door/WideFloodTest.java) |
-| [A liar who claims old receipts that no one else has delays `ready` by minutes](liar-plays-the-slow-holder.md) | K44 | [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail |
 | [Money that a contract gives to another, and later pays back, is a payment](money-taken-and-paid-back.md) | `own-money-is-still-a-payment`, K11 | [`ItemsTest.norInALaterReceipt`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java) |
-| [On a nearly full disk the rate falls to a few a second, and may stay there](nearly-full-disk-stays-slow.md) | K25 | [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed |
-| [A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes](old-bytes-keep-their-flaws.md) | N3, N4, N5, K2 | [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail |
-| [Anyone can raise an open name's toll, and keep it](open-names-toll-can-be-raised.md) | K29 | [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java) |
 | [Cuts that everyone has pruned are lost, and a network that lacks some cannot be replayed](pruned-cuts-cannot-be-replayed.md) | K10 | [`LastCopyTest.aListedArchiveThatKeepsUpHoldsNothingThoughItRestarts`](../../tools/sim/src/test/java/tollgate/sim/stories/LastCopyTest.java) shows a late archive's gap |
 | [After a restart of most validators, the network can wait for `resume` though a quorum is whole](restart-of-many-needs-resume.md) | K19 | [`RestoredDisksTest.aQuorumComesBackFromAPowerCutWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) |
 | [Images of over half the disks, on rebooted machines, can fork history](restored-disks-can-still-fork.md) | K4 | [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) and [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) are expected to fail. [`RestoredDisksTest.norDoTheyOnMachinesThatStayedUp`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) holds what was mended |
@@ -125,6 +125,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [`committee submit` gives up in seconds, whatever its `--timeout`](committee-submit-ignores-timeout.md) | `commands/K26-committee-submit-ignores-timeout`, K26 | [`RunbooksTest.aChangeIsTriedForAsLongAsItsTimeoutWhileAllAreDown`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [A constant aborts `on end`](const-aborts-on-end.md) | `contracts/const-aborts-on-end` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a constant aborts where it is used" |
 | [A power cut brought back the mark of a copied folder](copied-returns-after-power-cut.md) | `record4/copied-returns-after-power-cut` | none: the suite cannot cut a real folder's power, so only the tester's script shows it |
+| [A data folder that was kept from a fork ignored its key's marks](copy-from-a-fork-ignores-its-marks.md) | none | [`RecoveryTest.aDiskThatWasKeptFromAForkIsHeldToLaterMarks`](../../network/consensus/src/test/java/tollgate/consensus/RecoveryTest.java) |
 | [Two tests of copied folders could fail on a busy machine](copy-tests-need-a-quick-disk.md) | none | [`DataFolderTest.aWipedFolderIsNoCopyThoughItsLogsWereWrittenAtOnce`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [Where the file system keeps no times of birth, a folder restored with `cp -a` is not noticed](copy-unnoticed-without-birth-times.md) | `storage/copy-unnoticed-without-birth-times` | [`DataFolderTest.aCopyShowsWhereTheFileSystemKeepsNoBirths`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [`count` of an item depends on the order of `|`](count-beside-payment.md) | `break-programs/count-beside-payment-is-zero` | [the story `counted-items.txt`](../../calculus/machine/src/test/resources/scenarios/counted-items.txt) |
@@ -277,6 +278,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A stranger's bid spent the seller's coins](import-speaks-for-deployer.md) | `inputs/import-speaks-for-deployer` | [`DeputiesTest.aSendThatStrangersSetOffDoesNotSpeakForTheDeployer`](../../calculus/prover/src/test/java/tollgate/prover/DeputiesTest.java) |
 | [A service that never ends lost its import, and locked its money](import-that-ends-locks-money.md) | none | [`ServiceEndTest`](../../ledger/state/src/test/java/tollgate/state/ServiceEndTest.java) |
 | [An incomplete audit exits with 0](incomplete-audit-exits-0.md) | `commands/K18-incomplete-audit-exits-0`, K18 | [`LoadCommandTest.anAuditThatLeavesSomethingOutFails`](../../tools/cli/src/test/java/tollgate/cli/load/LoadCommandTest.java) |
+| [A handover just after a first vote could halt a validator](inspection-races-the-birth-mark.md) | none | [`DataFolderTest.aFolderCanBeInspectedWhileItsBirthIsNoted`](../../network/node/src/test/java/tollgate/node/host/DataFolderTest.java) |
 | [The Java client took a 1xx response for the answer](interim-response.md) | `clients/interim-response` | [`EndpointTest.anInterimResponseIsNotTheAnswer`](../../clients/java/src/test/java/tollgate/client/http/EndpointTest.java) |
 | [A payment that 0.6.0 called `invalid` ran after the switch to rules 7](invalid-payment-runs-after-the-switch.md) | `invalid-payment-runs-after-the-switch` | [`WideFormulasTest`](../../ledger/state/src/test/java/tollgate/state/WideFormulasTest.java) |
 | [One `join()` in a callback freezes the Java client for every thread](java-callback-freezes-client.md) | `edges/java-callback-freezes-client` | [`FeedTest`](../../clients/java/src/test/java/tollgate/client/FeedTest.java) |
@@ -374,6 +376,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A line that starts with a minus is subtracted from the one before](minus-joins-the-line-before.md) | `contracts/minus-joins-the-line-before` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a minus that starts a line" |
 | [A number that did not fit undid a timer or a service's end](misfit-undoes-a-timer.md) | none | [`RangeTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/RangeTest.java), and stories in the compiler's `sources.txt` |
 | [A validator that misses a handover hangs unless it can reach its peers' APIs](missed-handover-needs-api.md) | N54 | [`MissedHandoverTest`](../../tools/cli/src/test/java/tollgate/cli/network/MissedHandoverTest.java) |
+| [`tools/handover-mixed` resumed any validator that waited](mixed-handover-resumed-anyone.md) | K59 | [`tools/handover-mixed`](../../tools/handover-mixed) |
 | [The state files of two runs, laid together, may be read as one state](mixed-state-logs.md) | none | [`DiskTest.aFrameFromTheSamePlaceInAnotherRunsLogIsNoticed`](../../ledger/state/src/test/java/tollgate/state/store/DiskTest.java) |
 | [After any handover, edited addresses in the network file are ignored in silence](move-ignored-after-handover.md) | `operator/move-ignored-after-handover` | [`RunbooksTest.aDevnetGrowsPastWhatItsMembersCanCarryAndOneThenMoves`](../../tools/cli/src/test/java/tollgate/cli/network/RunbooksTest.java) |
 | [Rotating the key of an archive that has moved loses all old history](moved-archive-strands-history.md) | `operator/moved-archive-strands-history` | [`MovedValidatorsTest.aLeaverIsStillFoundWhereAnEditHadMovedIt`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |
@@ -581,7 +584,9 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A pool that is fed through a teller pays one saver twice](teller-pool-refunds-wrong-saver.md) | `plain/teller-pool-refunds-wrong-saver` | [`PlainAndServicesTest.aTellerGivesAPoolOneHome`](../../ledger/state/src/test/java/tollgate/state/PlainAndServicesTest.java), and [`PoolTest.aTellersClientIsPaidInItsOwnTokens`](../../calculus/machine/src/test/java/tollgate/machine/PoolTest.java) |
 | [Terms read by id hide that a service's code has been replaced](terms-by-id-hides-upgrade.md) | `clients/terms-by-id-hides-upgrade` | [`DeceptionTest.anUpgradeShowsByNameAndById`](../../tools/cli/src/test/java/tollgate/cli/user/DeceptionTest.java), [`bindings.test.ts`](../../clients/typescript/test/bindings.test.ts) |
 | [No one can read a running contract's arguments](terms-unreadable.md) | `terms-unreadable` | [`TermsTest.anEscrowShowsWhomItPays`](../../tools/cli/src/test/java/tollgate/cli/user/TermsTest.java) |
+| [Limits of stack and time, and a test of copies, were loosened when they failed now and then](tests-loosened-for-busy-machines.md) | K58 | [`HostileTest.checkingAServiceNeedsLittleStackUnderEachCompiler`](../../tools/hostile/src/test/java/tollgate/hostile/HostileTest.java), [`SubmitTest`](../../clients/java/src/test/java/tollgate/client/SubmitTest.java), [`tools/upgrade`](../../tools/upgrade) |
 | [Tests of the manual could read a balance from a validator that lagged](tests-read-before-a-laggard.md) | none | [`UserCommandsTest`](../../tools/cli/src/test/java/tollgate/cli/user/UserCommandsTest.java), `theManualsCommandsWorkInOrder` |
+| [Four tests of 0.6.0 were weaker than those that they replaced](tests-that-their-authors-weakened.md) | K60 | [`FloodTest`](../../tools/sim/src/test/java/tollgate/sim/stories/FloodTest.java), [`ChangingCommitteeTest`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), [`ManualTest`](../../tools/cli/src/test/java/tollgate/cli/user/ManualTest.java) |
 | [On a thin link to the only archive, old history was never read](thin-link-never-proves.md) | `break-clients4/thin-link-never-proves` | [`HistoryTest.theOneArchiveIsAskedForFewerCutsOnceTheyDoNotComeInTime`](../../clients/java/src/test/java/tollgate/client/HistoryTest.java), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [On very thin links a burst takes several times as long as sending it](thinner-links-carry-copies.md) | none | [`ThinLinksTest.soIsOneOnThinnerLinks`](../../network/consensus/src/test/java/tollgate/consensus/ThinLinksTest.java) |
 | [A third of the keys can stop every validator for good with a short certificate](third-of-keys-stops-network.md) | N12 | [`ShortReceiptsTest.aFullCertificateThatContradictsAShortOneStopsOnlyWhoeverServedIt`](../../tools/sim/src/test/java/tollgate/sim/stories/ShortReceiptsTest.java) |
@@ -596,6 +601,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [A deployment was sent although its tolls could not be tried](tolls-untried-in-silence.md) | none | [`SignedAsShownTest.aDeploymentWhoseTollsCannotBeTriedIsNotSent`](../../tools/cli/src/test/java/tollgate/cli/user/SignedAsShownTest.java) |
 | [A program that a later checker accepts would split a network that still runs rules 4](too-new-program-splits-rules-4.md) | C | [`OtherRulesTest.soItIsUnderLaterRulesThatKnowOnlyTheOlderVersion`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
 | [The training failed on a busy machine, and a whole run of the tests with it](training-gave-up-on-a-busy-machine.md) | none | none |
+| [The training network once did not start](training-network-did-not-start.md) | K52 | none, since it takes minutes of starved cores |
 | [Four traps of freezes, heirs and homes compiled](traps-that-compiled.md) | `contracts/K9-foreign-home-voids-an-auction`, K9, `contracts/K9-freeze-runs-out-a-loan`, `contracts/K9-late-debtor-pays-the-heir`, `contracts/K9-publisher-takes-stray-assets` | [`DiagnosticsTest`](../../calculus/service-compiler/src/test/java/tollgate/compiler/DiagnosticsTest.java), "a freeze stops no deadline", and the two stories after it |
 | [A true payment vanished from the items beside a rehoming the other way](true-payment-is-netted-away.md) | `true-payment-still-vanishes` | [`ItemsTest.soDoesOneThatWasRehomedToItsOwnHome`](../../ledger/state/src/test/java/tollgate/state/ItemsTest.java), [`RandomPaymentsTest`](../../ledger/state/src/test/java/tollgate/state/RandomPaymentsTest.java) |
 | [An upgrade that says `try` aborted timers that were set without it](try-lets-an-upgrade-abort-old-timers.md) | `try-lets-an-upgrade-abort-old-timers` | [`ServiceUpgradeTest.aTryInNewCodeDoesNotCoverTimersThatOldCodeSet`](../../ledger/state/src/test/java/tollgate/state/ServiceUpgradeTest.java) |
@@ -655,6 +661,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [The witness took a dropped connection for a handover](witness-blackout-came-early.md) | `promises/early-blackout` | [`test_closing.py`](../../tools/witness/tests/test_closing.py) |
 | [The witness excuses a twin alarm that came before the lie](witness-excuses-earlier-twins.md) | T16 | [`test_a_twin_is_not_excused_by_a_later_lie`](../../tools/witness/tests/test_promises.py) |
 | [The witness crashed at a balance of over 64 bits](witness-overflows-on-a-balance.md) | none | [`test_formats`](../../tools/witness/tests/test_formats.py) |
+| [The witness verified only 30 certificates and read no stream, and a test of liars could skip itself](witness-sampled-certificates.md) | K61 | [`test_formats.py`](../../tools/witness/tests/test_formats.py), [`test_promises.py`](../../tools/witness/tests/test_promises.py), [`liars.test.ts`](../../clients/typescript/test/liars.test.ts) |
 | [One firing or one term takes a cut several times past its limit](work-that-cannot-stop.md) | N41, `break-heap/heavy-deadlines-stall` | [`HeavyTermsTest.aJoinOfTheHeaviestMessagesKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.theDeadlineOfTheHeaviestReceiveKeepsACutWithinItsLimit`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java), [`HeavyTermsTest.filingNamesCountsNoneOfTheirOwnersPrograms`](../../calculus/machine/src/test/java/tollgate/machine/HeavyTermsTest.java) |
 | [A worker that only the owner may start takes every stranger for the owner](worker-trusts-all.md) | `break-programs/owner-started-worker-trusts-all` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [With one validator dead, one wrong clock made a handover take 10 s](wrong-clock-stalls-handover.md) | `core/wrong-clock-stalls-handover` | [`SlowClockTest.aWrongClockWhoseVoteIsNeededStopsNoHandoverForLong`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowClockTest.java) |
@@ -674,6 +681,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Three leads on the operators' tools were no bugs](operators-leads.md) | none | none |
 | [A draw under a contract is refused without a total](pull-payment-needs-a-total.md) | N68 | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [A few tokens stay in receives of programs that retired under rules 3](receives-left-by-rules-3.md) | N16 | [`OtherRulesTest.aReceiveThatOutlivedItsProgramUnderRules3IsServedAfterTheSwitchesAsBefore`](../../ledger/rules3/src/test/java/tollgate/rules3/OtherRulesTest.java) |
+| [A bursty run refused 10,261 of 14,067 bids](refused-bids-unexplained.md) | K54 | none needed |
 | [Two first messages on one name might pass for one, and a pool's piece go home](two-first-messages.md) | `money/two-first-messages` | [the prover's `stories.txt`](../../calculus/prover/src/test/resources/stories.txt) |
 | [One TypeScript process falls behind at the peak](typescript-falls-behind.md) | N44 | none, since it is a matter of one process's CPU |
 | [Two leads on archives and addresses were no bugs](waits-that-are-meant.md) | none | [`SettledGapTest.oneThatIsMadeAnArchiveWaitsForAMemberThatIsAway`](../../tools/sim/src/test/java/tollgate/sim/stories/SettledGapTest.java), [`MovedValidatorsTest.anEditOfAFileThatIsBehindItsDataFolderHolds`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java), [`MovedValidatorsTest.anEditEndsWithTheFirstChangeThatListsItsValidatorOtherwise`](../../network/node/src/test/java/tollgate/node/MovedValidatorsTest.java) |

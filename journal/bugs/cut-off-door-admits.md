@@ -1,7 +1,7 @@
 # A deployment sent to a validator that has just been cut off waits past 2 s
 
 - Ids: N29, K43
-- Status: no fix
+- Status: open
 - Found by: a model developer, on real validators
 - Test: [`BoundsUnderFaultsTest.soIsOneThatIsSentAsTheLinksFail`](../../tools/sim/src/test/java/tollgate/sim/stories/BoundsUnderFaultsTest.java) is expected to fail, and `soIsOneThatIsSentASecondSooner` passes
 - Exposed: clients of a region in the first second after it is cut off, or about 2.5 s among 300 validators
@@ -30,3 +30,5 @@ One of 4 now admits nothing from 1 s on. Timeouts still stretch only from 1.2 s.
 **What remains has no fix.** A door cannot tell a link that has just failed from one whose next frame is on its way, so it needs a round trip to know. If it asked a quorum before each admission, the links could fail just after the answer.
 And once a block has left, it may be final on the other side or lost. Only the client can go elsewhere. The promise of 2 s has always left out what is sent as a fault begins.
 While round trips are known to be over 300 ms, it is still 5 s.
+
+**Kept open,** since a model reader found that a fix is not ruled out. The argument shows that one round trip is unavoidable, and not the whole wait.

@@ -1,7 +1,7 @@
 # A liar who claims old receipts that no one else has delays `ready` by minutes
 
 - Ids: K44
-- Status: no fix
+- Status: open
 - Found by: a model developer, as what is left of [an earlier bug](liar-drips-a-batch.md)
 - Test: [`BackfillTest.norIsOneWaitedForWhenAllTheOthersHaveDenied`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java), marked as expected to fail
 - Exposed: a validator that fills a gap which every other peer has pruned, while a member lies. It votes and serves meanwhile
@@ -15,3 +15,5 @@ It is promised that replacing disks in turn, waiting for `ready`, loses no recei
 [`BackfillTest.butIsWaitedForIfNoOneElseHasThem`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) runs that liar: each part is checked as it comes, and 40 heights still take over a minute.
 
 **A first argument fell short.** It said that junk cannot be told from a large record before its last part. A model reviewer found that certified sizes, or hashes of parts, could tell. They would only make the liar keep its receipts.
+
+**Kept open,** since a model reader found that a fix is not ruled out. The argument covers a liar who sends true bytes, and the test sends junk.

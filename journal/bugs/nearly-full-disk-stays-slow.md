@@ -1,7 +1,7 @@
 # On a nearly full disk the rate falls to a few a second, and may stay there
 
 - Ids: K25
-- Status: no fix
+- Status: open
 - Found by: a model, reading the records of 0.6.0
 - Test: [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed
 - Meanwhile: make room when the log says that deployments are rationed
@@ -26,3 +26,5 @@ The test counted single seconds even where a door admits one payment in two, and
 **Why the low rate has no fix.** Receipts are promised for an hour, so a disk with S bytes to spare can admit only S bytes of them in that hour, under any rule. The rate comes back as they age: with 48 MiB and five minutes' retention, it went from 1 a second to over 200.
 It stays low for good if the disk cannot hold the reserve and a new base of the state, since the old base cannot go before the new one is whole. [Two versions](../small-disks.md#on-real-processes) let the base use the reserve, and both stopped all cuts.
 We did not try to tell an unshared disk from a shared one, which could let a base finish in some such cases.
+
+**Kept open,** since a model reader found that a fix is not ruled out. To detect a disk that nothing else shares is untried.

@@ -1,7 +1,7 @@
 # A running contract that 0.3.0 or 0.4.0 built keeps the flaws of its bytes
 
 - Ids: N3, N4, N5, K2
-- Status: no fix
+- Status: open
 - Found by: a model, from the list of known bugs
 - Test: [`OldBytesTest.aStrangerDoesNotPassForTheDeployer`](../../calculus/machine/src/test/java/tollgate/machine/OldBytesTest.java), [`MeaningTest.aBuiltProgramIsRefusedAsItsSourceWouldBe`](../../calculus/prover/src/test/java/tollgate/prover/MeaningTest.java). [`PassedCallsTest.evenByAnotherSecondLookUp`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.aCallThatPassesALongOneDoesNotTakeItsEmptyEntry`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java), [`PassedCallsTest.soDoesOneWithAShortTimeout`](../../calculus/machine/src/test/java/tollgate/machine/PassedCallsTest.java) are expected to fail
 - Exposed: contracts deployed from an earlier release's bytes
@@ -22,3 +22,5 @@ TypeScript cannot run the checks, so it refuses every plain file from before 0.6
 
 **Why rules 7 cannot protect the rest.** Each of the four tests has a twin with the same bytes that means the opposite. `relay.rho` with a harmless `sweep` is a sale that anyone may close. A short timeout that fires while an entry is away is what a contract with a real timeout wants.
 Making a second look-up, or a passing call, wait for every entry in hand lets two calls wait for each other, or one endless call hold all others. These were weighed, and not built.
+
+**Kept open,** since a model reader found that a fix is not ruled out. Waiting was weighed and not built, and the libraries still co-sign unchecked.

@@ -1,7 +1,7 @@
 # Anyone can raise an open name's toll, and keep it
 
 - Ids: K29
-- Status: no fix
+- Status: open
 - Found by: a model, reading the records of 0.6.0
 - Test: [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java)
 - Exposed: plain programs that use an open name
@@ -18,3 +18,5 @@ One that falls short is `unknown`, with the reason `toll-unknown`. The test firs
 **Cost.** One dry run for each such program and its imports, in each client. Later calls with other arguments are not tried, since validators ration dry runs. If the dry run has no answer in 5 s, a library sends the deployment, which needs fewer validators.
 
 **Why the rest has no fix.** A message must bring what its listener's run costs, or that run is unpaid. An open name has no owner, so the ledger cannot tell a squatter from the listener that the sender means. A cap on tolls would only let the squatter take the messages at the cap. A sender never pays more than it signed for.
+
+**Kept open,** since a model reader found that a fix is not ruled out. The argument covers squatting, and not the gaps in the libraries' dry run.
