@@ -41,7 +41,9 @@ class CrowdedStreamsTest {
         firstLines.add(
             text.lines().filter(line -> line.matches("(id)?: .*")).findFirst().orElseThrow());
       }
-      assertThat(firstLines).filteredOn(line -> line.contains("from the same cursor elsewhere")).hasSizeGreaterThanOrEqualTo(10);
+      assertThat(firstLines)
+          .filteredOn(line -> line.contains("from the same cursor elsewhere"))
+          .hasSizeGreaterThanOrEqualTo(10);
       for (Socket stream : streams) {
         stream.close();
       }

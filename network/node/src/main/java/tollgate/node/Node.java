@@ -304,9 +304,10 @@ final class Node {
             it -> it.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES_MAX)),
         listen.apiTls().map(pem -> new ApiServer.Tls(pem.certificate(), pem.key())),
         OpenFiles.fit(
-            files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,
-            OpenFiles.limit(),
-            files.network().validators().size()).within(Runtime.getRuntime().maxMemory(), listen.apiTls().isPresent()),
+                files.isFollower() ? Limits.FOLLOWER : Limits.DEFAULT,
+                OpenFiles.limit(),
+                files.network().validators().size())
+            .within(Runtime.getRuntime().maxMemory(), listen.apiTls().isPresent()),
         files.config().listedFollowers(),
         listen.apiProxies());
   }

@@ -13,10 +13,18 @@ class MemorySharesTest {
   private static final int OUTSIDE_THE_HEAP_MIB = 325;
 
   @Test
-  @ExpectedToFail(value = "journal/bugs/full-api-passes-one-gib.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/full-api-passes-one-gib.md",
+      withExceptions = AssertionError.class)
   void theHeapLeavesRoomForTheRestInOneGibibyte() throws IOException {
     try (var options = getClass().getResourceAsStream("validator.options")) {
-      String percent = Pattern.compile("MaxRAMPercentage=(\\d+)").matcher(new String(options.readAllBytes(), UTF_8)).results().findFirst().orElseThrow().group(1);
+      String percent =
+          Pattern.compile("MaxRAMPercentage=(\\d+)")
+              .matcher(new String(options.readAllBytes(), UTF_8))
+              .results()
+              .findFirst()
+              .orElseThrow()
+              .group(1);
       assertThat(1024 * Integer.parseInt(percent) / 100 + OUTSIDE_THE_HEAP_MIB).isLessThan(1024);
     }
   }

@@ -69,11 +69,20 @@ public record Limits(
 
   /** Streams may take a quarter of the heap. Buffers pass a validator's only within a 32nd. */
   public Limits within(long heapBytes, boolean hasTls) {
-    long wantedKiB = streamsMax * (hasTls ? TLS_STREAM_KIB : STREAM_KIB) + sharedStreamsMax * SHARED_STREAM_KIB;
+    long wantedKiB =
+        streamsMax * (hasTls ? TLS_STREAM_KIB : STREAM_KIB) + sharedStreamsMax * SHARED_STREAM_KIB;
     double share = Math.min(1, heapBytes / 4.0 / (wantedKiB << 10));
-    return new Limits(connectionsMax, (int) (share * streamsMax), bodyBytesMax,
+    return new Limits(
+        connectionsMax,
+        (int) (share * streamsMax),
+        bodyBytesMax,
         (int) Math.min(bufferedBytesMax, Math.max(heapBytes / 32, DEFAULT.bufferedBytesMax)),
-        transferMsMax, idleMsMax, wastePercent, readPercent, arrivalPercent, (int) (share * sharedStreamsMax));
+        transferMsMax,
+        idleMsMax,
+        wastePercent,
+        readPercent,
+        arrivalPercent,
+        (int) (share * sharedStreamsMax));
   }
 
   public Limits withConnectionsMax(int connections, int streams) {

@@ -13,7 +13,10 @@ class LeastMemoryTest {
   void streamsAndBuffersTakeUnderAQuarterOfOneGibibyte(boolean hasTls, long streamKiB) {
     for (Limits wanted : List.of(Limits.DEFAULT, Limits.FOLLOWER)) {
       Limits got = wanted.within(768L << 20, hasTls);
-      long kiB = got.streamsMax() * streamKiB + got.sharedStreamsMax() * 4L + (got.bufferedBytesMax() >> 10);
+      long kiB =
+          got.streamsMax() * streamKiB
+              + got.sharedStreamsMax() * 4L
+              + (got.bufferedBytesMax() >> 10);
       assertThat(kiB).isBetween(128L << 10, 256L << 10);
       assertThat(wanted.within(4L << 30, hasTls)).isEqualTo(wanted);
     }
