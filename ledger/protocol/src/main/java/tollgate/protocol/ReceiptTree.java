@@ -22,10 +22,6 @@ public final class ReceiptTree {
   private final List<Hash[]> levels = new ArrayList<>();
   private final Hash root;
 
-  public ReceiptTree(Hash previousRoot, List<Hash> leaves) {
-    this(previousRoot, leaves, Workers.NONE);
-  }
-
   ReceiptTree(Hash previousRoot, List<Hash> leaves, Workers workers) {
     this.previousRoot = previousRoot;
     Hash[] level = leaves.toArray(Hash[]::new);

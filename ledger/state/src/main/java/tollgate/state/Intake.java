@@ -82,11 +82,6 @@ final class Intake {
   private final Lookahead lookahead = new Lookahead();
   private Weighed[] weighed = {};
 
-  /** With no room for outsized entries, as under rules 4. */
-  Intake(Function<Hash, @Nullable VerifiedProgram> programs, Imports imports) {
-    this(programs, imports, null, CutSize.ONE_CORE);
-  }
-
   /** {@code lot} decides whether an outsized entry is taken, and which. */
   Intake(
       Function<Hash, @Nullable VerifiedProgram> programs,
@@ -112,13 +107,8 @@ final class Intake {
     return weighed[position].imports();
   }
 
-  /** The entries that must come again, by their position in the cut. */
-  BitSet crowdedOut(List<CheckedCut.Entry> entries, long height, Workers workers) {
-    return crowdedOut(entries, height, null, workers);
-  }
-
   /**
-   * The same, but if the lanes are given they share half of the room, since anyone can make payers.
+   * The entries that must come again, by their position in the cut. If the lanes are given they share half of the room, since anyone can make payers.
    */
   BitSet crowdedOut(
       List<CheckedCut.Entry> entries, long height, @Nullable Lanes lanes, Workers workers) {

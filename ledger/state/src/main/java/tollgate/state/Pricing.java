@@ -133,7 +133,8 @@ final class Pricing {
   /** Whether the ledger would take a candidate if it kept so many more units. */
   boolean fits(Candidate candidate, long moreUnits) {
     boolean mayStay = candidate.need() != null && candidate.need().profile().mayStay();
-    long bytes = usedBytes + moreUnits * Tariff.UNIT_BYTES;
+    long units = Math.min(moreUnits, Tariff.units(tariff.capacityBytes()));
+    long bytes = usedBytes + units * Tariff.UNIT_BYTES;
     return Need.fits(candidate.call().instance(), mayStay, candidate.deposit(), bytes, tariff);
   }
 

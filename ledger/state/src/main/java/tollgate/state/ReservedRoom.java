@@ -10,40 +10,61 @@ import tollgate.machine.edition.Gate;
 final class ReservedRoom {
   private static final Gate COUNTS = Gate.since(7);
 
-  /** Unused deposits come back, so one vast one would hold up everyone for nothing. */
-  private static final long UNITS_EACH_MAX = Tariff.units(1 << 20);
+  /**
+   * A large deposit counts in full only against other large ones. Unused deposits come back, so one
+   * vast one would otherwise hold up everyone for nothing.
+   */
+  private static final long SMALL_BYTES_MAX = 1 << 20;
 
   private final Books books;
   private final Pricing pricing;
-  private long acceptedUnits;
-
-  /** Negative until it is needed. */
-  private long runningUnits = -1;
+  private final Tally forSmall;
+  private final Tally forLarge;
 
   ReservedRoom(Books books, Pricing pricing) {
+    long capacityBytes = books.machine().tariff().capacityBytes();
     this.books = books;
     this.pricing = pricing;
+    this.forSmall = new Tally(Math.min(SMALL_BYTES_MAX, capacityBytes / 16));
+    this.forLarge = new Tally(capacityBytes);
   }
 
   boolean leavesEnoughFor(Candidate candidate) {
-    if (!books.has(COUNTS)
-        || candidate.call().isDirect()
-        || pricing.fits(candidate, acceptedUnits + books.carried().size() * unitsEachMax())) {
-      return true;
-    }
-    if (runningUnits < 0) {
-      runningUnits = books.machine().unusedUnits(unitsEachMax());
-    }
-    return pricing.fits(candidate, acceptedUnits + runningUnits);
+    Tally tally = candidate.deposit().units() <= forSmall.unitsEachMax ? forSmall : forLarge;
+    return !books.has(COUNTS) || candidate.call().isDirect() || tally.leavesEnoughFor(candidate);
   }
 
   void onAccepted(Candidate candidate) {
     if (!candidate.call().isDirect()) {
-      acceptedUnits += Math.min(unitsEachMax(), candidate.deposit().units());
+      forSmall.add(candidate);
+      forLarge.add(candidate);
     }
   }
 
-  private long unitsEachMax() {
-    return Math.min(UNITS_EACH_MAX, Tariff.units(books.machine().tariff().capacityBytes() / 16));
+  /** Counts up to so much of each deposit. */
+  private final class Tally {
+    private final long unitsEachMax;
+    private long acceptedUnits;
+
+    /** Negative until it is needed. */
+    private long runningUnits = -1;
+
+    Tally(long bytesEachMax) {
+      this.unitsEachMax = Tariff.units(bytesEachMax);
+    }
+
+    boolean leavesEnoughFor(Candidate candidate) {
+      if (pricing.fits(candidate, acceptedUnits + books.carried().size() * unitsEachMax)) {
+        return true;
+      }
+      if (runningUnits < 0) {
+        runningUnits = books.machine().unusedUnits(unitsEachMax);
+      }
+      return pricing.fits(candidate, acceptedUnits + runningUnits);
+    }
+
+    void add(Candidate candidate) {
+      acceptedUnits += Math.min(unitsEachMax, candidate.deposit().units());
+    }
   }
 }

@@ -68,10 +68,6 @@ public final class Restorer {
     loader.add(index, chunk);
   }
 
-  public boolean isComplete() {
-    return loader.isComplete();
-  }
-
   /** Leaves the state in its storage, for {@link Ledger#open}. */
   public SavedRoot save() {
     return loader.finish(checkpoint.supply().purses()).save();

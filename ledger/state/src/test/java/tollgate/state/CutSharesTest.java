@@ -33,6 +33,9 @@ class CutSharesTest {
   private static final String TILL =
       "purse w\nnew till in { publish till | contract till(@m: Stack) = { deposit(m, w) } }";
 
+  private static final Budget SLOW = new Budget(100, 200, 200, 200, 1000, 10);
+  private static final Data LONG_TEXT = new Data.Text("x".repeat(10_000));
+
   private Exchange exchange = new Exchange(Budget.DEFAULT);
   private ServiceStory story = new ServiceStory(exchange);
 
@@ -70,7 +73,7 @@ class CutSharesTest {
 
   @Test
   void aTimersMessageDoesNotCountAgainstTheHomeOfItsFuel() {
-    exchange = new Exchange(new Budget(100, 200, 200, 200, 1000, 10));
+    exchange = new Exchange(SLOW);
     story = new ServiceStory(exchange);
     Published till =
         story.deployPlain(
@@ -206,14 +209,75 @@ class CutSharesTest {
   @Test
   void deploymentsThatEachFitDoNotPassTheCapacityTogether() {
     exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 256 << 10));
-    Data text = new Data.Text("x".repeat(10_000));
-    List<CheckedCut.Entry> hoards =
-        many(60, i -> exchange.deploy(i % 8, "param x\n@\"heap\"!(x)", text));
+    List<CheckedCut.Entry> hoards = many(60, i -> hoard(i % 8, 1));
     exchange.cutOf(List.of(hoards));
+
+    assertFillsTheLedger(hoards);
+  }
+
+  @Test
+  void norDoLargeOnesInOneCut() {
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 256 << 10));
+    List<CheckedCut.Entry> hoards = many(8, i -> hoard(i, 10));
+    exchange.cutOf(List.of(hoards));
+
+    assertFillsTheLedger(hoards);
+  }
+
+  @Test
+  void aLargeOneWaitsForTheRoomOfAnotherThatIsRunning() {
+    exchange = new Exchange(SLOW, Exchange.FUEL, new Tariff(1, 256 << 10));
+    List<CheckedCut.Entry> hoards = many(2, i -> slowHoard(i, 50 << 10));
+    hoards.forEach(exchange::cut);
+    assertThat(exchange.ledger.sizes().delayed()).isOne();
     exchange.settle();
 
-    assertThat(exchange.ledger.keptBytes()).isBetween(200L << 10, 256L << 10);
-    assertThat(hoards).map(exchange::fate).containsOnly("EXECUTED", "no-room");
+    assertThat(hoards).map(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
+  void aVastDepositHoldsUpNoSmallOne() {
+    exchange = new Exchange(SLOW, Exchange.FUEL, new Tariff(1, 256 << 10));
+    long ownUnits = exchange.dryRun(slowHoard(0, 0)).surcharge().deposit();
+    long restBytes = (239 << 10) - exchange.ledger.keptBytes() - ownUnits * Tariff.UNIT_BYTES;
+    CheckedCut.Entry vast = slowHoard(0, restBytes);
+    exchange.cut(vast);
+    CheckedCut.Entry small = hoard(1, 1);
+    exchange.cut(small);
+    assertThat(exchange.isAnswered(vast)).isFalse();
+    assertThat(exchange.ledger.sizes().delayed()).isZero();
+    exchange.settle();
+    assertThat(List.of(vast, small)).map(exchange::fate).containsOnly("EXECUTED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/growth-past-capacity.md",
+      withExceptions = AssertionError.class)
+  void smallOnesLeaveALargeOneItsRoom() {
+    exchange = new Exchange(Budget.DEFAULT, Exchange.FUEL, new Tariff(1, 256 << 10));
+    List<CheckedCut.Entry> hoards = many(30, i -> hoard(i % 8, i == 0 ? 20 : 1));
+    exchange.cutOf(List.of(hoards));
+
+    assertFillsTheLedger(hoards);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/growth-past-capacity.md",
+      withExceptions = AssertionError.class)
+  void longPlainOutputCostsMoreThanShort() {
+    String print =
+        """
+        param x: String
+        new out(`rho:io:stdout`) in { try { let @y <- %s in { out!(%s) } } else { Nil } }"""
+            .formatted(joined(25, " ++ ", _ -> "x"), joined(25, " ++ ", _ -> "y"));
+    CheckedCut.Entry brief = exchange.deploy(1, print, new Data.Text(""));
+    CheckedCut.Entry wordy = exchange.deploy(2, print, new Data.Text("x".repeat(16)));
+    exchange.cut(brief, wordy);
+
+    assertThat(exchange.answer(wordy).reductions())
+        .isGreaterThan(exchange.answer(brief).reductions() + 10);
   }
 
   @Test
@@ -285,6 +349,34 @@ class CutSharesTest {
     exchange.cut();
     exchange.cut();
     assertThat(exchange.money(0)).isEqualTo(MONEY + 7);
+  }
+
+  private CheckedCut.Entry hoard(int user, int copies) {
+    return exchange.deploy(user, "param x\n" + storing(copies), LONG_TEXT);
+  }
+
+  /** It takes many steps before it stores anything. */
+  private CheckedCut.Entry slowHoard(int user, long spareBytes) {
+    String source =
+        """
+        param spareBytes: Nat
+        param x
+        new go in {
+          contract go(@n: Nat) = { if (n > 0) { go!(n - 1) } else { %s } } |
+          let @fuel <- draw(payer, 50000) in {%% go!(100) %%}[fuel] else { Nil }
+        }"""
+            .formatted(storing(1));
+    return exchange.deploy(user, source, new Data.Int(spareBytes), LONG_TEXT);
+  }
+
+  private static String storing(int copies) {
+    return joined(copies, " | ", _ -> "@\"heap\"!(x)");
+  }
+
+  private void assertFillsTheLedger(List<CheckedCut.Entry> hoards) {
+    exchange.settle();
+    assertThat(exchange.ledger.keptBytes()).isBetween(200L << 10, 256L << 10);
+    assertThat(hoards).map(exchange::fate).containsOnly("EXECUTED", "no-room");
   }
 
   private void assertEndsInTime(String onEnd) {

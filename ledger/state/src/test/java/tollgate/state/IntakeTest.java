@@ -140,12 +140,12 @@ class IntakeTest {
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     VerifiedProgram large = Prover.prove("@1!(\"" + "x".repeat(30_000) + "\")").orThrow().program();
     assertThat(
-            new Intake(_ -> null, new Imports(machine, SERVICES, 0))
-                .crowdedOut(entries, 1, Workers.NONE))
+            new Intake(_ -> null, new Imports(machine, SERVICES, 0), null, CutSize.ONE_CORE)
+                .crowdedOut(entries, 1, null, Workers.NONE))
         .isEqualTo(new BitSet());
     assertThat(
-            new Intake(_ -> large, new Imports(machine, SERVICES, 0))
-                .crowdedOut(entries, 1, Workers.NONE)
+            new Intake(_ -> large, new Imports(machine, SERVICES, 0), null, CutSize.ONE_CORE)
+                .crowdedOut(entries, 1, null, Workers.NONE)
                 .cardinality())
         .isGreaterThan(70);
   }
@@ -162,8 +162,8 @@ class IntakeTest {
         IntStream.range(0, 80).mapToObj(_ -> exchange.transfer(1, 2, 1)).toList();
     Machine machine = new Machine(Budget.DEFAULT, Tariff.DEVELOPMENT, RecordSource.of(Map.of()), 0);
     BitSet out =
-        new Intake(_ -> programs.next(), new Imports(machine, SERVICES, 0))
-            .crowdedOut(entries, 1, Workers.NONE);
+        new Intake(_ -> programs.next(), new Imports(machine, SERVICES, 0), null, CutSize.ONE_CORE)
+            .crowdedOut(entries, 1, null, Workers.NONE);
     assertThat(80 - out.cardinality()).isBetween(2 * 10, 2 * 26).isEven();
   }
 

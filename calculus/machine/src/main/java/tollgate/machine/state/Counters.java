@@ -19,10 +19,6 @@ public record Counters(
         isOfRules3 ? Pacing.AT_REST : Pacing.read(in));
   }
 
-  public Counters with(Usage other) {
-    return new Counters(nextSerial, spent, reductions, pairings, other, pacing);
-  }
-
   Encoder write(Encoder out) {
     out.nat(nextSerial).nat(spent).nat(reductions).hash(pairings);
     return pacing.write(out.nat(usage.keptUnits()).nat(usage.unpaidUnits()));

@@ -68,6 +68,9 @@ public final class Run implements Term {
   /** Null while only its record has it. See {@link Storage#depositOf}. */
   @Nullable Stack deposit = Stack.EMPTY;
 
+  /** The tokens of the deposit in its record. */
+  long storedDepositTokens;
+
   private Run(long serial, Hash deployment, long height, long timeMs, Hash payer, long rank) {
     this.serial = serial;
     this.deployment = deployment;

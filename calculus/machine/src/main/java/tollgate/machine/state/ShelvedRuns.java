@@ -52,12 +52,6 @@ final class ShelvedRuns {
     index(run, true);
   }
 
-  /** For one that is here, and stays. */
-  Run peek(long serial) {
-    Object stored = pager.table(Pager.SHELVED_RUNS).get(Part.KEPT.at(serial));
-    return (Run) ((Stored) Objects.requireNonNull(stored, "a task outlived its run")).term();
-  }
-
   /** Takes a run off the shelf, if it is there. */
   @Nullable Run take(long serial) {
     if (tally.shelvedRuns == 0

@@ -57,15 +57,16 @@ public final class Storage {
         : terms.stored(Terms.homeOf(term), term.serial()).depositOrNone();
   }
 
-  /** The tokens that a run has yet to use, or more than any if it would have to load them. */
+  /** The tokens that a run has yet to use. This loads nothing. */
   public long unusedTokensOf(Run run) {
-    return run.deposit == null ? Long.MAX_VALUE : run.deposit.tokens();
+    return run.deposit == null ? run.storedDepositTokens : run.deposit.tokens();
   }
 
   /** Notes that a run's record has this deposit. */
   void noteStored(Run run, Stack deposit) {
     boolean isLeft = leavesLongDeposits && deposit.runCount() > RUNS_OF_TOKENS_IN_MEMORY_MAX;
     run.deposit = isLeft ? null : deposit;
+    run.storedDepositTokens = deposit.tokens();
     run.isStored = true;
   }
 

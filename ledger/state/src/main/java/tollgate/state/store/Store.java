@@ -87,11 +87,6 @@ public final class Store {
     return Summary.weight(tree.root().summaryOf(PURSES.ordinal())) / Entry.PURSE_BYTES;
   }
 
-  /** What the records weighed at the last commit: their bytes, and 82 more for each piece. */
-  public long recordBytes() {
-    return Summary.weight(tree.root().summaryOf(RECORDS.ordinal()));
-  }
-
   /** The memory that the store takes. Unlike all else here, it differs between validators. */
   public long cachedBytes() {
     return cache.bytes();
