@@ -9,4 +9,6 @@
 
 **Cause.** Nothing bounded the number of final cuts that waited to run.
 
-**Fix and cost.** See [backpressure](../backpressure.md).
+**Fix.** See [backpressure](../backpressure.md).
+
+**Cost.** Finality waits for execution: with over a third of the validators 2 s behind, short receipts stop as full ones do.

@@ -14,3 +14,5 @@
 **Cause** in 0.6.0 (read, and it fits the files). An idle 0.3.0 takes a snapshot only every tenth minute, so half the time five minutes hold none. This release marks the folder (network/node/src/main/java/tollgate/node/host/DataFolder.java:148), and converts and deletes the old snapshots (network/validator/src/main/java/tollgate/validator/snapshot/SavedSnapshots.java:210-213), before ledger/rules3/src/main/java/tollgate/rules3/Books.java:63 finds that it cannot run the next cut.
 
 **Fix.** Data that would need rules 1 or 2 is refused at once, and the changelog has the missing step.
+
+**Cost.** Such a network must make a payment under 0.3.0, and run for two minutes more, before it upgrades.

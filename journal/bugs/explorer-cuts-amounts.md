@@ -14,3 +14,5 @@
 **Cause.** Tables of amounts kept their columns, and scrolled sideways with no sign of it.
 
 **Fix.** On a phone each cell has a line of its own, with its heading.
+
+**Cost.** Those tables are taller on a phone.

@@ -14,3 +14,5 @@
 **Cause.** Each visit built the page anew, and scrolled to its top.
 
 **Fix.** Each entry of the browser's history remembers its number of pages and its scroll. They are read again, so newer receipts push the rows down.
+
+**Cost.** Back asks the node again for each page that was open.

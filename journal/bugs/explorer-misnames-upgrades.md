@@ -14,3 +14,5 @@
 **Cause.** Every topic was linked as a purse, and every argument written as source.
 
 **Fix.** A topic that is one of the receipt's names links to that. Arguments, cells and methods' stacks name their assets.
+
+**Cost.** None known. The change is in the page.

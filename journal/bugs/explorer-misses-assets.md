@@ -14,3 +14,5 @@
 **Cause.** The search knew only `publisher/label`.
 
 **Fix.** It takes a pin, and works out an asset's id from its name. That takes a SHA-256 of its own, since a page on plain HTTP has none.
+
+**Cost.** The page carries its own SHA-256.

@@ -14,3 +14,5 @@
 **Cause.** The pages showed the first deployment's program.
 
 **Fix.** They show the code that runs, and then the first, marked as replaced.
+
+**Cost.** An upgraded service's pages load two programs.

@@ -8,3 +8,5 @@
 **Cause.** A follower has no links, so none showed as lost.
 
 **Fix.** It says that it cannot tell. A page that is loading no longer shows the last one. The test gives the page a made-up status.
+
+**Cost.** A follower's explorer gives no count of live validators.

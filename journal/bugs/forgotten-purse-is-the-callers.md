@@ -11,3 +11,5 @@
 
 **Fix.** In a service or a block, two declared purses may be one only if both are given. The payer does not count. The command, both clients and scenarios refuse anything else before signing.
 Plain programs, and one purse that was meant for a co-signer, [came later](forgotten-purse-draws-on-the-caller.md).
+
+**Cost.** Whoever means one purse for both parties must give it for each.

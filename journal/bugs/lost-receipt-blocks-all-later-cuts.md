@@ -14,3 +14,5 @@
 **Cause** in 0.6.0 (by reading). network/validator/src/main/java/tollgate/validator/feed/Feeder.java:233–240. If history cannot prove a page's last height, it answers `empty`, meaning "nothing yet". It never shortens the page, or says `gone`. Feed.java:307 and GapFiller.java:85 move on only at `gone`, so the gap filler never reaches the later cuts either.
 
 **Fix.** Lost receipts no longer stop the fetching of later cuts.
+
+**Cost.** A page that would end in a gap is shorter, and its source searches for the highest height that it can prove. That was not timed.

@@ -10,3 +10,5 @@
 **Cause.** Each question about a purse scanned all fresh changes, or a whole group of the journal.
 
 **Fix.** Changes are indexed by purse when first asked for. Their stored order stays.
+
+**Cost.** The index takes memory once it is asked for. No result or format changes.

@@ -18,3 +18,5 @@ SIGTERM never seals this file, and it holds up to 32 MiB or 512 chunks: over an 
 journal/bugs/damaged-cuts-only-logged.md, marked fixed, says that a bad length "still hides what follows it", and that "cutting the file in place was not built". Here it is cut.
 
 **Fix.** Damage to a file of cuts no longer takes what follows it.
+
+**Cost.** A damaged file is searched for frames, and stays on disk while any of it is unaccounted for. Cuts whose place in it is unsure are taken only if a certificate vouches for them. That was not timed.

@@ -14,3 +14,5 @@
 **Cause** in 0.6.0 (read, and seen in the folder). network/node/src/main/java/tollgate/node/Node.java:88 opens the data folder, which replaces `owner-v1-…` with `owner-v2-…` (host/DataFolder.java:147-153). The rules are checked only at line 100.
 
 **Fix.** A refused start leaves the data folder as it was.
+
+**Cost.** None. The folder is marked later in the same start.

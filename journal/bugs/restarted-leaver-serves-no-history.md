@@ -16,3 +16,5 @@ A stalled network gave the same 503 without TLS.
 **Cause** in 0.6.0 (read, and it fits the logs). Since 0.6.0 a leaver moves on as a follower. `Validator.isRetired` (network/validator/src/main/java/tollgate/validator/Validator.java:505) is then false, because `Epoch.isMissingFrom` (Epoch.java:201) holds only for a `Post.Member`. So `Inquiries.phaseForHeights` (Inquiries.java:189) no longer opens its history, which stays closed until a source feeds it a fresh cut (feed/Feed.java:294). Its JVM does not trust the others' certificates, which it did not need in order to vote.
 
 **Fix.** A leaver serves history after a restart.
+
+**Cost.** A leaver that is not fed answers from the history that it has, which may end early.

@@ -14,3 +14,5 @@
 **Cause** in 0.6.0 (the files' sizes confirm it). network/validator/src/main/java/tollgate/validator/feed/CutLog.java:162 salvages every open file, and `FramedFile.seal` renames it over the sealed one of the same name. history/Shelf.java:76 has the check that is missing here.
 
 **Fix.** An older copy of a file of cuts never replaces it.
+
+**Cost.** The unsealed copy is set aside, and is read again for any cuts that the sealed one lacks.

@@ -15,3 +15,5 @@ So it was with `deposit(held.take(1) else return, payees.get(1) else return)`, a
 **Again.** On 0.6.0 a model tester split a tenth off a job's pay, and a `return` sent the worker's 4,500 back. Split stacks and parameters were not followed, since their rest is often change. Now a `return` may send such a stack home only if no later code spends it. A public method may still decline its caller's stack, until it has stored or paid anything. The story "a return skips no payment unsaid" of `DiagnosticsTest` shows that, and two more of the kind: the right side of `and`, and a loop that fills an outer `var`.
 
 The arguments of a timer that could not be set go home, as any stack that is left over does.
+
+**Cost.** Sources that proved before are refused until they say where such a stack goes. Deployed code is unchanged, and keeps the flaw.

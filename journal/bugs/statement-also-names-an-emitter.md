@@ -14,3 +14,5 @@ What publishes is found by its label. That goes wrong only if a later name's lab
 Leaving out emitters would spoil that common case for this rare one. The deployment would tell, but only a follower with `--archive` is sure to keep it.
 
 **Fix.** Under rules 7 a receipt keeps repeated imports. Earlier receipts cannot tell.
+
+**Cost.** A receipt with events is longer by each repeated name, and it takes a change of rules.

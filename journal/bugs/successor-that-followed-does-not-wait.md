@@ -16,3 +16,5 @@ Without `--only-sources` a follower asks only eight validators, so a larger comm
 **Cause** in 0.6.0 (inferred from the code). As a follower it gives the gap up once its sources have denied it, and notes that as `forgone-…` (network/validator/src/main/java/tollgate/validator/history/Patience.java:90). The note means "everyone has denied it", and outlasts the joining. So `needsAll` (line 45) is false, and `awaits` (line 67) waits for no leaver, nor does `Denials` wait for every member.
 
 **Fix.** A successor that followed waits for the leaver.
+
+**Cost.** On joining it asks again for all that it had given up, so it stays `filling` for longer.
