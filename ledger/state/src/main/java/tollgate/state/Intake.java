@@ -108,7 +108,8 @@ final class Intake {
   }
 
   /**
-   * The entries that must come again, by their position in the cut. If the lanes are given they share half of the room, since anyone can make payers.
+   * The entries that must come again, by their position in the cut. If the lanes are given they
+   * share half of the room, since anyone can make payers.
    */
   BitSet crowdedOut(
       List<CheckedCut.Entry> entries, long height, @Nullable Lanes lanes, Workers workers) {
