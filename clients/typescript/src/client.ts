@@ -56,7 +56,6 @@ import { type ContractState, queryText, readState, type StateQuery } from "./sta
 import { Agreement, type Tally } from "./tally.js";
 import { gistOfTerms, readTerms, type Terms } from "./terms.js";
 import { Testimony } from "./testimony.js";
-import { TollTrials, tradingNames } from "./toll-trials.js";
 import { toAddress } from "./text.js";
 import { bind, type Service } from "./typed-service.js";
 import { Waits } from "./waits.js";
@@ -133,7 +132,6 @@ export class Client {
   readonly #committee: Committee;
   readonly #roster: Roster;
   readonly #present: Present;
-  readonly #trials = new TollTrials((deployment) => this.dryRun(deployment));
   readonly #histories: Histories;
   readonly #followers: Followers;
   readonly #batchers = new Map<Peer, Partial<Record<Kind, Batcher>>>();
@@ -155,18 +153,8 @@ export class Client {
     this.#followers = new Followers(this.#histories, this.#roster, this.#options);
   }
 
-  /**
-   * Sends the same bytes to validators until their fate is known. It never throws. One that a dry
-   * run shows to fall short of a toll is not sent.
-   */
-  async submit(deployment: Deployment): Promise<Fate> {
-    const problem =
-      tradingNames.has(deployment.intent) && (await this.#trials.objectionTo(deployment));
-    const isNew = problem && !(await this.receipt(deployment.id).catch(() => undefined));
-    return isNew ? { kind: "unknown", problem } : this.#deliver(deployment);
-  }
-
-  #deliver(deployment: Deployment): Promise<Fate> {
+  /** Sends the same bytes to validators until their fate is known. It never throws. */
+  submit(deployment: Deployment): Promise<Fate> {
     const window = this.#options.form === "short" ? deployment.intent : undefined;
     const bytes = deployment.toBytes();
     const testimony = new Testimony(

@@ -10,7 +10,6 @@ import { platform } from "./platform.js";
 import { ownersWith, Purse } from "./purse.js";
 import { toPublicKey } from "./text.js";
 import { TimeArguments } from "./time-arguments.js";
-import { tradingNames } from "./toll-trials.js";
 
 const LIFETIME_MS = 60_000;
 /** Older programs booked room with these. The ledger ignores them, so they are optional. */
@@ -133,7 +132,6 @@ export class Program {
       const named = new Map(this.parameters.map(({ name }, i) => [name, values[i] ?? null]));
       const conditions = this.file.find("conditions");
       if (conditions) checkConditions(conditions, network, named, imports);
-      if (this.file.find("tradesNames")) tradingNames.add(intent);
     }
     return call.signers
       .filter((signer) => signer instanceof SigningKey)

@@ -43,7 +43,6 @@ public final class Client implements AutoCloseable {
   private final ThreadPoolExecutor checker;
   private final Dispatch dispatch;
   private final Histories histories;
-  private final TollTrials trials = new TollTrials(this);
   private final OldReceipts old = new OldReceipts(this);
 
   private Client(NetworkFile network, Options options, Clock clock) {
@@ -126,26 +125,11 @@ public final class Client implements AutoCloseable {
 
   /**
    * Sends a signed deployment until its fate is known or patience runs out. The future never fails.
-   * One that a dry run shows to fall short of a toll is not sent: see {@link TollTrials}.
    *
    * @param deployment with its program attached, which is left off whenever its hash will do
    * @param preference the validators to try first, such as the nearest; the others follow
    */
   public CompletableFuture<Result> submit(Deployment deployment, List<Integer> preference) {
-    List<Integer> first = checked(preference);
-    if (!trials.isNeeded(deployment)) {
-      return submitUntried(deployment, first);
-    }
-    return trials
-        .objectionTo(deployment)
-        .thenCompose(
-            why ->
-                why.map(it -> apart(CompletableFuture.completedFuture(Result.unsent(it))))
-                    .orElseGet(() -> submitUntried(deployment, first)));
-  }
-
-  /** The same with no dry run, as with {@code --allow-faults}. */
-  public CompletableFuture<Result> submitUntried(Deployment deployment, List<Integer> preference) {
     CompletableFuture<Result> result = new CompletableFuture<>();
     Delivery delivery =
         new Delivery(dispatch, deployment, dispatch.withFollowers(checked(preference)), result);

@@ -1,7 +1,5 @@
 package tollgate.client;
 
-import tollgate.schema.Problem;
-
 /**
  * How a submission ended.
  *
@@ -10,8 +8,4 @@ import tollgate.schema.Problem;
  * @param door the index of the validator that it was sent to first
  * @param admissionMs how long it took until a validator said that it had admitted it, or 0
  */
-public record Result(Fate fate, int validator, int attempts, int door, long admissionMs) {
-  static Result unsent(Problem why) {
-    return new Result(new Fate.Unknown(why), 0, 0, 0, 0);
-  }
-}
+public record Result(Fate fate, int validator, int attempts, int door, long admissionMs) {}

@@ -81,18 +81,11 @@ record BuiltProgram(VerifiedProgram program, List<Label> imports, @Nullable Mark
 
   Map<String, @Nullable Object> toJson() {
     return Json.object(
-        "format",
-        FORMAT,
-        "version",
-        VERSION,
-        "imports",
-        imports,
-        "times",
-        timesInJson(),
-        "tradesNames",
-        Inspection.mayBeUnderpaid(program) ? true : null,
-        "program",
-        Shapes.base64(program.bytes()));
+        "format", FORMAT,
+        "version", VERSION,
+        "imports", imports,
+        "times", timesInJson(),
+        "program", Shapes.base64(program.bytes()));
   }
 
   /** For a client that cannot read a program's body. */

@@ -107,7 +107,7 @@ final class Sending {
   /** Fails while the deployment may still run. */
   private Fate settle(Deployment deployment, Path file, Console console) throws IOException {
     console.progress("sending " + deployment.id());
-    Fate fate = target.session().client().submitUntried(deployment, List.of()).join().fate();
+    Fate fate = target.session().client().submit(deployment).join().fate();
     if (fate instanceof Fate.Unknown(Problem last) && last.code() != ErrorCode.PRUNED) {
       throw Unsettled.advise(Session.failureOf(deployment, fate), deployment, file);
     }

@@ -2,6 +2,7 @@ package tollgate.cli.user;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -10,7 +11,7 @@ import tollgate.cli.Failure;
 import tollgate.client.ApiException;
 import tollgate.client.Client;
 import tollgate.client.Published;
-import tollgate.client.TollTrials;
+import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
@@ -23,6 +24,10 @@ import tollgate.schema.ErrorCode;
  * name which it finds on an open name, or of one that it hands to a stranger.
  */
 final class TollProbe {
+  /** How the machine words an offer that is too low, under rules 4 and under rules 3. */
+  private static final List<String> UNDERPAID =
+      List.of("and the offer is", "higher toll", "was reserved");
+
   private static final Set<ErrorCode> UNANSWERED =
       Set.of(
           ErrorCode.UNREACHABLE,
@@ -37,20 +42,22 @@ final class TollProbe {
     if (!Inspection.mayBeUnderpaid(program)) {
       return;
     }
-    Optional<String> underpaid = TollTrials.underpaidSend(program, imported(deployment, session));
-    if (underpaid.isPresent()) {
-      throw Failure.of(TollTrials.REASON, underpaid.get())
+    // A dry run fires no timer, and release 0.3.0 built programs that offer nothing there.
+    OptionalInt place = Inspection.underpaidSend(program, imported(deployment, session));
+    if (place.isPresent()) {
+      String send = "the send in line " + Position.line(place.getAsInt());
+      throw Failure.of("toll-unknown", send + " offers less than the toll of the name that it gets")
           .explained(
               "Nothing was sent. Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.");
     }
     for (Effects.Fault fault : faults(deployment, session)) {
-      if (TollTrials.isShortfall(fault)) {
+      if (UNDERPAID.stream().anyMatch(fault.message()::contains)) {
         String where =
             fault.program().equals(program.hash())
                 ? "line " + fault.line()
                 : "the program that it calls";
         throw Failure.of(
-                TollTrials.REASON, "a dry run falls short in " + where + ": " + fault.message())
+                "toll-unknown", "a dry run falls short in " + where + ": " + fault.message())
             .explained(
                 "Nothing was sent. State what you offer where the name or the code is received, as in `till: Name<200>` or `@job: Proc<200>`, and listen for answers with a `for`. To send it all the same, add --allow-faults.");
       }

@@ -1,0 +1,14 @@
+# A burst got past the libraries' dry run for tolls
+
+- Ids: `burst-sends-calls-that-fall-short`
+- Status: open
+- Found by: a model tester
+- Test: [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java)
+- Exposed: plain programs that trade names or code and are sent by a library
+- Meanwhile: call `dryRun` before `submit`
+
+**Seen.** Of 1,000 calls at once that fell short of a toll, TypeScript sent 836 and Java 619. They faulted, and still made their payments.
+
+**Cause.** After the shared dry run fell short, each call made its own. Those that had no answer in 5 s counted as no objection.
+
+**Undone, and not fixed.** Holding those back would have mended this. But the dry run also [let a stranger stop a worker](one-dear-message-blocks-a-worker.md), so it was removed before any release. The libraries now send every such call, as in 0.6.0. What remains is part of [an older bug](open-names-toll-can-be-raised.md).
