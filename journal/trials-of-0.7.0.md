@@ -29,6 +29,12 @@ Two leads were true, and are mended: an upgrade of a service with no source [swa
 - **`MultiplexerTest`** keeps its spare memory beside a larger socket. Its case of two sockets had gone from 6,784 spare bytes to 203,392, and has 6,784 again. The long head's case is unchanged, and fails with the old ceiling.
 - **Java's `FeedTest`** is as strict in every case that used to pass. The one that was expected to fail now demands that dropped cuts come, once and in order, and fails without the fix.
   It no longer demands that `height()` stay behind them, and it does not: a program that drops a list in an outer future, saves `height()` and restarts from there still skips those cuts. [The fix](bugs/java-feed-skips-after-timeout.md) says why.
+- **`QuorumTest`, `LastCopyTest`, `CutHoldTest`, `ItemsTest`, `SmallHeapTest`, `network.test.ts`, `RestoredDisksTest` and `ResumeTest`** are as strict as at `b3df11b3`, by the reading of a model that had not changed them. It found the next five looser.
+- **`RandomHandoversTest`** had gained an operator who could resume the instant that faults ended. The old story again has none. The one with restored disks has one who first waits 8 s. With no operator, seeds 3 and 4 on 13 validators (K57) still stall, and are expected failures of [a restart of many](bugs/restart-of-many-needs-resume.md).
+- **`SmallDiskTest`** averaged two seconds, which would pass 7, 0, 6. Each second must now be at least half the last whenever that was 5 or more. The original assertion is back too. We expected it to fail, but it passes: the run ends in 3, 1, 3, 1, and half of 3 is rounded down.
+- **Consensus's `RecoveryTest`** had gone from four copies of four to one of ten. It has four of four again: they cast no vote for 30 s, are vouched for, and become ready.
+- **`HandoverCrashTest`'s** guarded wait had fallen from 15 s to 9 s. It now asserts that the old images vote in no view until they enter epoch 1, which takes 2.1 s, nor in the 9 s after.
+- **`PlantedBugsTest`'s relay case** plants two bugs, so either might have failed its story. A control shows that the story passes with only `Bypass` disabled.
 
 ## Leads that no one has followed
 

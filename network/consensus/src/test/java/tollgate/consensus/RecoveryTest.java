@@ -158,6 +158,25 @@ final class RecoveryTest {
   }
 
   @Test
+  void fourCopiesOfFourWaitUntilTheyAreVouchedFor() {
+    Cluster cluster = busy(4);
+    cluster.members.forEach(Member::losePower);
+    cluster.members.forEach(member -> member.isCopy = true);
+    cluster.members.forEach(Member::start);
+    var votedViews = cluster.members.stream().map(it -> it.consensus.status().votedView()).toList();
+    cluster.world.runFor(30_000_000);
+    assertThat(cluster.members)
+        .map(it -> it.consensus.status())
+        .noneMatch(it -> it.standing() == Standing.READY)
+        .map(Status::votedView)
+        .isEqualTo(votedViews);
+
+    cluster.members.forEach(member -> member.consensus.vouchForDisk());
+    cluster.awaitReady();
+    assertResumes(cluster);
+  }
+
+  @Test
   void aLostDiskDoesNotPassTheFenceOfAnEpochThatItKnowsHasEnded() {
     Cluster cluster = busy(4);
     Member wiped = cluster.get(3);

@@ -19,7 +19,7 @@ import tollgate.validator.Validator;
  * It breaks a promise if one does so while over a third are ready, or nine-tenths are sound.
  */
 public final class Operator {
-  private static final int PATIENCE_SECONDS = 8;
+  public static final int PATIENCE_SECONDS = 8;
 
   private final Cluster cluster;
   private final Consumer<String> story;

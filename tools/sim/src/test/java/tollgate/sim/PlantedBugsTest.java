@@ -179,8 +179,18 @@ class PlantedBugsTest {
   void aCutThatRelaysKeepFromOneAnother() throws Exception {
     plant(CONSENSUS + "Proposer.java", "if (isFirstHand)", "if (false)");
     // Or sponsors would make up for it.
-    plant(CONSENSUS + "Bypass.java", "if (!isVoting ||", "if (true ||");
+    disableBypass();
     assertFails("LyingLeaderTest", "aRegionThatTheLeaderShunsIsServed");
+  }
+
+  @Test
+  void soundRelaysServeThatRegionWithNoSponsors() throws Exception {
+    disableBypass();
+    runStory("LyingLeaderTest", "aRegionThatTheLeaderShunsIsServed");
+  }
+
+  private void disableBypass() throws IOException {
+    plant(CONSENSUS + "Bypass.java", "if (!isVoting ||", "if (true ||");
   }
 
   @Test

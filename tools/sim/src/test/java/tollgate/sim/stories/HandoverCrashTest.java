@@ -73,8 +73,14 @@ final class HandoverCrashTest {
     rig.cutOff.set(3);
     rig.untold.set(0, 3);
     restores.forEach(Runnable::run);
-    rig.await("they move on again", () -> restored.stream().allMatch(it -> it.epoch() == 1));
+    rig.await(
+        "they move on again",
+        () -> {
+          assertThat(restored).noneMatch(HandoverCrashTest::hasVoted);
+          return restored.stream().allMatch(it -> it.epoch() == 1);
+        });
     rig.world.runFor(9 * SECOND);
+    assertThat(restored).noneMatch(HandoverCrashTest::hasVoted);
     long lastHeight = rig.handovers.getFirst().last().height();
     assertThat(restored).allMatch(it -> it.validator().executedHeight() == lastHeight);
 
@@ -83,6 +89,11 @@ final class HandoverCrashTest {
     assertThat(restored)
         .extracting(it -> Objects.requireNonNull(it.validator().status().consensus()).standing())
         .contains(Standing.LOST);
+  }
+
+  private static boolean hasVoted(Machine machine) {
+    var status = machine.validator().status().consensus();
+    return status != null && status.votedView() != 0;
   }
 
   private static void runToTheLastCut(EpochRig rig, List<Machine> holders) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.protocol.CommitteeChange;
 import tollgate.sim.Operator;
 import tollgate.sim.faults.Lie;
@@ -52,13 +53,34 @@ final class RandomHandoversTest {
         .flatMap(seed -> Stream.of(4, 7, 13).map(size -> Arguments.of(size, seed)));
   }
 
+  static Stream<Arguments> runsThatNeedNoOperator() {
+    List<List<?>> stalling = List.of(List.of(13, 3L), List.of(13, 4L));
+    return runs().filter(it -> !stalling.contains(List.of(it.get())));
+  }
+
   @ParameterizedTest
-  @MethodSource("runs")
+  @MethodSource("runsThatNeedNoOperator")
   void everyPaymentRunsOnceAndKeepsItsReceipt(int size, long seed) {
     Story story = new Story(size, seed);
     story.play();
     story.rig.audit();
     assertThat(story.rig.handovers).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restart-of-many-needs-resume.md",
+      withExceptions = AssertionError.class)
+  void thirteenNeedNoOperatorAfterARestartOfMany() {
+    everyPaymentRunsOnceAndKeepsItsReceipt(13, 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restart-of-many-needs-resume.md",
+      withExceptions = AssertionError.class)
+  void norDoTheyUnderOtherFaults() {
+    everyPaymentRunsOnceAndKeepsItsReceipt(13, 4);
   }
 
   @ParameterizedTest
@@ -67,6 +89,7 @@ final class RandomHandoversTest {
     Story story = new Story(size, seed);
     SoundnessWatch watch = new SoundnessWatch(story.rig, story.liars);
     story.onHarmed = watch::onHarmed;
+    story.afterFaults = story::resumeWhereTheRunbookSays;
     story.eachTick =
         () -> {
           watch.check();
@@ -92,6 +115,8 @@ final class RandomHandoversTest {
     private final BitSet unsound = new BitSet();
 
     private final Map<Integer, Runnable> restores = new HashMap<>();
+    private final Map<Integer, Integer> waitedSeconds = new HashMap<>();
+    private Runnable afterFaults = () -> {};
     private Runnable eachTick = () -> {};
     private Consumer<Machine> onHarmed = _ -> {};
     private int replies;
@@ -121,7 +146,7 @@ final class RandomHandoversTest {
       }
       List.copyOf(undos).forEach(this::undo);
       isOver = true;
-      resumeWhereTheRunbookSays();
+      afterFaults.run();
       long endMicros = rig.world.nowMicros() + 60 * SECOND;
       while (change != null && rig.world.nowMicros() < endMicros) {
         proposeIfDue();
@@ -131,16 +156,21 @@ final class RandomHandoversTest {
     }
 
     private void resumeWhereTheRunbookSays() {
-      rig.world.after(10 * SECOND, this::resumeWhereTheRunbookSays);
-      List<Validator> present =
-          honest().stream()
-              .filter(it -> it.isUp() && it.epoch() == rig.handovers.size())
-              .map(Machine::validator)
+      rig.world.after(SECOND, this::resumeWhereTheRunbookSays);
+      List<Machine> present =
+          honest().stream().filter(it -> it.isUp() && it.epoch() == rig.handovers.size()).toList();
+      List<Validator> running = present.stream().map(Machine::validator).toList();
+      List<Integer> waiting =
+          present.stream()
+              .filter(it -> !it.validator().status().warnings().awaited().isEmpty())
+              .map(it -> it.key)
               .toList();
-      if (Operator.mayBeNeeded(present, rig.committee())) {
-        present.stream()
-            .filter(it -> !it.status().warnings().awaited().isEmpty())
-            .forEach(Validator::vouchForDisk);
+      waitedSeconds.keySet().retainAll(waiting);
+      for (int key : waiting) {
+        if (waitedSeconds.merge(key, 1, Integer::sum) > Operator.PATIENCE_SECONDS
+            && Operator.mayBeNeeded(running, rig.committee())) {
+          rig.at(key).validator().vouchForDisk();
+        }
       }
     }
 

@@ -3,6 +3,7 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -196,21 +197,44 @@ class SmallDiskTest {
 
   @Test
   void theRateFallsByNoMoreThanHalfInASecond() {
-    long capacityBytes = usedBytes() + ROOM_BYTES;
+    int[] rates = admittedEachSecond(40);
+    for (int second = 1; second < rates.length; second++) {
+      assertThat(rates[second]).isGreaterThanOrEqualTo(rates[second - 1] / 2);
+    }
+  }
+
+  @Test
+  void aRateOfFiveOrMoreFallsByNoMoreThanHalfInASecondAndALowerOneInTwo() {
+    int[] rates = admittedEachSecond(41);
+    for (int second = 1; second < rates.length; second++) {
+      if (rates[second - 1] >= 5) {
+        assertThat(rates[second]).isGreaterThanOrEqualTo(rates[second - 1] / 2);
+      }
+    }
     for (int second = 0, rate = 100; second < 40; ) {
       // A slow door admits one in two seconds, so in one it may well admit none.
       int seconds = rate < 8 ? 2 : 1;
-      int before = rig.admittedCount;
-      for (int i = 0; i < 100 * seconds; i++) {
-        rig.pay();
-        rig.world.runFor(SECOND / 100);
-        shareDisk(capacityBytes);
-      }
-      int next = (rig.admittedCount - before) / seconds;
+      int next = Arrays.stream(rates, second, second + seconds).sum() / seconds;
       assertThat(next).isPositive().isGreaterThanOrEqualTo(rate / 2);
       rate = next;
       second += seconds;
     }
+  }
+
+  /** Offers 100 payments a second to doors that share a small disk. */
+  private int[] admittedEachSecond(int seconds) {
+    long capacityBytes = usedBytes() + ROOM_BYTES;
+    int[] rates = new int[seconds];
+    for (int second = 0; second < seconds; second++) {
+      int before = rig.admittedCount;
+      for (int i = 0; i < 100; i++) {
+        rig.pay();
+        rig.world.runFor(SECOND / 100);
+        shareDisk(capacityBytes);
+      }
+      rates[second] = rig.admittedCount - before;
+    }
+    return rates;
   }
 
   @Test
