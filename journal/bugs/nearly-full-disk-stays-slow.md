@@ -19,7 +19,7 @@
 | Over 10 s, with the room before the mark | 100, 76, 33, 20, 16, 12 |
 | The same over 20 s | 97, 88, 57, 47, 39, 34, 30, 21, 16 |
 
-The test counted single seconds even where a door admits one payment in two, and so failed on 4 followed by 1. Under 8 a second it now counts two at a time, and it also demands that some are admitted.
+That test once failed on 4 followed by 1, and now ends in 3, 1, 3, 1, which passes since it rounds down. A second test also counts two seconds at a time under 8 a second, and demands that some are admitted.
 
 **Cost.** A door is slowed earlier. With 1 GiB free and nothing stored, each of four admits about 6,000 a second, and each of 300 about 80.
 
