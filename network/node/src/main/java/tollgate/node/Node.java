@@ -49,7 +49,6 @@ import tollgate.validator.snapshot.StateSizes;
 /** A running validator or follower, wired to its threads, disk, links and HTTP server. */
 final class Node {
   private static final System.Logger LOG = System.getLogger("tollgate.node");
-  private static final long LAUNCH_POLL_MICROS = 50_000;
   private static final long STOP_SECONDS_MAX = 5;
 
   /**
@@ -224,23 +223,10 @@ final class Node {
       NodeFiles files = NodeFiles.read(config);
       // Reading the key has loaded the BLS library.
       UnpackedLibraries.delete();
-      boolean isNew = files.formatIfNewFollower();
-      Node node = new Node(files, interposer, observer, halt);
-      if (isNew) {
-        node.loop.after(0, node::launchOnceCurrent);
-      }
-      return node;
+      files.formatIfNewFollower();
+      return new Node(files, interposer, observer, halt);
     } catch (ExceptionInInitializerError | UnsatisfiedLinkError e) {
       throw UnpackedLibraries.explain(e);
-    }
-  }
-
-  /** A key that has no seat in the present epoch has cast no vote in a later one. */
-  private void launchOnceCurrent() {
-    if (validator.isFollower() && validator.isReady()) {
-      files.launchToken().issue();
-    } else if (validator.isFollower()) {
-      loop.after(LAUNCH_POLL_MICROS, this::launchOnceCurrent);
     }
   }
 

@@ -172,12 +172,10 @@ public record NodeFiles(
    * formatted, so that it can join the committee as a whole disk, even if its handover has come. A
    * backup can say that too, so this issues no launch token.
    */
-  public boolean formatIfNewFollower() throws IOException {
-    boolean isNew = NewKeyMark.spend(config.key()) && config.follow().isPresent() && seemsNew();
-    if (isNew) {
+  public void formatIfNewFollower() throws IOException {
+    if (NewKeyMark.spend(config.key()) && config.follow().isPresent() && seemsNew()) {
       formatDisk();
     }
-    return isNew;
   }
 
   /** Whether neither its data folder, its key nor its machine shows that it has run. */

@@ -204,7 +204,7 @@ class FollowCommandTest {
     }
   }
 
-  private static String textAt(String url) {
+  static String textAt(String url) {
     try (HttpClient http = HttpClient.newHttpClient()) {
       return http.sendAsync(
               HttpRequest.newBuilder(URI.create(url)).build(), BodyHandlers.ofString())

@@ -242,7 +242,7 @@ class RunbooksTest {
   }
 
   @Test
-  void aFollowerThatFormatsItselfIsPresumedNewOnlyOnceItHasSeenThePresent() throws Exception {
+  void aFollowerThatFormatsItselfIsNeverPresumedNew() throws Exception {
     Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(1, 8, false));
     Path joiner = newJoiner();
     String api = "127.0.0.1:" + FoundingCommandsTest.freePortPair();
@@ -257,9 +257,12 @@ class RunbooksTest {
       assertThat(token.exists()).isFalse();
 
       devnet.up(_ -> {});
-      while (!token.exists()) {
+      while (!FollowCommandTest.textAt("http://" + api + "/v1/ready").contains("\"ok\":true")) {
+        assertThat(follow.isAlive()).isTrue();
         Thread.sleep(100);
       }
+      Thread.sleep(1_000);
+      assertThat(token.exists()).as("once it is ready").isFalse();
     } finally {
       follow.destroyForcibly().waitFor();
     }

@@ -356,8 +356,13 @@ final class EpochRig {
 
     /** Formats a new key's disk in the first epoch, and starts it as a follower there. */
     void follow() {
-      Validator.format(disk);
       hasLaunchToken = true;
+      followUnvouched();
+    }
+
+    /** The same without an operator's {@code --format}. */
+    void followUnvouched() {
+      Validator.format(disk);
       start();
     }
 

@@ -188,12 +188,48 @@ class RestoredDisksTest {
 
   @Test
   void oneRestartAtAHandoverWithAMemberDownNeedsNoOperator() {
+    restartOneAtAHandover(new EpochRig(1, 4), range(0, 4));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/one-restart-at-a-replacement-needs-resume.md",
+      withExceptions = AssertionError.class)
+  void norDoesOneAtAReplacement() {
     EpochRig epochs = new EpochRig(1, 4);
+    epochs.at(4).follow();
+    restartOneAtAHandover(epochs, List.of(0, 1, 4, 3));
+  }
+
+  @Test
+  void threeVouchedJoinersWithOneDownNeedNoOperator() {
+    growFromOneToFourWithOneDown(EpochRig.Machine::follow);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/many-joiners-wait-for-an-absent-member.md",
+      withExceptions = AssertionError.class)
+  void norDoThreeThatFormattedThemselves() {
+    growFromOneToFourWithOneDown(EpochRig.Machine::followUnvouched);
+  }
+
+  private static void growFromOneToFourWithOneDown(Consumer<EpochRig.Machine> follow) {
+    EpochRig epochs = new EpochRig(1, 1);
+    range(1, 4).stream().map(epochs::at).forEach(follow);
+    epochs.world.runFor(5 * SECOND);
+    epochs.at(3).losePower();
+    epochs.propose(0, epochs.change(range(0, 4)));
+    epochs.awaitEpoch(1);
+    epochs.audit();
+  }
+
+  private static void restartOneAtAHandover(EpochRig epochs, List<Integer> next) {
     EpochRig.Machine late = epochs.at(1);
     epochs.at(3).losePower();
     epochs.world.runFor(5 * SECOND);
     late.loop().setJobMicros(worker -> worker == Worker.BULK ? 20 * SECOND : 100);
-    epochs.propose(0, epochs.change(range(0, 4)));
+    epochs.propose(0, epochs.change(next));
     epochs.world.runFor(8 * SECOND);
     assertThat(epochs.handovers).isEmpty();
 
