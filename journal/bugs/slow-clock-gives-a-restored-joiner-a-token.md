@@ -11,6 +11,8 @@
 
 **Fix.** Only an operator's `format` or `--format` issues a token.
 
+**The tester's script** timed out after the fix. By reading, its setup meets the cost below, as it grows from two to four with a founder paused. With `--format` at the joiners' true first start, and not after the restore, it runs, and the restored joiners get no token.
+
 **Not tried.** Demanding new heights for some seconds would stop a stale source, but not one that replays old cuts at their pace.
 
 **Cost.** [Many joiners wait for an absent member](many-joiners-wait-for-an-absent-member.md), unless they were given `--format`.
