@@ -15,6 +15,15 @@ About 66,000 answers over pipelined HTTP/1.1, TLS and HTTP/2, beside 24,000 aban
 A rolling switch from rules 6 to 7 under 15,917 deployments matched another tester's model, and 36 purses' books reconciled.
 Two leads were true, and are mended: an upgrade of a service with no source [swapped its columns](bugs/column-names-ignored.md), and public stakes [told a seller the bids](bugs/sealed-auction-seller-picks-the-price.md).
 
+## Three more testers, on `b3df11b3`
+
+- **A second record** had 170,099 requests in 34 rounds, with pruning, a full ledger, wrong clocks, twins, recoveries, streams and a lying API. It judged 75 of the 212 promises, and found no lost receipt, wrong balance, silent gap or false verdict. Its cores were saturated, and TypeScript's streams lagged.
+- **The core** held under drift from a flipped bit, a contradicted short receipt, twins, clocks 600 s wrong, 260 s of overload with handovers, and faults at the switch of rules.
+- **The operator's procedures** held for the upgrade, going back to 0.6.0 (which exits after the switch), a replaced disk, a restored backup, `resume`, a recovery and a replaced archive.
+
+Five more then tried the fixes that followed, and broke most of them at least once. Items added up over 10,000 receipts, none of 32,000 replayed ids ran twice, and 52 rounds of faults at handovers lost no receipt.
+No one has tried a real limit on memory, a lying member on real processes, a long soak, or the runbook's moving of a validator. The examples were searched for thefts only by reading, and the plain ones not at all.
+
 ## Changed tests that others checked
 
 - **`ShelfTest`'s power cut** had become weaker: it passed if nothing was shown. The old assertion, that all synced heights are shown, now fails, since a height whose certificate lies in a gap is kept but not shown.
@@ -50,3 +59,10 @@ Two leads were true, and are mended: an upgrade of a service with no source [swa
 - By reading, `hasEpochEnded` does not stop a validator from becoming ready through the fence, and a recovery may hang if the lost disks' traces are an epoch ahead. Tests showed both, and [both](bugs/one-restored-founder-forks.md) are [fixed](bugs/mended-fork-leaves-a-mute-validator.md).
 - By reading, a bulk job of over 30 s, such as a large snapshot, may now make all validators drop consensus frames at once. It would, but by reading it takes hung disks: a snapshot's state is synced a MiB at a time, and merges and scrubs go in steps. In `StateOnDiskTest`, all are ready within 5 s of the end of such a hang.
 - Two archives that were copied from one folder share a hold. An archive's log says "ready" before its cuts are filled. Both were true, and are fixed: see [the first](bugs/lone-archive-loses-cuts.md) and [the second](bugs/ready-lags-a-hung-disk.md).
+- By reading, held cuts cannot be served once history has pruned their checkpoints (`Feeder.unproved`). Images of one archive's disk still share a hold.
+- By reading, three joiners of a sole founder that are restored by `rsync -a` after reboots format themselves as originals.
+- A survivor whose folder is moved after `recover` stalls the recovery, and `resume` refuses. Deleting `copied` ends that.
+- A late `now() + x` timer loses its `else` if the service's timers can call `endAt`. Timers that each set two more held `on end` off for 40 s past `ends by`.
+- The analysis of payments refuses some sound sources, such as one that pays `if (n > 0)`, and takes a split's `else ()` at its word.
+- After a flipped bit, a validator served a wrong balance before it noticed the drift. Its proof was not checked.
+- A dry run of `upgrade --withdraw` exits with 0 though nothing is posted. The explorer does not retry a page after `busy`.
