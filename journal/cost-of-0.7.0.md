@@ -22,3 +22,13 @@ The two commits ran in turn, each with a new seed. Every audit was clean, and no
 | Services: µs | 264, 248, 237 | 268, 251, 260 |
 
 Both times the median CPU of services was 4 or 5% higher, which is inside 0.6.0's range. The runs are short, so up to a third of the CPU is the JIT's, and a cost of a few percent would not show. The limit and full size were not measured.
+
+| Three more, with coins' origins | 0.6.0 | `1d805ce6` |
+|---|---|---|
+| Plain: p99, ms | 488, 574, 925 | 484, 489, **1,197** |
+| Plain: µs | 365, 436, 484 | 368, 354, 485 |
+| Services: p99 | 461, 465, 600 | 454, 499, 560 |
+| Services: µs | 289, 252, 461 | 262, 402, 452 |
+| Seconds that the machine waited for its host's cores | 1, 2, 196 | 0, 66, 128 |
+
+The host became busy halfway, so only the first pair compares like with like, and it shows no cost. The run of 1,197 ms missed the tool's bound, with none unserved.

@@ -16,3 +16,5 @@
 **Fix.** A validator that says `forked` or `drifted` is a violation. One that is behind is compared at its own height, and what one has pruned is `unchecked`.
 
 **Cost.** None.
+
+**The find's script** no longer makes its fork unaided: it starts four copied folders, which [now wait for `resume`](noticed-copy-bears-out-images.md).
