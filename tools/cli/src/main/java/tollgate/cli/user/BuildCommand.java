@@ -87,7 +87,7 @@ final class BuildCommand implements Action {
       return new BuiltConditions(anywhere, null);
     }
     return new BuiltConditions(
-        Inspection.clearance(built.program(), given, DeployCommand.supplyOf(target), nowMs),
+        Inspection.clearance(built.program(), given, Audit.supplyOf(target), nowMs),
         target.network().networkId());
   }
 }

@@ -1,25 +1,20 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
-import tollgate.cli.Failure;
 import tollgate.cli.Pairs;
 import tollgate.cli.language.Cautions;
 import tollgate.cli.language.ServiceTerms;
 import tollgate.client.Draft;
-import tollgate.codec.Hash;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Import;
@@ -67,7 +62,7 @@ final class DeployCommand implements Action {
       linking.fuel.check(call, built.markup());
       boolean isChecked = !linking.proving.allowsFaults;
       if (isChecked) {
-        audit(call, deployment, target);
+        audit(call, deployment, target).rows().forEach(console::progress);
       }
       if (signing.out == null) {
         if (isChecked) {
@@ -83,39 +78,17 @@ final class DeployCommand implements Action {
     }
   }
 
-  private List<VerifiedProgram> importedBy(Deployment deployment, Target target)
-      throws IOException {
-    return signing.out == null ? TollProbe.imported(deployment, target.session()) : List.of();
-  }
-
-  static long supplyOf(Target target) {
-    try {
-      return target.session().supply();
-    } catch (Failure unanswered) {
-      throw unanswered.explained(
-          "Nothing was sent or written. Whether this program's arithmetic can overflow depends on the network's supply, which only a validator can tell. Reach one, or divide a count of tokens before multiplying it. To go on unchecked, add --allow-faults.");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private Audit audit(Call call, Deployment deployment, Target target) throws IOException {
+    boolean cameBuilt = file.toString().endsWith(BuiltProgram.EXTENSION);
+    Audit audit = Audit.of(deployment, call, cameBuilt, target, signing.out == null);
+    if (audit.supplyDoubt().isPresent()) {
+      // Its author can still mend the arithmetic, so no file is written in doubt.
+      audit = Audit.of(deployment, call, cameBuilt, target, true);
     }
-  }
-
-  /** The prover saw neither the arguments, nor the pins, nor a program that came built. */
-  private void audit(Call call, Deployment deployment, Target target) throws IOException {
-    List<Hash> pins = deployment.intent().imports().stream().map(Import::pin).toList();
-    Optional<Unproved> built =
-        file.toString().endsWith(BuiltProgram.EXTENSION)
-            ? Inspection.objectionToBuilt(call.program(), importedBy(deployment, target))
-            : Optional.empty();
-    Unproved why =
-        built
-            .or(() -> Inspection.objectionToPins(call.program(), pins))
-            .or(
-                () ->
-                    Inspection.objectionToArguments(
-                        call.instance(), () -> supplyOf(target), System.currentTimeMillis()))
-            .orElse(null);
+    Unproved why = audit.flaw().orElse(null);
     if (why != null) {
       throw Flaws.failureOf(why).explained("Nothing was sent. " + why.advice());
     }
+    return audit;
   }
 }

@@ -1,13 +1,10 @@
 package tollgate.cli.user;
 
-import java.util.List;
-import java.util.Optional;
+import java.io.IOException;
 import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
-import tollgate.kernel.check.VerifiedProgram;
+import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
-import tollgate.protocol.Import;
-import tollgate.prover.Inspection;
 import tollgate.prover.Unproved;
 
 /** Applies the prover's checks to a deployment file, which any release may have written. */
@@ -20,17 +17,8 @@ final class Flaws {
       description = "Go on though deploy would refuse its program as unsafe.")
   boolean areAllowed;
 
-  void refuse(Deployment deployment, VerifiedProgram program) {
-    if (areAllowed) {
-      return;
-    }
-    var pins = deployment.intent().imports().stream().map(Import::pin).toList();
-    Optional<Unproved> why =
-        Inspection.objectionToBuilt(program, List.of())
-            .or(() -> Inspection.objectionToPins(program, pins));
-    if (why.isPresent()) {
-      throw failureOf(why.get()).explained(ADVICE);
-    }
+  Audit audit(Deployment deployment, Call call, Target target, boolean mustAsk) throws IOException {
+    return areAllowed ? Audit.WAIVED : Audit.of(deployment, call, true, target, mustAsk);
   }
 
   static Failure failureOf(Unproved why) {

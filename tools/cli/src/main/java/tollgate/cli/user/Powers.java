@@ -50,8 +50,7 @@ final class Powers {
     if (call.intent().imports().isEmpty() && assetsOf(call).isEmpty()) {
       return List.of();
     }
-    if (!mustAsk
-        && (!target.isGiven() || target.askIfInReach(it -> it.balance(Hash.ZERO, 0)).isEmpty())) {
+    if (!mustAsk && !target.isInReach()) {
       List<String> rows = draws(call, Hash::toString);
       rows.add(row("unchecked", UNCHECKED));
       return rows;

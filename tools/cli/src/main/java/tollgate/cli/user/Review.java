@@ -73,12 +73,13 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
     }
     String verdict =
         isCertain ? "this release would" : "its imports are not known, and this release may";
-    flaw.ifPresent(
-        why ->
-            warnings.add(
-                "%s refuse it as %s: in line %d, %s"
-                    .formatted(verdict, why.code(), why.line(), why.message())));
+    flaw.ifPresent(why -> warnings.add(refusal(verdict, why)));
     return warnings;
+  }
+
+  static String refusal(String opening, Unproved why) {
+    return "%s refuse it as %s: in line %d, %s"
+        .formatted(opening, why.code(), why.line(), why.message());
   }
 
   Object toJson(boolean isReplaced) {

@@ -3,6 +3,7 @@ package tollgate.cli.user;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
+import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 
 @Command(
@@ -43,14 +45,18 @@ final class SignCommand implements Action {
     DeploymentFile.requireRunnable(deployment);
     boolean onlyLooks = keys.isEmpty() && sponsors.isEmpty();
     try (var _ = target) {
-      List<String> powers =
-          Powers.rows(DeploymentFile.callOf(deployment), target, target.path != null);
-      DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment), powers);
+      Call call = DeploymentFile.callOf(deployment);
+      boolean mustAsk = target.path != null;
+      List<String> rows = new ArrayList<>(Powers.rows(call, target, mustAsk));
+      Audit audit = flaws.audit(deployment, call, target, mustAsk);
+      rows.addAll(audit.rows().stream().filter(it -> !rows.contains(it)).toList());
+      DeploymentFile.show(console, file, onlyLooks ? deployment : signed(deployment, audit), rows);
     }
     return OK;
   }
 
-  private Deployment signed(Deployment checked) throws IOException, InterruptedException {
+  private Deployment signed(Deployment checked, Audit audit)
+      throws IOException, InterruptedException {
     Instant until = Instant.ofEpochMilli(checked.window().untilMs());
     if (Instant.now().isAfter(until)) {
       // Not expired, which would say that it never ran.
@@ -61,7 +67,9 @@ final class SignCommand implements Action {
           .explained(
               "If they had, make another only once submit of that copy says `refused` or `expired`. For more time to sign, add --valid-for.");
     }
-    flaws.refuse(checked, DeploymentFile.callOf(checked).program());
+    if (audit.flaw().isPresent()) {
+      throw Flaws.failureOf(audit.flaw().get()).explained(Flaws.ADVICE);
+    }
     try (Turn turn = Turn.at(file)) {
       Deployment deployment = DeploymentFile.read(turn.file());
       if (!deployment.id().equals(checked.id())) {

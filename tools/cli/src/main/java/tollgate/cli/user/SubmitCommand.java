@@ -8,8 +8,8 @@ import picocli.CommandLine.Parameters;
 import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
-import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Admitted;
+import tollgate.protocol.Call;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Verdict;
 
@@ -27,8 +27,8 @@ final class SubmitCommand implements Action {
   public int run(Console console) throws IOException {
     try (var _ = sending.open()) {
       Deployment deployment = DeploymentFile.read(file);
+      requireSafe(deployment, console);
       if (!sending.isDryRun) {
-        requireSafe(deployment);
         return sending.send(deployment, file, console);
       }
       console.progress(
@@ -38,17 +38,22 @@ final class SubmitCommand implements Action {
   }
 
   /** One that has run, or no longer can, is only being asked after. */
-  private void requireSafe(Deployment deployment) throws IOException {
+  private void requireSafe(Deployment deployment, Console console) throws IOException {
     if (flaws.areAllowed
-        || !deployment.awaitedSigners().isEmpty()
+        || (!sending.isDryRun && !deployment.awaitedSigners().isEmpty())
         || System.currentTimeMillis() > deployment.window().untilMs()
-        || !(Admitted.program(deployment) instanceof Verdict.Valid(VerifiedProgram program))) {
+        || !(Admitted.program(deployment).then(code -> Call.of(deployment.intent(), code))
+            instanceof Verdict.Valid(Call call))) {
       return;
     }
     Session session = sending.target.session();
     try {
-      flaws.refuse(deployment, program);
-      TollProbe.check(deployment, program, session);
+      Audit audit = flaws.audit(deployment, call, sending.target, true);
+      if (audit.flaw().isPresent()) {
+        throw Flaws.failureOf(audit.flaw().get());
+      }
+      audit.rows().forEach(console::progress);
+      TollProbe.check(deployment, call.program(), session);
     } catch (Failure unsafe) {
       if (session.client().receipt(deployment.id(), 0).handle((it, _) -> it == null).join()) {
         throw unsafe.explained(Flaws.ADVICE);

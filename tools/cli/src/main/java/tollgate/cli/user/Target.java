@@ -1,6 +1,7 @@
 package tollgate.cli.user;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Option;
 import tollgate.cli.Failure;
 import tollgate.client.Client;
 import tollgate.client.Options;
+import tollgate.codec.Hash;
 import tollgate.protocol.ReceiptForm;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.NetworkFile;
@@ -60,6 +62,7 @@ final class Target implements AutoCloseable {
 
   private @Nullable NetworkFile network;
   private @Nullable Session session;
+  private @Nullable Boolean isInReach;
 
   boolean isGiven() {
     return path != null || System.getenv(VARIABLE) != null;
@@ -90,6 +93,18 @@ final class Target implements AutoCloseable {
     close();
     session = null;
     network = latest;
+  }
+
+  /** Whether a network is given and answers soon. It is asked once. */
+  boolean isInReach() {
+    if (isInReach == null) {
+      try {
+        isInReach = isGiven() && askIfInReach(it -> it.balance(Hash.ZERO, 0)).isPresent();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return isInReach;
   }
 
   /** For a command that also works offline: an answer, if it comes soon. */

@@ -1,0 +1,106 @@
+package tollgate.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tollgate.cli.Call;
+import tollgate.launch.Devnet;
+import tollgate.launch.Lease;
+
+/** What deploy refuses does not pass by way of a file. */
+@Timeout(300)
+class AuditTest {
+  private static final String FRONT =
+      "import pay new poke in { publish poke | contract poke(@to: Address) = { %s } }";
+
+  @TempDir static Path folder;
+  private static Desk desk;
+  private static Lease lease;
+
+  @BeforeAll
+  static void start() throws IOException, InterruptedException {
+    desk = new Desk(folder);
+    Devnet devnet = Devnet.openOrCreate(desk.net(), Devnet.Shape.SMALL);
+    lease = devnet.lease();
+    devnet.up(_ -> {});
+    Files.writeString(
+        folder.resolve("vault.rho"),
+        """
+        new pay, pot in { publish pay | pot!(draw(payer, 500)) |
+          contract pay(@to: Address) = { if (caller() == deployer()) { for (@all <- pot) { deposit(all, to) } } } }""");
+    passes("deploy vault.rho");
+    desk.awaitLaggards();
+    Files.writeString(folder.resolve("front.rho"), FRONT.formatted("pay!(to)"));
+    passes("build front.rho --import pay=dev:0 --allow-faults --no-source --out front.json");
+  }
+
+  @AfterAll
+  static void stop() {
+    lease.close();
+  }
+
+  @Test
+  void aFlawThatOnlyAnImportShowsIsRefusedAtEveryStep() {
+    passes("deploy front.json --allow-faults --out lost.json");
+
+    assertRefused("lost.json", " --network net", "caller-lost");
+    assertThat(passes("sign lost.json"))
+        .containsPattern("unchecked .* may refuse it as caller-lost");
+    assertThat(desk.run("deploy front.json --out none.json --json").errorCode())
+        .isEqualTo("caller-lost");
+  }
+
+  @Test
+  void soIsADeadlineInSecondsEvenOffline() throws IOException {
+    Files.writeString(
+        folder.resolve("timer.rho"),
+        "param due: Nat new ring in { ring!() at due | for (<- ring) { Nil } }");
+    passes("deploy timer.rho --arg due=1800000000 --allow-faults --out timer.json");
+
+    assertRefused("timer.json", "", "bad-time");
+  }
+
+  @Test
+  void aSoundProgramWithTheSameImportPasses() throws IOException {
+    Files.writeString(
+        folder.resolve("sound.rho"), FRONT.formatted("if (caller() == deployer()) { pay!(to) }"));
+    passes("deploy sound.rho --out sound.json");
+
+    assertThat(passes("sign sound.json --network net --key dev:0")).doesNotContain("refuse it");
+    passes("submit sound.json --dry-run");
+    passes("submit sound.json");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/sign-and-submit-pass-what-deploy-refuses.md",
+      withExceptions = AssertionError.class)
+  void aBuiltFileIsCheckedForTypeScriptWithItsImports() throws IOException {
+    Call call = desk.run("build front.json --import pay=dev:0 --out checked.json --json");
+
+    assertThat(call.exitCode() == 0 ? Files.readString(folder.resolve("checked.json")) : call.out())
+        .contains("caller-lost");
+  }
+
+  private static void assertRefused(String file, String network, String code) {
+    assertThat(passes("sign " + file + network)).containsOnlyOnce("would refuse it as " + code);
+    assertThat(desk.run("sign " + file + network + " --key dev:0 --json").errorCode())
+        .isEqualTo(code);
+    assertThat(desk.run("submit " + file + " --dry-run --json").errorCode()).isEqualTo(code);
+    assertThat(desk.run("submit " + file + " --json").errorCode()).isEqualTo(code);
+  }
+
+  private static String passes(String words) {
+    Call call = desk.run(words);
+    assertThat(call.exitCode()).as(call.out() + call.err()).isZero();
+    return call.out();
+  }
+}
