@@ -33,6 +33,7 @@ An open bug's test, if it has one, is expected to fail, and fails the build once
 | [Since 0.4.0 a call to a large contract writes and works more than its tests first allowed](pages-cost-more.md) | T9, T10, K47 | [`RecordsTest.thatBidWritesUnder8000Bytes`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`RecordsTest.aLargeValueIsStoredOnceHoweverManyTermsHoldIt`](../../calculus/machine/src/test/java/tollgate/machine/RecordsTest.java), [`LimitsTest.soItDoesWithCopiesOfOneLargeValue`](../../calculus/machine/src/test/java/tollgate/machine/LimitsTest.java), [`LargeContractsTest.aLargeRegistryTakesAtMostHalfAsMuchWorkAgain`](../../tools/load/src/test/java/tollgate/load/examples/LargeContractsTest.java) |
 | [On saturated cores, faults within the limit break both bounds on time](saturated-cores-break-bounds.md) | K35 | [`ChangingCommitteeTest.norDoesOneOnStarvedMachines`](../../tools/sim/src/test/java/tollgate/sim/stories/ChangingCommitteeTest.java), expected to fail |
 | [Validators of several cores carry less once they are offered too much](several-cores-carry-less-past-the-limit.md) | K46 | none, for the reason below |
+| [Bytes that `deploy` refuses pass by way of a file](sign-and-submit-pass-what-deploy-refuses.md) | none | [`AuditTest.aBuiltFileIsCheckedForTypeScriptWithItsImports`](../../tools/cli/src/test/java/tollgate/cli/user/AuditTest.java) is expected to fail |
 | [A returning validator can take over 60 s to serve again](slow-return.md) | N23, N28, K33 | [`SlowFetchTest.oneThatHasMissedFewChangesOfALargeLedgerServesInAMinute`](../../tools/sim/src/test/java/tollgate/sim/stories/SlowFetchTest.java) is expected to fail, and `oneWhoseLedgerIsColdDoesNotTradeItForAnotherAgainAndAgain` passes |
 | [A soak left 135,248 unserved, and history's catalogs kept growing](soak-left-many-unserved.md) | K50 | none, since no fault of a validator was seen |
 | [A sponsor who uses `sign --key` on a file with no other signer pays what it draws](sponsor-as-the-only-signer.md) | K28 | [`SponsoringTest.norDoesTheCommand`](../../tools/cli/src/test/java/tollgate/cli/user/SponsoringTest.java) |
