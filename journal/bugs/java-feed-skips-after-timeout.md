@@ -24,6 +24,4 @@
 **Second fix.** The future cannot know whether the caller has the cuts, but the list can. When a list is first read, it takes over the cuts of all earlier lists that are unread (`Unread`).
 To give them again at the next call would credit deposits twice in a program that queues lists for a worker. To leave `height()` behind would do so in one that saves it before reading. So the test that was expected to fail, which asserted a height of 0, now asserts that the cuts come.
 
-Both that and cuts that a stage has read are [a bug of their own](cuts-that-a-caller-reads-and-drops.md).
-
-**Its cost.** Workers that read lists out of order can find one empty. With 256 lists unread, `next()` fails as `busy`.
+**Third fix.** Cuts that a stage had read were still lost. [That fix](cuts-that-a-caller-reads-and-drops.md) replaced both of these, and their costs.

@@ -38,6 +38,9 @@ import tollgate.schema.Terms;
  * future completes on a thread of its own, so callbacks may block, and may run side by side.
  */
 public final class Client implements AutoCloseable {
+  /** The longest that a validator waits for something to say. */
+  public static final long WAIT_MS_MAX = 60_000;
+
   private final NetworkFile network;
   private final Transport transport;
   private final ThreadPoolExecutor checker;
@@ -139,7 +142,7 @@ public final class Client implements AutoCloseable {
 
   /** See {@link ValidatorApi#receipt}. An old one is found if any validator archives it. */
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
-    return waitMs == 0
+    return checkedWait(waitMs) == 0
         ? old.receipt(id)
         : apart(old.receipt(id, proved(waitMs, validator -> validator.currentReceipt(id, waitMs))));
   }
@@ -264,7 +267,19 @@ public final class Client implements AutoCloseable {
 
   /** See {@link ValidatorApi#news}. It is put together as {@link #history} is. */
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
-    return apart(histories.after(subject, cursor, waitMs));
+    return apart(histories.after(subject, cursor, waitForNews(waitMs)));
+  }
+
+  /** An early empty page is still true, whereas an early {@code unknown} could mislead. */
+  static long waitForNews(long waitMs) {
+    return checkedWait(Math.min(waitMs, WAIT_MS_MAX));
+  }
+
+  static long checkedWait(long waitMs) {
+    if (waitMs < 0 || waitMs > WAIT_MS_MAX) {
+      throw new IllegalArgumentException("a wait is 0 to " + WAIT_MS_MAX + " ms, not " + waitMs);
+    }
+    return waitMs;
   }
 
   /**

@@ -1,9 +1,14 @@
 package tollgate.client;
 
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Receipt;
 import tollgate.schema.Cuts;
@@ -18,87 +23,127 @@ import tollgate.schema.Problem;
 public final class Feed {
   private static final int FEW_HEIGHTS = 16;
   private static final long PAUSE_MS = 200;
-  private static final int UNREAD_PAGES_MAX = 256;
 
   /** All the receipts of one height. */
   public record Cut(Checkpoint checkpoint, List<Receipt> receipts) {}
 
+  /** What a handler returned. */
+  public record Handled<T>(T join) {}
+
   private final Client client;
-  private Unread<Cut> unread = new Unread<>();
-  private Step last;
+  private long height;
+  private CompletableFuture<List<Cut>> latest = new CompletableFuture<>();
 
   /** It grows while pages come, and shrinks if one does not, so that a thin link gets on too. */
   private volatile int limit = FEW_HEIGHTS;
 
   Feed(Client client, long afterHeight) {
     this.client = client;
-    this.last = new Step(afterHeight);
+    moveTo(afterHeight);
   }
 
-  /** That of the last cut given, even if the caller has yet to read it. */
+  /** The last that a {@link Next} has returned, or that was passed to {@link #next(long)}. */
   public synchronized long height() {
-    return last.reached();
+    return height;
+  }
+
+  /** Asks for the cuts above {@link #height}, as {@link #next(long)} does. */
+  public synchronized Next next() {
+    return new Next(next(height));
   }
 
   /**
-   * The next cuts, at least one. It waits while current validators have none. If it fails, the feed
-   * has not moved: try again, unless the problem {@linkplain tollgate.schema.Problem#needsArchive
-   * needs an archive}. It also fails once a wait for it times out or is interrupted, and if this is
-   * called again first.
-   *
-   * <p>Cuts that the caller never saw are not lost: when a list is first read, it takes over the
-   * cuts of earlier lists that are still unread, and those become empty.
+   * The cuts above the last height that the caller has handled, at least one. It waits while
+   * current validators have none. If it fails, try again, unless the problem {@linkplain
+   * tollgate.schema.Problem#needsArchive needs an archive}. The next call cancels it.
    */
-  public synchronized CompletableFuture<List<Cut>> next() {
-    last.result.cancel(false);
-    if (last.isTaken()) {
-      unread.onHandedOut(last.offered);
-    }
-    if (unread.count() >= UNREAD_PAGES_MAX) {
-      return CompletableFuture.failedFuture(
-          new ApiException(
-              new Problem(
-                  ErrorCode.BUSY,
-                  "too many lists of cuts are unread: read them, or call next(height) with the last height that you handled")));
-    }
-    return begin(last.reached());
-  }
-
-  /** The same, above the last height that the caller has handled, whatever it was given before. */
   public synchronized CompletableFuture<List<Cut>> next(long afterHeight) {
-    last.result.cancel(false);
-    unread = new Unread<>();
-    return begin(afterHeight);
+    moveTo(afterHeight);
+    latest.cancel(false);
+    Step step = new Step(afterHeight);
+    latest = step.result;
+    client.dispatch().open(step);
+    return latest;
   }
 
-  private CompletableFuture<List<Cut>> begin(long afterHeight) {
-    last = new Step(afterHeight);
-    client.dispatch().open(last);
-    return last.result;
+  private void moveTo(long handledHeight) {
+    if (handledHeight < 0) {
+      throw new IllegalArgumentException("a height cannot be negative");
+    }
+    height = handledHeight;
   }
 
-  /** One call of {@link #next}. */
+  /**
+   * Cuts that are on their way. The feed moves past them only as one of these methods returns them,
+   * and not if it throws. This is no future, since a stage could run after its reader had stopped
+   * waiting, and the cuts would go to no one. To compose futures, use {@link #next(long)}.
+   */
+  public final class Next {
+    private final CompletableFuture<List<Cut>> coming;
+    private boolean isTaken;
+
+    private Next(CompletableFuture<List<Cut>> coming) {
+      this.coming = coming;
+    }
+
+    /** See {@link CompletableFuture#orTimeout}. */
+    public Next orTimeout(long timeout, TimeUnit unit) {
+      var _ = coming.orTimeout(timeout, unit);
+      return this;
+    }
+
+    public List<Cut> join() {
+      return take(coming.join());
+    }
+
+    public List<Cut> get() throws InterruptedException, ExecutionException {
+      return take(coming.get());
+    }
+
+    public List<Cut> get(long timeout, TimeUnit unit)
+        throws InterruptedException, ExecutionException, TimeoutException {
+      return take(coming.get(timeout, unit));
+    }
+
+    /** Waits, and then gives the cuts or the failure to a handler, on the caller's thread. */
+    public <T> Handled<T> handle(BiFunction<@Nullable List<Cut>, @Nullable Throwable, T> handler) {
+      Throwable thrown = coming.handle((_, failure) -> failure).join();
+      if (thrown != null) {
+        return new Handled<>(handler.apply(null, thrown));
+      }
+      demandNotReplaced();
+      T result = handler.apply(coming.join(), null);
+      join();
+      return new Handled<>(result);
+    }
+
+    private List<Cut> take(List<Cut> cuts) {
+      synchronized (Feed.this) {
+        demandNotReplaced();
+        if (!isTaken) {
+          isTaken = true;
+          moveTo(cuts.getLast().checkpoint().height());
+        }
+        return cuts;
+      }
+    }
+
+    private void demandNotReplaced() {
+      synchronized (Feed.this) {
+        if (!isTaken && !coming.equals(latest)) {
+          throw new CancellationException("a later call of next() has these cuts");
+        }
+      }
+    }
+  }
+
+  /** One call of {@link #next(long)}. */
   private final class Step implements Dispatch.Job {
-    final CompletableFuture<List<Cut>> result = new Offer<>();
+    final CompletableFuture<List<Cut>> result = new CompletableFuture<>();
     private final long afterHeight;
-    private final Unread<Cut> earlier = unread;
-    private volatile Unread<Cut>.Page offered = earlier.pageOf(List.of());
-    private volatile int offeredHeights;
 
     Step(long afterHeight) {
-      if (afterHeight < 0) {
-        throw new IllegalArgumentException("a height cannot be negative");
-      }
       this.afterHeight = afterHeight;
-    }
-
-    @SuppressWarnings("ReferenceEquality") // To compare the items would be to read them.
-    boolean isTaken() {
-      return result.state() == Future.State.SUCCESS && result.resultNow() == offered;
-    }
-
-    long reached() {
-      return afterHeight + (isTaken() ? offeredHeights : 0);
     }
 
     @Override
@@ -127,12 +172,10 @@ public final class Feed {
 
     private void offer(Cuts cuts) {
       limit = Math.clamp(2L * cuts.receipts().size(), limit, Cuts.HEIGHTS_MAX);
-      offeredHeights = cuts.receipts().size();
-      offered =
-          earlier.pageOf(
-              IntStream.range(0, offeredHeights)
-                  .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
-                  .toList());
+      List<Cut> offered =
+          IntStream.range(0, cuts.receipts().size())
+              .mapToObj(i -> new Cut(cuts.checkpoints().get(i), cuts.receipts().get(i)))
+              .toList();
       end(() -> result.complete(offered));
     }
 

@@ -186,11 +186,12 @@ public final class ValidatorApi {
   }
 
   /**
-   * A deployment's final receipt, or its latest one if it is still running after {@code waitMs}.
-   * With no receipt, the problem is {@link ErrorCode#UNKNOWN}.
+   * A deployment's final receipt, or its latest one if it is still running after {@code waitMs},
+   * which may be up to {@link Client#WAIT_MS_MAX}. With no receipt, the problem is {@link
+   * ErrorCode#UNKNOWN}.
    */
   public CompletableFuture<CertifiedReceipt> receipt(Hash id, long waitMs) {
-    Call call = Call.get("/v1/deployments/" + id + "?waitMs=" + waitMs);
+    Call call = Call.get("/v1/deployments/" + id + "?waitMs=" + Client.checkedWait(waitMs));
     return certified(
         binary(call, waitMs, CertifiedReceipt::decode).exceptionallyCompose(this::doubted),
         claim -> verified(believe(claim, claim.receipt().id().equals(id))));
@@ -321,13 +322,15 @@ public final class ValidatorApi {
 
   /**
    * The receipts about a subject that follow a cursor, oldest first. If there are none yet, it
-   * waits for one. Calling it again with each page's cursor follows the subject, on any validator.
+   * waits for one, for a minute at most. Calling it again with each page's cursor follows the
+   * subject, on any validator.
    *
    * @param cursor a page's or a receipt's; a height, to start above it; or {@code now}
    */
   public CompletableFuture<History> news(Subject subject, String cursor, long waitMs) {
-    String query = "order=oldest&waitMs=" + waitMs + "&cursor=" + encode(cursor);
-    return page(subject, query, waitMs).thenCompose(page -> placed(page, Leg.after(cursor)));
+    long allowedMs = Client.waitForNews(waitMs);
+    String query = "order=oldest&waitMs=" + allowedMs + "&cursor=" + encode(cursor);
+    return page(subject, query, allowedMs).thenCompose(page -> placed(page, Leg.after(cursor)));
   }
 
   /**

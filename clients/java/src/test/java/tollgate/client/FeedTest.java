@@ -3,11 +3,15 @@ package tollgate.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -15,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Problem;
 
@@ -46,61 +49,91 @@ class FeedTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"orTimeout", "default", "cancel", "get", "interrupt", "later stage"})
+  @ValueSource(strings = {"orTimeout", "get", "interrupt", "no wait"})
   void aWaitThatIsGivenUpDoesNotMoveTheFeed(String how) {
-    CompletableFuture<List<Feed.Cut>> next = feed.next();
-    var _ =
-        catchThrowable(
-            () -> {
-              switch (how) {
-                case "orTimeout" -> next.orTimeout(1, MILLISECONDS).join();
-                case "default" -> next.completeOnTimeout(List.of(), 1, MILLISECONDS).join();
-                case "cancel" -> next.cancel(true);
-                case "get" -> next.get(1, MILLISECONDS);
-                case "interrupt" -> {
-                  Thread.currentThread().interrupt();
-                  next.get();
-                }
-                default -> next.thenApply(List::size).orTimeout(1, MILLISECONDS).join();
-              }
-            });
+    var next = feed.next();
+    switch (how) {
+      case "orTimeout" ->
+          assertThatThrownBy(() -> next.orTimeout(1, MILLISECONDS).join())
+              .hasCauseInstanceOf(TimeoutException.class);
+      case "get" ->
+          assertThatThrownBy(() -> next.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+      case "interrupt" -> {
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(next::get).isInstanceOf(InterruptedException.class);
+      }
+      default -> {}
+    }
     haveCutsCome = true;
     network.clock.sleep(1_000);
 
+    assertNothingWasGiven();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "cancel", "later stage", "outer future", "read and dropped"})
+  void norDoesWhateverBecomesOfAFuture(String how) {
+    CompletableFuture<List<Feed.Cut>> next = feed.next(0);
+    switch (how) {
+      case "default" -> next.completeOnTimeout(List.of(), 1, MILLISECONDS).join();
+      case "cancel" -> next.cancel(true);
+      case "later stage" ->
+          assertThat(next.thenApply(List::size).orTimeout(1, MILLISECONDS)).failsWithin(HUNG);
+      case "outer future" -> {
+        CompletableFuture.completedFuture(true).thenCompose(_ -> next).cancel(false);
+        haveCutsCome = true;
+        next.join();
+      }
+      default -> {
+        haveCutsCome = true;
+        next.thenApply(List::copyOf).join();
+      }
+    }
+    haveCutsCome = true;
+    network.clock.sleep(1_000);
+
+    assertNothingWasGiven();
+  }
+
+  private void assertNothingWasGiven() {
     assertThat(feed.height()).isZero();
-    assertThat(feed.next().join()).map(it -> it.checkpoint().height()).containsExactly(1L, 2L, 3L);
+    assertThat(heightsOf(feed.next().join())).containsExactly(1L, 2L, 3L);
     assertThat(feed.height()).isEqualTo(3);
   }
 
   @Test
-  void cutsThatAnOuterFutureDroppedAreGivenAgain() {
-    ledger.cutsMax = 1;
-    dropInAnOuterFuture();
-    assertThat(heightsOf(feed.next().join())).containsExactly(1L, 2L);
-    assertThat(heightsOf(feed.next().join())).containsExactly(3L);
+  void whatMovesTheFeedCannotBeMadeAStage() throws NoSuchMethodException {
+    Class<?> next = Feed.class.getMethod("next").getReturnType();
+    assertThat(
+            Stream.concat(Stream.of(next), Stream.of(next.getMethods()).map(Method::getReturnType)))
+        .noneMatch(CompletionStage.class::isAssignableFrom);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"012", "021", "102", "120", "201", "210"})
-  void queuedPagesGiveEachCutOnceInWhateverOrderTheyAreRead(String order) {
+  @Test
+  void aHandlerMovesTheFeedUnlessItThrows() {
+    haveCutsCome = true;
+    assertThatThrownBy(() -> feed.next().handle((cuts, _) -> cuts.get(3)).join());
+    assertThat(feed.height()).isZero();
+    assertThat(feed.next().handle((cuts, _) -> cuts.size()).join()).isEqualTo(3);
+    assertThat(feed.height()).isEqualTo(3);
+  }
+
+  @Test
+  void aWaitCanBeTakenUpAgain() {
+    var next = feed.next();
+    assertThatThrownBy(() -> next.get(1, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    haveCutsCome = true;
+    assertThat(next.join()).hasSize(3).isEqualTo(next.join());
+    assertThat(feed.height()).isEqualTo(3);
+  }
+
+  @Test
+  void queuedPagesKeepTheirOwnCuts() {
     ledger.cutsMax = 1;
     haveCutsCome = true;
     var pages = Stream.generate(() -> feed.next().join()).limit(3).toList();
     assertThat(feed.height()).isEqualTo(3);
-    assertThat(order.chars().mapToObj(it -> pages.get(it - '0')))
-        .flatMap(FeedTest::heightsOf)
-        .containsExactly(1L, 2L, 3L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cuts-that-a-caller-reads-and-drops.md",
-      withExceptions = AssertionError.class)
-  void soAreCutsThatADroppedStageHasRead() {
-    ledger.cutsMax = 1;
-    haveCutsCome = true;
-    feed.next().thenApply(List::copyOf).join();
-    assertThat(heightsOf(feed.next().join())).startsWith(1L);
+    assertThat(pages.reversed()).flatMap(FeedTest::heightsOf).containsExactly(3L, 2L, 1L);
   }
 
   private static List<Long> heightsOf(List<Feed.Cut> cuts) {
@@ -109,34 +142,33 @@ class FeedTest {
 
   @Test
   void aCallerWhoGivesItsHeightGetsWhatItDropped() {
-    dropInAnOuterFuture();
-    assertThat(feed.next(0).join()).hasSize(3);
+    haveCutsCome = true;
+    feed.next().join();
+    assertThat(heightsOf(feed.next(1).join())).containsExactly(2L, 3L);
+    assertThat(feed.height()).isEqualTo(1);
   }
 
-  private void dropInAnOuterFuture() {
-    CompletableFuture<List<Feed.Cut>> next = feed.next();
-    CompletableFuture.completedFuture(true).thenCompose(_ -> next).cancel(false);
-    haveCutsCome = true;
-    next.join();
-  }
-
-  @Test
-  void twoCallsDoNotBothGetTheCuts() {
-    CompletableFuture<?> first = feed.next();
-    CompletableFuture<List<Feed.Cut>> second = feed.next();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoCallsDoNotBothGetTheCuts(boolean haveTheyComeToTheFirst) {
+    haveCutsCome = haveTheyComeToTheFirst;
+    var first = feed.next();
+    network.clock.sleep(1_000);
+    var second = feed.next();
     haveCutsCome = true;
 
+    assertThatThrownBy(first::join).isInstanceOf(CancellationException.class);
     assertThat(second.join()).hasSize(3);
-    assertThat(first).isCancelled();
   }
 
   @Test
   void closingEndsAWaitBetweenTwoRequests() {
-    CompletableFuture<Boolean> hasFailed = feed.next().handle((_, thrown) -> thrown != null);
+    var next = feed.next();
     network.clock.sleep(100);
     client.close();
 
-    assertThat(hasFailed).succeedsWithin(HUNG).isEqualTo(true);
+    assertThatThrownBy(() -> next.get(HUNG.toMillis(), MILLISECONDS))
+        .hasCauseInstanceOf(ApiException.class);
   }
 
   @Test

@@ -2,6 +2,7 @@ package tollgate.client;
 
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.client.MockLedger.SUBJECT;
 
 import java.lang.ref.WeakReference;
@@ -71,6 +72,27 @@ class HistoryTest {
             .isEqualTo(cursor.equals(item.cursor()));
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, 60_001, Long.MAX_VALUE})
+  void newsWaitsNoLongerThanValidatorsAllow(long waitMs) {
+    for (int i = 0; i < 4; i++) {
+      var routes = network.get(i).routes;
+      network.get(i).routes =
+          uri -> routes.apply(uri).filter(_ -> !uri.toString().matches(".*waitMs=(?!60000&).*"));
+    }
+    assertThat(cursorsOf(client.news(SUBJECT, "0", waitMs).join())).isEqualTo(all);
+    assertThat(cursorsOf(client.validator(0).news(SUBJECT, "0", waitMs).join())).isEqualTo(all);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 60_001, Long.MAX_VALUE})
+  void aWaitForAReceiptIsRefusedRatherThanCutShort(long waitMs) {
+    assertThatThrownBy(() -> client.receipt(Hash.ZERO, waitMs).join())
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> client.validator(0).receipt(Hash.ZERO, waitMs).join())
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test

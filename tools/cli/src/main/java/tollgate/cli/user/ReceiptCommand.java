@@ -13,6 +13,7 @@ import tollgate.cli.Action;
 import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.client.ApiException;
+import tollgate.client.Client;
 import tollgate.codec.Hash;
 import tollgate.protocol.CertifiedReceipt;
 import tollgate.protocol.Receipt;
@@ -24,7 +25,6 @@ import tollgate.schema.Problem;
     description = "Finds out what became of a deployment.",
     footer = "Exits with 1 if it was refused or faulted, or still runs after --wait.")
 final class ReceiptCommand implements Action {
-  private static final long WAIT_MS_MAX = 60_000;
   private static final long PAUSE_MS = 200;
   private static final long LAST_ANSWER_MS = 3_000;
 
@@ -60,7 +60,7 @@ final class ReceiptCommand implements Action {
     long spareMs = waits ? LAST_ANSWER_MS : session.timeoutMs() + LAST_ANSWER_MS;
     CertifiedReceipt running = null;
     while (true) {
-      long waitMs = Math.clamp(endMs - System.currentTimeMillis(), 0, WAIT_MS_MAX);
+      long waitMs = Math.clamp(endMs - System.currentTimeMillis(), 0, Client.WAIT_MS_MAX);
       try {
         CertifiedReceipt found =
             Session.within(waitMs + spareMs, session.client().receipt(wanted, waitMs)).join();
