@@ -128,9 +128,10 @@ public final class Feed {
       }
     }
 
+    @SuppressWarnings("ReferenceEquality") // Each call has its own future.
     private void demandNotReplaced() {
       synchronized (Feed.this) {
-        if (!isTaken && !coming.equals(latest)) {
+        if (!isTaken && coming != latest) {
           throw new CancellationException("a later call of next() has these cuts");
         }
       }
