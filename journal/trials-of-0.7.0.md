@@ -48,7 +48,7 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 ## Leads that no one has followed
 
 - After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`). That is [fixed](bugs/honest-sources-accused-after-a-handover.md).
-- Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes.
+- Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes. Tests showed both, and [both](bugs/dead-kept-connection-fails-a-source.md) are [fixed](bugs/leaver-that-closes-in-a-handshake.md).
 - In seven of 24,000 receipts, `charge.held` passed the purse's net change. Two were a long window's deposit. We repeated that case, and the charge is true: the unit is held, while the same call released the purse's older money. The other five were not traced.
 - `call` accepts an argument that the method lacks, `upgrade` refuses `PUBLISHER@ID`, and Java's `news` fails with a wait of `Long.MAX_VALUE`.
 - After a jar's time changed, the JVM's warnings broke `--json`.
@@ -59,7 +59,7 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - By reading, `hasEpochEnded` does not stop a validator from becoming ready through the fence, and a recovery may hang if the lost disks' traces are an epoch ahead. Tests showed both, and [both](bugs/one-restored-founder-forks.md) are [fixed](bugs/mended-fork-leaves-a-mute-validator.md).
 - By reading, a bulk job of over 30 s, such as a large snapshot, may now make all validators drop consensus frames at once. It would, but by reading it takes hung disks: a snapshot's state is synced a MiB at a time, and merges and scrubs go in steps. In `StateOnDiskTest`, all are ready within 5 s of the end of such a hang.
 - Two archives that were copied from one folder share a hold. An archive's log says "ready" before its cuts are filled. Both were true, and are fixed: see [the first](bugs/lone-archive-loses-cuts.md) and [the second](bugs/ready-lags-a-hung-disk.md).
-- By reading, held cuts cannot be served once history has pruned their checkpoints (`Feeder.unproved`). Images of one archive's disk still share a hold.
+- By reading, held cuts cannot be served once history has pruned their checkpoints (`Feeder.unproved`). Images of one archive's disk still share a hold. Both were true, and [both](bugs/held-cuts-lose-their-proofs.md) are [fixed](bugs/image-takes-an-archives-hold.md).
 - By reading, three joiners of a sole founder that are restored by `rsync -a` after reboots format themselves as originals.
 - A survivor whose folder is moved after `recover` stalls the recovery, and `resume` refuses. Deleting `copied` ends that.
 - A late `now() + x` timer loses its `else` if the service's timers can call `endAt`. Timers that each set two more held `on end` off for 40 s past `ends by`.

@@ -15,7 +15,7 @@ A follower's key now picks its eight validators. It drew them anew at each start
 **A first fix fell short.** It held cuts only for listed archives, and took two archives on copies of one folder for one.
 
 **So did the second,** as a model tester showed. A stranger's hold could make a small disk short, which pruned receipts older than the hour. Holds now end a quarter of the reserve before that (`SmallDiskTest.aHoldEndsBeforeItMakesTheDiskShortAndCostsOldReceipts`).
-And a copy that started before its original took the hold. A hold is now bound to the folder's path and inode, which only a disk's image repeats. Only the tester's script checks that.
+And a copy that started before its original took the hold. A hold is now bound to the folder's path and inode, and [to what a disk's image does not repeat](image-takes-an-archives-hold.md).
 
 **Cost.** Anyone can make a validator keep about 1 GiB more of cuts, which it reads at its next start. A short disk prunes them at once.
 

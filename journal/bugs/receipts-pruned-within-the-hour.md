@@ -9,6 +9,6 @@
 
 **Cause.** `historyCeilingMiB` caps the last hour's receipts. See [network/validator/README.md](../../network/validator/README.md).
 
-**Fix.** The ceiling is gone. `historyCeilingMiB` is still accepted, and does nothing.
+**Fix.** The ceiling is gone. `historyCeilingMiB` [is refused](history-ceiling-is-ignored.md).
 
 **Cost.** Past 13,000 deployments a second the hour takes over 16 GiB. A disk that cannot hold it slows admission down.

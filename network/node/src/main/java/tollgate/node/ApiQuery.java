@@ -13,6 +13,7 @@ import java.util.concurrent.TimeoutException;
 import tollgate.client.http.Call;
 import tollgate.client.http.Endpoint;
 import tollgate.client.http.Response;
+import tollgate.client.http.StaleConnectionException;
 import tollgate.client.http.Transport;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.JsonValue;
@@ -89,6 +90,10 @@ final class ApiQuery {
     try {
       return endpoint.fetch(call.within(bytesMax, silenceMax.toMillis()), leftMs).get();
     } catch (ExecutionException e) {
+      // Every query may be repeated, and each such failure uses up one kept connection.
+      if (e.getCause() instanceof StaleConnectionException) {
+        return fetch(call, bytesMax);
+      }
       throw e.getCause() instanceof IOException failure ? failure : new IOException(e.getCause());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

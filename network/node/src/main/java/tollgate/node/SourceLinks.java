@@ -1,11 +1,9 @@
 package tollgate.node;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +21,7 @@ import tollgate.host.Loop;
 import tollgate.host.Network;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.config.NodeFiles;
+import tollgate.node.host.Boot;
 import tollgate.schema.Answer;
 import tollgate.schema.BaseUrl;
 import tollgate.schema.Batch;
@@ -107,9 +107,10 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
   /** Tells a folder from its copies, which must not take its holds over. */
   private static String placeOf(Path data) {
     try {
-      return data.toRealPath() + " " + Files.getAttribute(data, "unix:ino");
+      return Boot.present().placeOf(data);
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      LOG.log(Level.DEBUG, () -> "this folder may be a copy, and takes no hold over: " + failure);
+      return UUID.randomUUID().toString();
     }
   }
 

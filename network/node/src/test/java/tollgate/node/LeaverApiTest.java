@@ -16,9 +16,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Bytes;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
@@ -61,8 +61,9 @@ class LeaverApiTest {
     }
   }
 
-  @Test
-  void aFailedHandshakeIsToldFromAnAddressWhereNothingRuns() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP/1.1 400 Bad Request\r\n\r\n", ""})
+  void aFailedHandshakeIsToldFromAnAddressWhereNothingRuns(String lastWords) throws Exception {
     LeaverApi leaver;
     try (ServerSocket plain = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       leaver = leaverAt(URI.create("https://127.0.0.1:" + plain.getLocalPort()));
@@ -70,7 +71,8 @@ class LeaverApiTest {
           CompletableFuture.supplyAsync(
               () -> leaver.attempt(new Gap(0, 9), Duration.ofSeconds(60)));
       try (Socket client = plain.accept()) {
-        client.getOutputStream().write("HTTP/1.1 400 Bad Request\r\n\r\n".getBytes(UTF_8));
+        client.getOutputStream().write(lastWords.getBytes(UTF_8));
+        client.shutdownOutput();
         assertThat(asked.get()).isEmpty();
       }
       assertThat(leaver.failsHandshake()).isTrue();

@@ -93,6 +93,7 @@ final class Epoch implements Feeder.Origin {
     committee = post.committee();
     hasClearedEarlier = committee.isFounding();
     orderingLoop = new ScopedLoop(host.loop());
+    holdHistory();
     Keeper keeper = lasting.keeper();
     forkWatch =
         new ForkWatch(host, peers, keeper.history, lasting.served(), lasting.application()::onFork);
@@ -246,10 +247,8 @@ final class Epoch implements Feeder.Origin {
         lasting
             .cutAge()
             .agedHeight(lasting.executor().executedHeight(), lasting.executor().executedTimeMs());
-    long spareHeight =
-        lasting.keeper().history.ration().isNearlyShort()
-            ? Long.MAX_VALUE
-            : lasting.cutHold().limit(aged);
+    long spareHeight = mayHold() ? lasting.cutHold().limit(aged) : Long.MAX_VALUE;
+    holdHistory();
     prunePastCuts(spareHeight);
     lasting.cuts().tick();
     long prunable = Math.min(spareHeight, lasting.keeper().snapshots.prunableHeight());
@@ -257,6 +256,14 @@ final class Epoch implements Feeder.Origin {
       prunedHeight = prunable;
       ordering().pruneBelow(prunedHeight);
     }
+  }
+
+  private boolean mayHold() {
+    return !lasting.keeper().history.ration().isNearlyShort();
+  }
+
+  private void holdHistory() {
+    lasting.keeper().history.holdFrom(mayHold() ? lasting.cutHold().lowestHeld() : Long.MAX_VALUE);
   }
 
   /** They stay as long as any cuts do, since an archive that was away can get them nowhere else. */

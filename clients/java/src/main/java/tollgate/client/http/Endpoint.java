@@ -158,9 +158,9 @@ public final class Endpoint {
     channel.pipeline().addLast(new HttpClientCodec(), link);
     try {
       if (isSecure()) {
-        channel
-            .pipeline()
-            .addFirst(transport.tls().newHandler(channel.alloc(), base.getHost(), port()));
+        var tls = transport.tls().newHandler(channel.alloc(), base.getHost(), port());
+        link.awaitHandshake(tls);
+        channel.pipeline().addFirst(tls);
       }
       channel.pipeline().addFirst(new SocketMeter(link));
       link.write(toRequest(call));

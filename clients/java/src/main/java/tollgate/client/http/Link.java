@@ -15,11 +15,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Bytes;
 
@@ -48,6 +50,11 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
   private int status;
   private boolean keepAlive;
   private boolean closed;
+
+  /** Whether nothing has come since the end of an earlier answer. */
+  private boolean mayBeStale;
+
+  private boolean isHandshaking;
 
   Link(Endpoint endpoint, EventLoop loop, Clock clock, long idleMs) {
     this.clock = clock;
@@ -84,8 +91,16 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
     Listener waiting = listener;
     close();
     if (waiting != null) {
-      waiting.onFailure(cause);
+      waiting.onFailure(
+          isHandshaking && cause instanceof IOException && !(cause instanceof SSLException)
+              ? new SSLException("the TLS handshake did not finish: " + cause, cause)
+              : cause);
     }
+  }
+
+  void awaitHandshake(SslHandler tls) {
+    isHandshaking = true;
+    tls.handshakeFuture().addListener(done -> isHandshaking = !done.isSuccess());
   }
 
   @Override
@@ -99,16 +114,21 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    fail(new IOException("the connection was closed"));
+    onBroken(new IOException("the connection was closed"));
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause);
+    onBroken(cause);
+  }
+
+  private void onBroken(Throwable cause) {
+    fail(mayBeStale && cause instanceof IOException ? new StaleConnectionException(cause) : cause);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    mayBeStale = false;
     Listener current = listener;
     if (current == null || part.decoderResult().isFailure()) {
       fail(new IOException("the answer is not HTTP, or was cut short"));
@@ -160,6 +180,7 @@ final class Link extends SimpleChannelInboundHandler<HttpObject> {
     buffer(0);
     listener = null;
     if (keepAlive) {
+      mayBeStale = true;
       failAfter(idleMs);
       endpoint.onIdle(this);
     } else {

@@ -227,6 +227,12 @@ public record NodeConfig(
 
   private static NodeConfig fromJson(JsonValue json, Function<JsonValue, Path> path) {
     json.checkFormat(FORMAT, VERSION);
+    if (json.find("historyCeilingMiB").isPresent()) {
+      throw json.get("historyCeilingMiB")
+          .complaint(
+              "is no longer a setting. Delete it: the last hour's receipts are always kept, and a"
+                  + " disk that cannot hold them slows admission down. historyMiB limits older ones");
+    }
     refuseOthers(json, Stream.of(Setting.values()).map(Setting::key).toArray(String[]::new));
     Listen listen =
         new Listen(

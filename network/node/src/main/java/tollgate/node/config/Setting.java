@@ -44,8 +44,6 @@ public enum Setting {
    * past it: a disk that is too small for that slows the network down.
    */
   HISTORY_MIB("historyMiB"),
-  /** Has no effect. It is accepted so that a config of release 0.6.0 still starts. */
-  HISTORY_CEILING_MIB("historyCeilingMiB"),
   /**
    * If true, keep to {@code historyMiB} even in an archive's data folder, which deletes its old
    * receipts and its mark. A folder from before 0.5.0 has no mark, and is not pruned until this or

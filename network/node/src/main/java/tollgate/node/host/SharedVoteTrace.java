@@ -97,7 +97,7 @@ public final class SharedVoteTrace implements VoteTrace {
   /** Processes share a monotonic clock within one boot, unless a time namespace shifts it. */
   private static long clockId() throws IOException {
     Path shift = Path.of("/proc/self/timens_offsets");
-    String boot = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+    String boot = Boot.present().id();
     return Hash.ofText(boot + (Files.exists(shift) ? Files.readString(shift) : "")).w1();
   }
 

@@ -15,8 +15,9 @@ class RetentionMarkTest {
   @TempDir Path data;
 
   @Test
-  void theCeilingOfAnEarlierReleaseShortensNothing() throws IOException {
-    assertThat(start(", 'historyCeilingMiB': 3")).isEqualTo(Retention.STANDARD);
+  void theCeilingOfAnEarlierReleaseIsRefusedWithWhatToDo() {
+    assertThatThrownBy(() -> start(", 'historyCeilingMiB': 3"))
+        .hasMessageContainingAll("historyCeilingMiB", "Delete it", "historyMiB");
   }
 
   @Test

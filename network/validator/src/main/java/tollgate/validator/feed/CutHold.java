@@ -72,7 +72,12 @@ public final class CutHold {
       isNoteDue = true;
       loop.after(NOTE_GAP_MICROS, this::note);
     }
-    return stays.values().stream().mapToLong(Stay::height).reduce(aged, Math::min);
+    return Math.min(aged, lowestHeld());
+  }
+
+  /** {@link Long#MAX_VALUE} if nothing is held. */
+  public long lowestHeld() {
+    return stays.values().stream().mapToLong(Stay::height).min().orElse(Long.MAX_VALUE);
   }
 
   /** Only an archive that lacks nothing moves its hold, and gets a new budget. */

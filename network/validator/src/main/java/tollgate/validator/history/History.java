@@ -75,6 +75,11 @@ public final class History {
     shelf.compress();
   }
 
+  /** Puts off pruning from a height up. A cut cannot be served without its checkpoint. */
+  public void holdFrom(long height) {
+    shelf.holdFrom(height);
+  }
+
   /** Says whose certificates prove what is found in a damaged file. */
   public void trust(Committee committee) {
     shelf.trust(committee);

@@ -52,6 +52,7 @@ final class Shelf {
   private volatile boolean packs;
   private volatile Predicate<Votes> isCertificate = _ -> false;
   private volatile boolean isDiskShort;
+  private volatile long heldFromHeight = Long.MAX_VALUE;
 
   Shelf(Disk disk, Retention retention, long salt) {
     this.disk = disk;
@@ -200,6 +201,11 @@ final class Shelf {
     isDiskShort = now;
   }
 
+  /** Any thread may call this. */
+  void holdFrom(long height) {
+    heldFromHeight = height;
+  }
+
   /** Adds a certified record, unless its height is already here. */
   void add(CutRecord record) {
     if (holds(record.height())) {
@@ -250,7 +256,8 @@ final class Shelf {
   private void prune() {
     while (byLowHeight.size() > 1) {
       Volume oldest = byLowHeight.firstEntry().getValue();
-      if (!retention.mayPrune(oldest.span(), coverage, isDiskShort)) {
+      if (oldest.span().high() >= heldFromHeight
+          || !retention.mayPrune(oldest.span(), coverage, isDiskShort)) {
         return;
       }
       prunedHeight = Math.max(prunedHeight, oldest.span().high());

@@ -292,6 +292,26 @@ class LastCopyTest {
   }
 
   @Test
+  void soDoesOneThatWasAwayForLongerThanItsSourcesKeepReceipts() {
+    Rig brief = new Rig(494, 4, Rig.SETTINGS.withRetention(new Retention(20_000, 64 << 10)));
+    Follower away = new Follower(brief.cluster, 7, brief.cluster.members(), ARCHIVE, false);
+    brief.payFor(3);
+    away.losePower();
+    brief.payFor(30);
+    brief.members().forEach(brief::start);
+    outlastTheValidatorsMemory(brief);
+    long returned = brief.at(0).executedHeight();
+
+    away.restart();
+    brief.await("it serves", away::isReady);
+    brief.payFor(60);
+
+    assertThat(status(away).cutGaps()).isEmpty();
+    assertThat(status(away).history().gaps()).isEmpty();
+    assertThat(brief.at(0).status().history().low()).isGreaterThan(returned);
+  }
+
+  @Test
   void soDoesOneWhoseOnlySourceHasSinceSkippedToASnapshot() {
     archive.wipe();
     Follower lone = new Follower(rig.cluster, 8, List.of(rig.member(0)), ARCHIVE, false);
