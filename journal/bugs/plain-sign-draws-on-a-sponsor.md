@@ -15,4 +15,4 @@
 
 **Fix.** A file's writer chooses the roles, so no role is trusted. `sign --key`, and both libraries' `signedBy` on a deployment that was read from bytes, give only fuel, and the key's share in a joint purse of the first signer's.
 
-**Cost.** A co-signer who puts up their own money, or is the caller, must add `--allow-draws`, or use `fundedBy`. The command still signs [a file that has no other signer](sponsor-as-the-only-signer.md).
+**Cost.** A co-signer who puts up their own money, or is the caller, must add `--allow-draws`, or use `fundedBy`. So must [a file's only signer](sponsor-as-the-only-signer.md).

@@ -13,7 +13,7 @@ import { TimeArguments } from "./time-arguments.js";
 
 const LIFETIME_MS = 60_000;
 /** Older programs booked room with these. The ledger ignores them, so they are optional. */
-const LEDGER_PARAMETERS = new Set(["roomBytes", "depositMax", "feeMax"]);
+const LEDGER_PARAMETERS = ["roomBytes", "depositMax", "feeMax"];
 
 const PAYER = "payer";
 const JOINT = " (*) ";
@@ -140,11 +140,10 @@ export class Program {
 
   #arguments(call: Call): Data[] {
     const names = this.parameters.map(({ name }) => name);
-    const given = declared("parameter", names, call.arguments);
+    const optional = this.bytes[0] === SERVICE_VERSION ? [] : LEDGER_PARAMETERS;
+    const given = declared("parameter", names, call.arguments, optional);
     return this.parameters.map(({ name, sort }) => {
-      const isOptional =
-        this.bytes[0] !== SERVICE_VERSION && sort === "Nat" && LEDGER_PARAMETERS.has(name);
-      if (isOptional && !given.has(name)) return 0n;
+      if (sort === "Nat" && optional.includes(name) && !given.has(name)) return 0n;
       const value = required("parameter", name, given);
       if (sort === "Address" && typeof value === "string") return address(value);
       demand(SORTS[sort](value), `parameter ${name} must be of sort ${sort}`);
@@ -206,10 +205,11 @@ function declared<T>(
   kind: string,
   names: readonly string[],
   given: Readonly<Record<string, T>> = {},
+  ignored: readonly string[] = [],
 ): Map<string, T> {
   for (const name of Object.keys(given)) {
     demand(
-      names.includes(name) || (kind === "parameter" && LEDGER_PARAMETERS.has(name)),
+      names.includes(name) || ignored.includes(name),
       `the program has no ${kind} ${name}. It has ${names.join(", ") || "none"}`,
     );
   }

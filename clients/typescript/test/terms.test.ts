@@ -167,6 +167,8 @@ test("a method is called by name, whatever one validator says of it", async (t) 
   assert.ok(fate.kind === "final");
   assert.deepEqual(fate.receipt.output, ["70"]);
   assert.throws(() => buy.call(net.network, { signers, arguments: { pay: 1n } }), /feeMax/);
+  const capped = { feeMax: 1n, pay: 1n, depositMax: 1n };
+  assert.throws(() => buy.call(net.network, { signers, arguments: capped }), /no parameter/);
   await assert.rejects(client.method(till, "sell", height), /no method sell/);
   await assert.rejects(client.method(name, "buy", height), /no service/);
 });

@@ -2,7 +2,7 @@ package tollgate.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -31,7 +31,7 @@ class OldBytesTest {
 
   @Test
   void theyAreNotDeployedAgainByMistake() {
-    assertThat(Inspection.objectionToBuilt(Scenario.built("relay"), List.of()))
+    assertThat(Inspection.objectionToBuilt(Scenario.built("relay"), Map.of()))
         .map(Unproved::code)
         .contains("caller-lost");
   }

@@ -24,6 +24,7 @@ import tollgate.kernel.service.Type;
 import tollgate.prover.check.Checks;
 import tollgate.prover.check.ConditionSearch;
 import tollgate.prover.check.Conditions;
+import tollgate.prover.check.Publishers;
 import tollgate.prover.check.Subject;
 import tollgate.prover.check.TimeArguments;
 import tollgate.prover.draft.Objection;
@@ -74,12 +75,12 @@ public final class Inspection {
   /**
    * Why today's checks would refuse a deployment, whichever release built its program.
    *
-   * @param imported the programs of all its imports, in order, or none if they are not at hand
+   * @param imported the programs of those imports that are at hand, by index
    * @param pins the deployments that its imports are pinned to, in order, or none
    */
   public static Optional<Unproved> objection(
       Instance deployment,
-      List<VerifiedProgram> imported,
+      Map<Integer, VerifiedProgram> imported,
       List<Hash> pins,
       LongSupplier supply,
       long nowMs) {
@@ -91,16 +92,17 @@ public final class Inspection {
   /**
    * Why the prover would refuse a program that was built elsewhere, or by an earlier release.
    *
-   * @param imported the programs of all its imports, in order, or none if they are not at hand
+   * @param imported the programs of those imports that are at hand, by index
    */
   public static Optional<Unproved> objectionToBuilt(
-      VerifiedProgram program, List<VerifiedProgram> imported) {
-    return objection(() -> Subject.built(program, imported));
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
+    return objection(() -> Subject.built(program, imported, Publishers.JUDGED));
   }
 
-  /** Why it might, if no one can tell which programs the imports were pinned to. */
-  public static Optional<Unproved> doubtAboutBuilt(VerifiedProgram program) {
-    return objection(() -> Subject.withUnknownImports(program));
+  /** Why it might, if no one can tell which programs the other imports were pinned to. */
+  public static Optional<Unproved> doubtAboutBuilt(
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
+    return objection(() -> Subject.built(program, imported, Publishers.ANY));
   }
 
   /** Why a program should not be deployed with these arguments, given the tokens and the time. */
@@ -129,7 +131,11 @@ public final class Inspection {
   }
 
   /** The conditions that were found, or why the program fails the checks. */
-  public record Clearance(Conditions conditions, Optional<Unproved> objection) {}
+  public record Clearance(Conditions conditions, Optional<Unproved> objection) {
+    public static Clearance refused(Unproved why) {
+      return new Clearance(new Conditions(Map.of(), List.of()), Optional.of(why));
+    }
+  }
 
   /** Ranges of arguments, around any that are given, with which it passes every check. */
   public static Clearance clearance(
@@ -137,12 +143,11 @@ public final class Inspection {
     return DeepStack.call(
         () -> {
           try {
-            Checks.apply(Subject.built(program, List.of()));
+            Checks.apply(Subject.built(program, Map.of(), Publishers.JUDGED));
             return new Clearance(
                 ConditionSearch.around(program, given, supply, nowMs), Optional.empty());
           } catch (Objection e) {
-            return new Clearance(
-                new Conditions(Map.of(), List.of()), Optional.of(Prover.unproved(e, Places.NONE)));
+            return Clearance.refused(Prover.unproved(e, Places.NONE));
           }
         });
   }

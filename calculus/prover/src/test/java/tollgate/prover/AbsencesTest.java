@@ -2,7 +2,8 @@ package tollgate.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,8 +60,11 @@ class AbsencesTest {
     Attempt attempt = Prover.prove(source, options);
     assertThat(attempt instanceof Unproved why ? why.message() : "proves").contains(verdict);
     Proof built = Prover.prove(source, options.allowingFaults()).orThrow();
+    var publisher = Prover.prove(imported).orThrow().program();
     var publishers =
-        Collections.nCopies(built.imports().size(), Prover.prove(imported).orThrow().program());
+        IntStream.range(0, built.imports().size())
+            .boxed()
+            .collect(Collectors.toMap(index -> index, _ -> publisher));
     assertThat(Inspection.objectionToBuilt(built.program(), publishers).isEmpty())
         .isEqualTo(attempt instanceof Proof);
   }

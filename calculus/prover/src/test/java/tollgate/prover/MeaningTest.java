@@ -208,13 +208,13 @@ class MeaningTest {
       String source = story.substring(story.indexOf('\n') + 1, story.indexOf("\n--\n"));
       Attempt strict = Prover.prove(source);
       if (strict instanceof Proof proof) {
-        assertThat(Inspection.objectionToBuilt(proof.program(), List.of())).as(story).isEmpty();
+        assertThat(Inspection.objectionToBuilt(proof.program(), Map.of())).as(story).isEmpty();
       } else if (strict instanceof Unproved why
           && audited.contains(why.code())
           && !why.message().contains("`caller()`")) {
         // Where it is unclear whom `caller()` names, the flag has the bytes say whom.
         Proof lax = Prover.prove(source, Options.DEFAULT.allowingFaults()).orThrow();
-        assertThat(Inspection.objectionToBuilt(lax.program(), List.of())).as(story).isPresent();
+        assertThat(Inspection.objectionToBuilt(lax.program(), Map.of())).as(story).isPresent();
       }
     }
   }

@@ -30,7 +30,7 @@ final class CallChecks {
     private long calls;
 
     Code(VerifiedProgram program) {
-      objection = Inspection.objectionToBuilt(program, List.of());
+      objection = Inspection.objectionToBuilt(program, Map.of());
       times = Inspection.times(program);
     }
 

@@ -83,12 +83,13 @@ public final class Draft {
   }
 
   /**
-   * A {@link LedgerParameter} may be left out, or given though undeclared. Every other must be
-   * given.
+   * A plain program's {@link LedgerParameter} may be left out, or given though undeclared. Every
+   * other must be given.
    */
   public Draft argument(String name, Data value) {
+    boolean isObsolete = program.program().direct() == null && LedgerParameter.isNamed(name);
     arguments.put(
-        LedgerParameter.isNamed(name) ? name : declared("parameter", name, parameterNames()),
+        isObsolete ? name : declared("parameter", name, parameterNames()),
         WholeText.checked(value));
     return this;
   }

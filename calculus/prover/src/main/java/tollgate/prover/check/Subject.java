@@ -1,6 +1,8 @@
 package tollgate.prover.check;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -71,22 +73,24 @@ public final class Subject {
     this.imports = parts::type;
   }
 
-  /** A finished program, with the programs of all its imports or of none. */
-  public static Subject built(VerifiedProgram program, List<VerifiedProgram> imported) {
+  /**
+   * A finished program.
+   *
+   * @param imported the programs of those imports that are known, by index
+   * @param others what is assumed of the rest
+   */
+  public static Subject built(
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported, Publishers others) {
     Subject subject = new Subject(Stage.BUILT, program, List.of());
-    if (!imported.isEmpty()) {
-      List<Integer> names =
-          subject.flow.draft().imports().stream().map(Draft.Import::variable).toList();
-      List<Publisher> all = imported.stream().map(Handouts::new).map(Publisher::new).toList();
-      subject.publishers = (name, test) -> test.test(all.get(names.indexOf(name)));
-    }
-    return subject;
-  }
-
-  /** A finished program whose imports may be any programs. */
-  public static Subject withUnknownImports(VerifiedProgram program) {
-    Subject subject = new Subject(Stage.BUILT, program, List.of());
-    subject.publishers = (_, _) -> true;
+    List<Integer> names =
+        subject.flow.draft().imports().stream().map(Draft.Import::variable).toList();
+    Map<Integer, Publisher> known = new HashMap<>();
+    imported.forEach((index, code) -> known.put(index, new Publisher(new Handouts(code))));
+    subject.publishers =
+        (name, test) -> {
+          Publisher publisher = known.get(names.indexOf(name));
+          return publisher == null ? others.mayBe(name, test) : test.test(publisher);
+        };
     return subject;
   }
 

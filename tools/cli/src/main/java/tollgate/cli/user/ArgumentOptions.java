@@ -36,7 +36,8 @@ final class ArgumentOptions extends ArgumentTexts {
     Map<String, String> given = given();
     List<String> declared = header.parameters().stream().map(Header.Parameter::name).toList();
     for (String name : given.keySet()) {
-      if (!declared.contains(name) && !LedgerParameter.isNamed(name)) {
+      if (!declared.contains(name)
+          && (program.direct() != null || !LedgerParameter.isNamed(name))) {
         throw Failure.usage("there is no parameter " + name + ". " + list(program));
       }
     }

@@ -5,6 +5,7 @@ import static tollgate.cli.ReceiptText.row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -44,10 +45,10 @@ record Audit(
     BooleanSupplier isOnline = () -> mustAsk || target.isInReach();
     VerifiedProgram program = call.program();
     List<Hash> pins = call.intent().imports().stream().map(Import::pin).toList();
-    List<VerifiedProgram> imported =
+    Map<Integer, VerifiedProgram> imported =
         cameBuilt && !pins.isEmpty() && isOnline.getAsBoolean()
             ? TollProbe.imported(deployment, target.session())
-            : List.of();
+            : Map.of();
     LongFunction<Optional<Unproved>> ofArguments =
         offlineSupply ->
             Inspection.objectionToArguments(
@@ -63,7 +64,7 @@ record Audit(
     }
     Optional<Unproved> ofImports =
         cameBuilt && imported.size() < pins.size()
-            ? Inspection.doubtAboutBuilt(program)
+            ? Inspection.doubtAboutBuilt(program, imported)
             : Optional.empty();
     return new Audit(
         flaw, ofImports, mustAsk ? Optional.empty() : ofArguments.apply(Checks.SUPPLY_MAX));

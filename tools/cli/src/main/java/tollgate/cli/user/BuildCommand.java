@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +19,7 @@ import tollgate.cli.Console;
 import tollgate.cli.Failure;
 import tollgate.kernel.Data;
 import tollgate.prover.Inspection;
+import tollgate.prover.Unproved;
 import tollgate.prover.check.Checks;
 import tollgate.schema.Interfaces;
 import tollgate.schema.Json;
@@ -28,7 +30,7 @@ import tollgate.schema.TextFile;
     description = "Proves a program once, for deploy to call with any arguments.",
     footer = "A network is needed only to look up names whose source is not at hand.")
 final class BuildCommand implements Action {
-  @Parameters(paramLabel = "FILE", description = "The source.")
+  @Parameters(paramLabel = "FILE", description = "The source, or an earlier build to check.")
   Path file;
 
   @Option(
@@ -76,8 +78,25 @@ final class BuildCommand implements Action {
     return OK;
   }
 
+  /** No prover has seen its imports here, and no client will, so a doubt counts as a flaw. */
+  private Optional<Unproved> flawOf(BuiltProgram built) throws IOException {
+    var imported = linking.imported(built, target);
+    return Inspection.objectionToBuilt(built.program(), imported)
+        .or(() -> Inspection.doubtAboutBuilt(built.program(), imported).map(BuildCommand::inDoubt));
+  }
+
+  private static Unproved inDoubt(Unproved why) {
+    String unless = ", unless a build with --import and --dir shows otherwise";
+    return new Unproved(why.code(), why.message() + unless, why.line(), why.column(), "");
+  }
+
   /** A network is asked for its supply only if that matters. */
   private BuiltConditions conditionsOf(BuiltProgram built) throws IOException {
+    Optional<Unproved> flaw =
+        file.toString().endsWith(BuiltProgram.EXTENSION) ? flawOf(built) : Optional.empty();
+    if (flaw.isPresent()) {
+      return new BuiltConditions(Inspection.Clearance.refused(flaw.get()), null);
+    }
     Map<String, Data> given = linking.arguments.values(built.program().program(), target);
     // To the day, so that building twice gives one file.
     long nowMs = Instant.now().truncatedTo(ChronoUnit.DAYS).toEpochMilli();

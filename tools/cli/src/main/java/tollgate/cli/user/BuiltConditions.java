@@ -42,7 +42,7 @@ record BuiltConditions(Clearance clearance, @Nullable Hash network) {
   private @Nullable String refusal() {
     return clearance
         .objection()
-        .map(it -> "in line " + it.line() + ", " + it.message())
+        .map(it -> "in line " + it.line() + ", " + it.message() + " (" + it.code() + ")")
         .orElse(null);
   }
 

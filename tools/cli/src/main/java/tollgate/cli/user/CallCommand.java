@@ -52,15 +52,11 @@ final class CallCommand implements Action {
 
   @Override
   public int run(Console console) throws IOException {
-    String[] publisher = published.publisher.split(Linking.BEFORE_PIN, 2);
-    Name name = new Name(References.address(publisher[0]), published.label);
+    Name name = published.name();
     try (Target target = signing.sending.open()) {
       Signing.Party party = signing.gatherWithWallet(from);
       Published found = target.session().published(name);
-      if (publisher.length == 2 && !found.deployment().equals(References.id(publisher[1]))) {
-        throw Failure.of(
-            "replaced", "that name now belongs to another deployment, " + found.deployment());
-      }
+      published.requirePin(found.deployment());
       Signature wanted =
           LiveService.member(
               "method", method, LiveService.declaredBy(found).published(), Signature::name);

@@ -36,8 +36,6 @@ import tollgate.schema.TextFile;
 
 /** Proves a program against the names that are on a network, and pins the ones that it imports. */
 final class Linking {
-  static final String BEFORE_PIN = "@(?=\\p{XDigit}{64}$)";
-
   @Mixin ArgumentOptions arguments;
 
   @Option(
@@ -86,8 +84,8 @@ final class Linking {
     arguments.addTo(draft, built.program().program(), recipients, target);
     for (BuiltProgram.Label label : built.imports()) {
       Name name = nameOf(label, caller);
-      String[] given = publishers.getOrDefault(label.name(), "").split(BEFORE_PIN, 2);
-      Hash pin = given.length == 2 ? References.id(given[1]) : pinOf(label, name, target);
+      Optional<Hash> given = References.pin(publishers.getOrDefault(label.name(), ""));
+      Hash pin = given.isPresent() ? given.get() : pinOf(label, name, target);
       draft.importing(label.name(), new Import(name, pin));
     }
   }
@@ -100,6 +98,22 @@ final class Linking {
     return found.isPresent()
         ? Review.warningsAbout(wanted.name().label(), found.get(), target.session())
         : List.of();
+  }
+
+  /** By index, the programs of those imports that --import names and the network has. */
+  Map<Integer, VerifiedProgram> imported(BuiltProgram built, Target target) throws IOException {
+    Map<Integer, VerifiedProgram> programs = new HashMap<>();
+    List<String> declared = built.header().imports().stream().map(it -> it.name()).toList();
+    for (BuiltProgram.Label label : built.imports()) {
+      String given = publishers.get(label.name());
+      if (given != null && target.isGiven()) {
+        TollProbe.published(nameOf(label, null), target.session().client())
+            .filter(it -> References.pin(given).map(it.deployment()::equals).orElse(true))
+            .flatMap(Published::program)
+            .ifPresent(it -> programs.put(declared.indexOf(label.name()), it));
+      }
+    }
+    return programs;
   }
 
   /** The hexadecimal in a call's source and arguments that it could pay. */
@@ -138,7 +152,7 @@ final class Linking {
 
   private Name nameOf(BuiltProgram.Label label, @Nullable Hash caller) throws IOException {
     String given = publishers.get(label.name());
-    Hash publisher = given == null ? caller : References.address(given.split(BEFORE_PIN, 2)[0]);
+    Hash publisher = given == null ? caller : References.publisher(given);
     if (publisher == null) {
       throw Failure.usage("say whose name it is: --import " + label.name() + "=PUBLISHER");
     }
@@ -156,7 +170,7 @@ final class Linking {
   /** The service that a {@code from} file stands for, if this command is to pin the present one. */
   private Optional<Published> serviceBehind(
       ImportSpec spec, Path file, Target target, @Nullable Hash caller) throws IOException {
-    boolean isPinned = publishers.getOrDefault(spec.name(), "").split(BEFORE_PIN, 2).length == 2;
+    boolean isPinned = References.pin(publishers.getOrDefault(spec.name(), "")).isPresent();
     if (caller == null || isPinned) {
       return Optional.empty();
     }

@@ -2,6 +2,7 @@ package tollgate.cli.user;
 
 import static tollgate.cli.ReceiptText.row;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,10 +24,13 @@ import tollgate.schema.ServiceQuery;
 
 /** A service on a network, with the declarations by which its values are read and shown. */
 record LiveService(Name name, Published found, Service declared, long minHeight, Session session) {
-  static LiveService find(Name name, long minHeight, Session session) {
+  static LiveService find(PublishedName published, long minHeight, Session session)
+      throws IOException {
+    Name name = published.name();
     Published found =
         Session.await(
             session.client().borneOut(it -> it.published(name, minHeight), Function.identity()));
+    published.requirePin(found.deployment());
     return new LiveService(name, found, declaredBy(found), minHeight, session);
   }
 

@@ -54,6 +54,7 @@ final class NameCommand implements Action {
       Session session = target.session();
       Answer answer = Session.await(session.client().agreed(it -> ask(it, name), Answer::gist));
       Published found = answer.published();
+      published.requirePin(found.deployment());
       RunningContract contract =
           RunningContract.behind(found)
               .orElseThrow(() -> Failure.of("bad-program", "this release cannot read its program"));

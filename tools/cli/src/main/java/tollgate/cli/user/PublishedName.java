@@ -2,17 +2,32 @@ package tollgate.cli.user;
 
 import java.io.IOException;
 import picocli.CommandLine.Parameters;
+import tollgate.cli.Failure;
+import tollgate.codec.Hash;
 import tollgate.protocol.Name;
 
 /** The published name that a command is about. */
 final class PublishedName {
-  @Parameters(index = "0", paramLabel = "PUBLISHER", description = References.ADDRESS_HELP)
+  @Parameters(
+      index = "0",
+      paramLabel = "PUBLISHER",
+      description = {
+        References.ADDRESS_HELP,
+        "Add @ID to insist on the deployment that published it."
+      })
   String publisher;
 
   @Parameters(index = "1", paramLabel = "LABEL", description = "Such as bid/lot-7.")
   String label;
 
   Name name() throws IOException {
-    return new Name(References.address(publisher), label);
+    return new Name(References.publisher(publisher), label);
+  }
+
+  /** Refuses an answer about another deployment than the one that the user pinned. */
+  void requirePin(Hash found) {
+    if (!References.pin(publisher).orElse(found).equals(found)) {
+      throw Failure.of("replaced", "that name now belongs to another deployment, " + found);
+    }
   }
 }

@@ -32,7 +32,20 @@ final class References {
 
   private static final Pattern DEVELOPER = Pattern.compile("dev:(\\d{1,5})");
 
+  private static final String BEFORE_PIN = "@(?=\\p{XDigit}{64}$)";
+
   private References() {}
+
+  /** The address in PUBLISHER[@ID]. */
+  static Hash publisher(String text) throws IOException {
+    return address(text.split(BEFORE_PIN, 2)[0]);
+  }
+
+  /** The id in PUBLISHER[@ID]. */
+  static Optional<Hash> pin(String text) {
+    String[] parts = text.split(BEFORE_PIN, 2);
+    return parts.length == 2 ? Optional.of(id(parts[1])) : Optional.empty();
+  }
 
   static boolean isPasted(String reference) {
     // A file that is named like an address must not take its place.

@@ -109,13 +109,13 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
     List<Hash> pins = pinned.stream().map(Import::pin).toList();
     List<Header.Import> imports = program.program().header().imports();
     Map<String, VerifiedProgram> callees = new LinkedHashMap<>();
+    Map<Integer, VerifiedProgram> imported = new LinkedHashMap<>();
     for (int i = 0; i < pins.size(); i++) {
-      String name = imports.get(i).name();
+      int index = i;
       RunningContract.find(pins.get(i), 0, session)
-          .ifPresent(it -> callees.put(name, it.program()));
+          .ifPresent(it -> imported.put(index, it.program()));
     }
-    List<VerifiedProgram> imported =
-        callees.size() == imports.size() ? List.copyOf(callees.values()) : List.of();
+    imported.forEach((index, code) -> callees.put(imports.get(index).name(), code));
     SourceCheck againstFirst = sourceOf(contract, callees, session);
     // A service may have been written for what its imports' upgrades have added.
     Optional<SourceCheck> source =
@@ -132,7 +132,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
             .orElseGet(() -> Inspection.objectionToBuilt(program, imported));
     return flaw.isPresent() || imported.size() == imports.size()
         ? new Review(source, flaw, true)
-        : new Review(source, Inspection.doubtAboutBuilt(program), false);
+        : new Review(source, Inspection.doubtAboutBuilt(program, imported), false);
   }
 
   private static Map<String, VerifiedProgram> running(
@@ -168,7 +168,7 @@ record Review(Optional<SourceCheck> source, Optional<Unproved> flaw, boolean isC
 
   /** Its arguments are judged as of when it was signed, since its deadlines may have passed. */
   private static Optional<Unproved> flawOf(
-      Terms terms, List<VerifiedProgram> imported, List<Hash> pins, Session session) {
+      Terms terms, Map<Integer, VerifiedProgram> imported, List<Hash> pins, Session session) {
     Call call = Call.of(terms.intent(), terms.program()).orThrow();
     return Inspection.objection(
         call.instance(), imported, pins, session::supply, terms.intent().window().fromMs());

@@ -40,6 +40,8 @@ final class Sending {
   private static final String NOT_FOLLOWED =
       "dry run: cannot tell how it would end. Its messages were not run, and may fault.\nThe call itself would be ";
 
+  private static final String MAY_RUN = "The new code may already run: see tollgate name";
+
   @Mixin Target target;
 
   @Option(
@@ -73,6 +75,10 @@ final class Sending {
         verdict
             + ReceiptText.ofDryRun(receipt, id -> AssetNames.shown(id, session))
             + sites(receipt, session, console));
+    if (withdrawsNothing(deployment, receipt)) {
+      console.progress("Nothing would be withdrawn. " + MAY_RUN);
+      return Action.BAD_RESULT;
+    }
     return messages.isEmpty() ? exitCode(receipt) : Action.BAD_RESULT;
   }
 
@@ -94,14 +100,18 @@ final class Sending {
   private int conclude(Deployment deployment, Fate fate, Console console) throws IOException {
     CertifiedReceipt proof = Session.receiptOf(deployment, fate);
     int exitCode = report(proof, target.session(), console);
-    // The ledger announces each withdrawal that finds something posted.
-    if (exitCode == Action.OK
-        && proof.receipt().effects().events().isEmpty()
-        && ServiceTerms.of(DeploymentFile.callOf(deployment).instance()).withdraws()) {
-      console.progress("Nothing was withdrawn. The new code may already run: see tollgate name");
+    if (withdrawsNothing(deployment, proof.receipt())) {
+      console.progress("Nothing was withdrawn. " + MAY_RUN);
       return Action.BAD_RESULT;
     }
     return exitCode;
+  }
+
+  /** The ledger announces each withdrawal that finds something posted. */
+  private static boolean withdrawsNothing(Deployment deployment, Receipt receipt) {
+    return exitCode(receipt) == Action.OK
+        && receipt.effects().events().isEmpty()
+        && ServiceTerms.of(DeploymentFile.callOf(deployment).instance()).withdraws();
   }
 
   /** Fails while the deployment may still run. */

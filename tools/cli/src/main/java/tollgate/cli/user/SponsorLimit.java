@@ -21,9 +21,9 @@ final class SponsorLimit {
         : deployment.fundedBy(key);
   }
 
-  /** For a file, whose writer chose this key's role. An only signer sponsors no one. */
+  /** For a file, whose writer chose this key's role. To sign again gives nothing more. */
   Deployment coSign(Deployment deployment, SigningKey key) {
-    return allowsDraws || deployment.intent().signers().size() == 1
+    return allowsDraws || !deployment.awaitedSigners().contains(key.publicKey())
         ? deployment.fundedBy(key)
         : unless(Sponsorship.excessInAnyRole(deployment, key.publicKey()), deployment, key);
   }
@@ -37,7 +37,7 @@ final class SponsorLimit {
       throw Failure.of(
               "sponsor-gives-more", "a sponsor gives only fuel and deposit, but " + excess.get())
           .explained(
-              "Nothing was signed. If you mean to give that, sign with --key and --allow-draws. To be sponsored, the user signs first, and the program draws on a `purse wallet`.");
+              "Nothing was signed. If the deployment is your own, or you mean to give that, sign with --key and --allow-draws. To be sponsored, the user signs first, and the program draws on a `purse wallet`.");
     }
     return deployment.fundedBy(key);
   }

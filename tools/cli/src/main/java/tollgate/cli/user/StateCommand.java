@@ -73,6 +73,7 @@ final class StateCommand implements Action {
       }
       Optional<ContractState> plain = messages();
       if (plain.isPresent()) {
+        published.requirePin(plain.get().deployment());
         show(plain.get(), console);
       } else if (channel == null && key.isEmpty() && cursor == null) {
         service(console).showCells();
@@ -85,7 +86,7 @@ final class StateCommand implements Action {
 
   private ServiceState service(Console console) throws IOException {
     return new ServiceState(
-        LiveService.find(published.name(), minHeight, target.session()),
+        LiveService.find(published, minHeight, target.session()),
         console,
         new AssetNames(target, References::address));
   }

@@ -1,6 +1,8 @@
 package tollgate.cli.user;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -15,6 +17,7 @@ import tollgate.kernel.Position;
 import tollgate.kernel.check.VerifiedProgram;
 import tollgate.protocol.Deployment;
 import tollgate.protocol.Effects;
+import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
 import tollgate.schema.ErrorCode;
@@ -43,7 +46,8 @@ final class TollProbe {
       return;
     }
     // A dry run fires no timer, and release 0.3.0 built programs that offer nothing there.
-    OptionalInt place = Inspection.underpaidSend(program, imported(deployment, session));
+    OptionalInt place =
+        Inspection.underpaidSend(program, List.copyOf(imported(deployment, session).values()));
     if (place.isPresent()) {
       String send = "the send in line " + Position.line(place.getAsInt());
       throw Failure.of("toll-unknown", send + " offers less than the toll of the name that it gets")
@@ -64,16 +68,18 @@ final class TollProbe {
     }
   }
 
-  /** The programs of all its imports, or none if a name or its code is not there. */
-  static List<VerifiedProgram> imported(Deployment deployment, Session session) {
-    List<Optional<VerifiedProgram>> programs =
-        deployment.intent().imports().stream()
-            .map(each -> published(each.name(), session.client()))
-            .map(published -> published.flatMap(Published::program))
-            .toList();
-    return programs.contains(Optional.empty())
-        ? List.of()
-        : programs.stream().flatMap(Optional::stream).toList();
+  /** By index, the programs of those imports whose pinned deployments publish them now. */
+  static Map<Integer, VerifiedProgram> imported(Deployment deployment, Session session) {
+    List<Import> imports = deployment.intent().imports();
+    Map<Integer, VerifiedProgram> programs = new HashMap<>();
+    for (int i = 0; i < imports.size(); i++) {
+      int index = i;
+      published(imports.get(index).name(), session.client())
+          .filter(it -> it.deployment().equals(imports.get(index).pin()))
+          .flatMap(Published::program)
+          .ifPresent(it -> programs.put(index, it));
+    }
+    return programs;
   }
 
   static Optional<Published> published(Name name, Client client) {

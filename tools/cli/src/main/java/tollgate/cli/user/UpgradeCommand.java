@@ -64,6 +64,7 @@ final class UpgradeCommand implements Action {
     try (Target target = signing.sending.open()) {
       Signing.Party party = signing.gatherWithWallet(from);
       Published found = target.session().published(name);
+      published.requirePin(found.deployment());
       if (found.upgradable().isEmpty()) {
         throw Failure.of("not-upgradable", "that is no service that was declared upgradable");
       }

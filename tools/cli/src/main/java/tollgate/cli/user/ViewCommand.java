@@ -48,7 +48,7 @@ final class ViewCommand implements Action {
   @Override
   public int run(Console console) throws IOException {
     try (var _ = target) {
-      LiveService service = LiveService.find(published.name(), minHeight, target.session());
+      LiveService service = LiveService.find(published, minHeight, target.session());
       List<Signature> views =
           service.declared().published().stream().filter(Signature::isView).toList();
       Signature wanted = LiveService.member("view", view, views, Signature::name);

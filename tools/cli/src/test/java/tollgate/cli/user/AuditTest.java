@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
@@ -20,6 +19,7 @@ import tollgate.launch.Lease;
 class AuditTest {
   private static final String FRONT =
       "import pay new poke in { publish poke | contract poke(@to: Address) = { %s } }";
+  private static final String UNSENT = "ab".repeat(32);
 
   @TempDir static Path folder;
   private static Desk desk;
@@ -80,9 +80,47 @@ class AuditTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/sign-and-submit-pass-what-deploy-refuses.md",
-      withExceptions = AssertionError.class)
+  void anUnpublishedImportDoesNotHideAnothersFlaw() throws IOException {
+    Files.writeString(
+        folder.resolve("bell.rho"), "new bell in { publish bell | contract bell() = { Nil } }");
+    Files.writeString(
+        folder.resolve("two.rho"),
+        "import bell from \"bell.rho\" " + FRONT.formatted("pay!(to) | bell!()"));
+    passes("build two.rho --import pay=dev:0 --allow-faults --no-source --out two.json");
+    String deploy = "deploy two.json --import bell=dev:0@" + UNSENT;
+    passes(deploy + " --allow-faults --out masked.json");
+
+    assertRefused("masked.json", " --network net", "caller-lost");
+    assertThat(desk.run(deploy + " --json").errorCode()).isEqualTo("caller-lost");
+  }
+
+  @Test
+  void aNamesPresentCodeDoesNotVouchForAnotherPin() throws IOException {
+    Files.writeString(
+        folder.resolve("decoy.rho"),
+        "new pay in { publish pay | contract pay(@to: Address) = { Nil } }");
+    passes("deploy decoy.rho --key dev:1");
+    desk.awaitLaggards();
+    passes("deploy front.json --allow-faults --out later.json --import pay=dev:1@" + UNSENT);
+
+    assertThat(passes("sign later.json --network net"))
+        .containsPattern("unchecked .* may refuse it as caller-lost");
+  }
+
+  @Test
+  void aBuiltFileIsClearedForTypeScriptOnlyIfItsImportsShowItSound() throws IOException {
+    passes("build front.json --out blind.json");
+    assertThat(folder.resolve("blind.json")).content().contains("caller-lost", "--import");
+
+    Files.writeString(
+        folder.resolve("guard.rho"), FRONT.formatted("if (caller() == deployer()) { pay!(to) }"));
+    passes("build guard.rho --import pay=dev:0 --out guard.json");
+    passes("build guard.json --import pay=dev:0 --out cleared.json");
+    assertThat(folder.resolve("cleared.json"))
+        .hasSameTextualContentAs(folder.resolve("guard.json"));
+  }
+
+  @Test
   void aBuiltFileIsCheckedForTypeScriptWithItsImports() throws IOException {
     Call call = desk.run("build front.json --import pay=dev:0 --out checked.json --json");
 

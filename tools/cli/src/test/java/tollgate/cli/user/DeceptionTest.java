@@ -181,6 +181,8 @@ class DeceptionTest {
     write(UPGRADABLE.formatted("hasty", "method grab() { }"));
     send("upgrade dev:0 hasty it.rho");
     deploy("Nil");
+    desk.awaitLaggards();
+    assertThat(desk.run("upgrade dev:0 hasty --withdraw --dry-run").exitCode()).isOne();
     assertThat(desk.run("upgrade dev:0 hasty --withdraw").exitCode()).isOne();
     desk.run("upgrade dev:0 hasty --withdraw --out late.json");
     assertThat(desk.run("submit late.json").exitCode()).isOne();
@@ -189,7 +191,44 @@ class DeceptionTest {
     deploy(slow.formatted("slow", ""));
     write(slow.formatted("slow", "method grab() { }"));
     send("upgrade dev:0 slow it.rho");
+    desk.awaitLaggards();
+    assertThat(desk.run("upgrade dev:0 slow --withdraw --dry-run").exitCode()).isZero();
     assertThat(desk.run("upgrade dev:0 slow --withdraw").exitCode()).isZero();
+  }
+
+  @Test
+  void aPinBindsEveryCommandThatTakesAName() throws IOException {
+    Hash plain = deploy("new gong in { publish gong | contract gong() = { Nil } }");
+    Hash service =
+        deploy(UPGRADABLE.formatted("dial", "method turn() { } view v(): Nat { return 1 }"));
+    for (String words :
+        List.of(
+            "state dev:0@%s gong",
+            "state dev:0@%s dial",
+            "name dev:0@%s dial",
+            "view dev:0@%s dial v",
+            "call dev:0@%s dial turn",
+            "upgrade dev:0@%s dial it.rho")) {
+      boolean isPlain = words.endsWith("gong");
+      Call other = desk.run(words.formatted(isPlain ? service : plain) + " --json");
+      assertThat(other.errorCode()).as(words).isEqualTo("replaced");
+      Call same = desk.run(words.formatted(isPlain ? plain : service));
+      assertThat(same.exitCode()).as(same.err()).isZero();
+    }
+  }
+
+  @Test
+  void aMethodTakesNoArgumentThatItLacks() throws IOException {
+    deploy("service \"booth\" ends never { method buy(n: Nat, pay: Stack) { refund(pay) } }");
+    for (String extra : List.of("other=1", "n.asset=token", "feeMax=1", "depositMax=1")) {
+      Call call = desk.run("call dev:0 booth buy --arg n=1 --arg pay=1 --arg " + extra);
+      assertThat(call.err()).as(extra).contains("there is no parameter");
+    }
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      Name name = new Name(DevelopmentPurses.purse(0, 0).address(), "booth");
+      var draft = ServiceMethod.find(client, name, "buy").join().draft(client.network().domain());
+      assertThatThrownBy(() -> draft.argument("feeMax", 1)).hasMessageContaining("feeMax");
+    }
   }
 
   @Test

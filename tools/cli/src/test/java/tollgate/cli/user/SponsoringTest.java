@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.cli.Call;
 import tollgate.client.Draft;
 import tollgate.codec.Bytes;
@@ -114,12 +113,14 @@ class SponsoringTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/sponsor-as-the-only-signer.md",
-      withExceptions = AssertionError.class)
   void norDoesTheCommand() throws IOException {
     deploy(FROM_WALLET, "--signer dev:2");
     assertThat(desk.run("sign out.json --json --key dev:2").exitCode()).isNotZero();
+    assertThat(written().awaitedSigners()).containsExactly(SPONSOR.publicKey());
+
+    desk.run("sign out.json --key dev:2 --allow-draws");
+    assertThat(written().awaitedSigners()).isEmpty();
+    assertThat(desk.run("sign out.json --key dev:2").exitCode()).as("signing again").isZero();
   }
 
   @Test
