@@ -50,8 +50,8 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`). That is [fixed](bugs/honest-sources-accused-after-a-handover.md).
 - Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes. Tests showed both, and [both](bugs/dead-kept-connection-fails-a-source.md) are [fixed](bugs/leaver-that-closes-in-a-handshake.md).
 - In seven of 24,000 receipts, `charge.held` passed the purse's net change. Two were a long window's deposit. We repeated that case, and the charge is true: the unit is held, while the same call released the purse's older money. The other five were not traced.
-- `call` accepts an argument that the method lacks, `upgrade` refuses `PUBLISHER@ID`, and Java's `news` fails with a wait of `Long.MAX_VALUE`.
-- After a jar's time changed, the JVM's warnings broke `--json`.
+- `call` accepts an argument that the method lacks ([fixed](bugs/call-drops-a-false-limit.md)), `upgrade` refuses `PUBLISHER@ID` ([fixed](bugs/upgrade-takes-no-pin.md)), and Java's `news` fails with a wait of `Long.MAX_VALUE`.
+- After a jar's time changed, the JVM's warnings broke `--json`. Those of `replay` could, which is [fixed](bugs/jvm-warnings-break-json.md).
 - We thought that nothing stops 0.6.0 on data of rules 7. Started 10 s and 150 s after a switch, it exited with its reason, changed no file's size, and lost none of 582 receipts.
 - A validator that was restarted 2 s after a kill did not stay up, once. A devnet on a half-built tree died under heavy load, once.
 - By reading, `CheckedBatch` accepts an unlinked batch of history on an ended committee's certificate. That is [fixed](bugs/founder-forges-history-under-a-gap.md).
@@ -65,4 +65,4 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - A late `now() + x` timer loses its `else` if the service's timers can call `endAt`. Timers that each set two more held `on end` off for 40 s past `ends by`.
 - The analysis of payments refuses some sound sources, such as one that pays `if (n > 0)`, and takes a split's `else ()` at its word.
 - After a flipped bit, a validator served a wrong balance before it noticed the drift. Its proof was not checked.
-- A dry run of `upgrade --withdraw` exits with 0 though nothing is posted. The explorer does not retry a page after `busy`.
+- A dry run of `upgrade --withdraw` exits with 0 though nothing is posted. That is [fixed](bugs/dry-withdrawal-passes.md). The explorer does not retry a page after `busy`.

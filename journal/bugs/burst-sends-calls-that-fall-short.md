@@ -3,7 +3,7 @@
 - Ids: `burst-sends-calls-that-fall-short`
 - Status: open
 - Found by: a model tester
-- Test: [`TollsTest.theLibrarySendsNothingThatCannotPayAToll`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java)
+- Test: [`TollsTest.norDoesItSendABurstOfThem`](../../tools/cli/src/test/java/tollgate/cli/user/TollsTest.java)
 - Exposed: plain programs that trade names or code and are sent by a library
 - Meanwhile: call `dryRun` before `submit`
 
@@ -12,3 +12,6 @@
 **Cause.** After the shared dry run fell short, each call made its own. Those that had no answer in 5 s counted as no objection.
 
 **Undone, and not fixed.** Holding those back would have mended this. But the dry run also [let a stranger stop a worker](one-dear-message-blocks-a-worker.md), so it was removed before any release. The libraries now send every such call, as in 0.6.0. What remains is part of [an older bug](open-names-toll-can-be-raised.md).
+
+**The part that is safe.** `build old.json --import …` now refuses to clear a file for TypeScript if the import's own code shows that an offer is too low. No stranger's message can change that verdict.
+A shortfall that only a dry run shows is still sent, and Java sends both kinds.

@@ -197,6 +197,8 @@ test("neither calls nor reads go to a later holder of the name", async () => {
     async () => (await net.deploy(program, { signers })).status === "executed",
   );
   await assert.rejects(brief.cells(), /now names another service/);
+  const saved = JSON.parse(JSON.stringify(brief.name)) as typeof brief.name;
+  await assert.rejects(net.client.service(kinds, saved), /now names another service/);
   assert.equal((await brief.methods.add({ amount: 1n }, asBob).submit()).kind, "refused");
 });
 

@@ -82,6 +82,7 @@ final class BuildCommand implements Action {
   private Optional<Unproved> flawOf(BuiltProgram built) throws IOException {
     var imported = linking.imported(built, target);
     return Inspection.objectionToBuilt(built.program(), imported)
+        .or(() -> TollProbe.underpaidSend(built.program(), imported))
         .or(() -> Inspection.doubtAboutBuilt(built.program(), imported).map(BuildCommand::inDoubt));
   }
 

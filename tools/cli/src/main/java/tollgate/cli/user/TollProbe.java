@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,6 +19,7 @@ import tollgate.protocol.Effects;
 import tollgate.protocol.Import;
 import tollgate.protocol.Name;
 import tollgate.prover.Inspection;
+import tollgate.prover.Unproved;
 import tollgate.schema.ErrorCode;
 
 /**
@@ -46,11 +46,9 @@ final class TollProbe {
       return;
     }
     // A dry run fires no timer, and release 0.3.0 built programs that offer nothing there.
-    OptionalInt place =
-        Inspection.underpaidSend(program, List.copyOf(imported(deployment, session).values()));
-    if (place.isPresent()) {
-      String send = "the send in line " + Position.line(place.getAsInt());
-      throw Failure.of("toll-unknown", send + " offers less than the toll of the name that it gets")
+    Unproved why = underpaidSend(program, imported(deployment, session)).orElse(null);
+    if (why != null) {
+      throw Flaws.failureOf(why)
           .explained(
               "Nothing was sent. Build the program again from its source, which now prices that name. To send it all the same, add --allow-faults.");
     }
@@ -66,6 +64,15 @@ final class TollProbe {
                 "Nothing was sent. State what you offer where the name or the code is received, as in `till: Name<200>` or `@job: Proc<200>`, and listen for answers with a `for`. To send it all the same, add --allow-faults.");
       }
     }
+  }
+
+  static Optional<Unproved> underpaidSend(
+      VerifiedProgram program, Map<Integer, VerifiedProgram> imported) {
+    String message = "this send offers less than the toll of the name that it gets";
+    return Inspection.underpaidSend(program, List.copyOf(imported.values())).stream()
+        .mapToObj(
+            at -> new Unproved("toll-unknown", message, Position.line(at), Position.column(at), ""))
+        .findFirst();
   }
 
   /** By index, the programs of those imports whose pinned deployments publish them now. */

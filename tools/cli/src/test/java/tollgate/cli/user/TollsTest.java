@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,6 +22,7 @@ import tollgate.client.Client;
 import tollgate.client.Fate;
 import tollgate.launch.Devnet;
 import tollgate.launch.Lease;
+import tollgate.protocol.Deployment;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.JsonValue;
 import tollgate.schema.NetworkFile;
@@ -144,6 +146,33 @@ class TollsTest {
     desk.run("deploy customer.json --import open=dev:7 --out unpaid.json");
 
     assertThat(submittedByLibrary("unpaid.json")).isNotInstanceOf(Fate.Final.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/burst-sends-calls-that-fall-short.md",
+      withExceptions = AssertionError.class)
+  void norDoesItSendABurstOfThem() throws IOException {
+    openKiosk(" --key dev:10");
+    List<Deployment> burst = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      String file = "burst" + i + ".json";
+      desk.run("deploy customer.json --import open=dev:10 --out " + file);
+      burst.add(DeploymentFile.read(folder.resolve(file)));
+    }
+
+    try (Client client = Client.open(NetworkFile.read(desk.net()))) {
+      var sent = burst.stream().map(client::submit).toList();
+      assertThat(sent).noneMatch(it -> it.join().fate() instanceof Fate.Final);
+    }
+  }
+
+  @Test
+  void aBuildThatUnderpaysItsImportIsNotClearedForTypeScript() throws IOException {
+    openKiosk(" --key dev:11");
+    desk.run("build customer.json --import open=dev:11 --out rebuilt.json");
+
+    assertThat(folder.resolve("rebuilt.json")).content().contains("toll-unknown");
   }
 
   @Test
