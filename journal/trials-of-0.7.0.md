@@ -60,8 +60,8 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - By reading, a bulk job of over 30 s, such as a large snapshot, may now make all validators drop consensus frames at once. It would, but by reading it takes hung disks: a snapshot's state is synced a MiB at a time, and merges and scrubs go in steps. In `StateOnDiskTest`, all are ready within 5 s of the end of such a hang.
 - Two archives that were copied from one folder share a hold. An archive's log says "ready" before its cuts are filled. Both were true, and are fixed: see [the first](bugs/lone-archive-loses-cuts.md) and [the second](bugs/ready-lags-a-hung-disk.md).
 - By reading, held cuts cannot be served once history has pruned their checkpoints (`Feeder.unproved`). Images of one archive's disk still share a hold. Both were true, and [both](bugs/held-cuts-lose-their-proofs.md) are [fixed](bugs/image-takes-an-archives-hold.md).
-- By reading, three joiners of a sole founder that are restored by `rsync -a` after reboots format themselves as originals.
-- A survivor whose folder is moved after `recover` stalls the recovery, and `resume` refuses. Deleting `copied` ends that.
+- By reading, three joiners of a sole founder that are restored by `rsync -a` after reboots format themselves as originals. They did, and forked. That is [fixed](bugs/restored-mark-passes-for-new.md).
+- A survivor whose folder is moved after `recover` stalls the recovery, and `resume` refuses. That is [fixed](bugs/moved-survivor-stalls-a-recovery.md).
 - A late `now() + x` timer loses its `else` if the service's timers can call `endAt`. Timers that each set two more held `on end` off for 40 s past `ends by`.
 - The analysis of payments refuses some sound sources, such as one that pays `if (n > 0)`, and takes a split's `else ()` at its word.
 - After a flipped bit, a validator served a wrong balance before it noticed the drift. Its proof was not checked.

@@ -29,7 +29,22 @@ These are within the fault limit, or already have the operators' word. They keep
 |---|---|---|
 | A launch, or a joiner's first start | A name in shared memory, from `format` to the first vote | A disk that has never voted: an image taken after formatting would start a second history from the genesis. A flag on the first start: it breaks every launch script, and ends up in a unit file |
 | A handover | The process could vote before the epoch ended | The age of the epoch alone: a move that takes over 10 s, with one of four down, then waits for ever. `PlantedBugsTest` shows it |
+| A joiner that followed | [A quorum signed its nonce](#a-joiners-challenge) before the epoch ended. It needs no wait | Its readiness, which [rests on a clock](bugs/slow-clock-gives-a-restored-joiner-a-token.md) |
 | A recovery | Every named survivor has answered | The order alone, which is a file, and so comes back with a backup |
+
+## A joiner's challenge
+
+A member that was ready before a handover knows that its key has not voted since. A follower sees only certificates, which may be old. So joiners waited as restarts do, and [two](bugs/many-joiners-wait-for-an-absent-member.md) [changes](bugs/one-restart-at-a-replacement-needs-resume.md) within the fault limit stalled.
+Now a follower with a formatted disk sends every member a nonce, which a member signs only while it is ready and has not run its epoch's last cut. The argument is in `Challenge`.
+
+| Weighed | Why not |
+|---|---|
+| Over a third of the signatures | Liars and members that missed the end can be that many |
+| Unsigned answers | An API may be plain HTTP behind any proxy |
+| The nonce in a deployment | It needs a purse, or new rules |
+| Members remember followers, and tell them after the handover | Strangers could fill that memory, and leavers have no link to say it on |
+
+A follower with `--only-sources` asks those alone, so it gains only if they are a quorum. Whoever holds [a past quorum's keys](bugs/retired-keys-deceive-old-clients.md) can deceive a joiner that was restored to that epoch, as they can a client.
 
 ## Machines that stayed up
 

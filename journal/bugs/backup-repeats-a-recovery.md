@@ -11,4 +11,4 @@
 
 **Fix.** A survivor that is a copy stays one, and its answer is no survivor's.
 
-**Cost.** A survivor whose folder is moved after `recover` needs `copied` deleted. Images of the survivors with the order are [a power cut during the recovery](restored-disks-can-still-fork.md).
+**Cost.** A survivor whose folder is moved after `recover` [needs `resume`](moved-survivor-stalls-a-recovery.md). Images of the survivors with the order are [a power cut during the recovery](restored-disks-can-still-fork.md).

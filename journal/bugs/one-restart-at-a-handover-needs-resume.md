@@ -9,6 +9,6 @@
 
 **Cause.** After a slow handover the other two vote, but are not ready until a cut is final, which needs the third. So they could not bear it out.
 
-**Fix.** A process that was ready in the epoch before answers as ready once it votes. It has forgotten nothing, which is all that the answer is used for. That takes two members who stay, so [a replacement still stalls](one-restart-at-a-replacement-needs-resume.md).
+**Fix.** A process that was ready in the epoch before answers as ready once it votes. It has forgotten nothing, which is all that the answer is used for. That takes two members who stay, so [a replacement needed more](one-restart-at-a-replacement-needs-resume.md).
 
 **Cost.** None.

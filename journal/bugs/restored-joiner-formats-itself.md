@@ -11,4 +11,4 @@
 
 **Fix.** A trace bars the automatic format. That format issues no token. At first it issued one once the follower was ready, which [a slow clock defeated](slow-clock-gives-a-restored-joiner-a-token.md).
 
-**Cost.** A joiner [waits for its peers](many-joiners-wait-for-an-absent-member.md) as a restart does, unless it is given `--format`.
+**Cost.** A joiner that [starts after its handover](many-joiners-wait-for-an-absent-member.md) waits for its peers as a restart does, unless it is given `--format`.

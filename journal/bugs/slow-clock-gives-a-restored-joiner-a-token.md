@@ -15,4 +15,4 @@
 
 **Not tried.** Demanding new heights for some seconds would stop a stale source, but not one that replays old cuts at their pace.
 
-**Cost.** [Many joiners wait for an absent member](many-joiners-wait-for-an-absent-member.md), unless they were given `--format`.
+**Cost.** [Many joiners waited for an absent member](many-joiners-wait-for-an-absent-member.md), until a later fix.

@@ -116,8 +116,9 @@ public final class Consensus implements Ordering {
   }
 
   /**
-   * Before the start: says that this very process was ready before the last epoch ended. No earlier
-   * run can then have voted in this one, so it votes as soon as it has caught up.
+   * Before the start: says that this very process was ready before the last epoch ended, or had a
+   * quorum's word that it had not. No earlier run can then have voted in this one, so it votes as
+   * soon as it has caught up.
    */
   public void enterUnvoted() {
     trust.onUnvoted();

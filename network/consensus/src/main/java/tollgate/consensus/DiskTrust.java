@@ -27,8 +27,9 @@ import java.util.stream.IntStream;
  *
  * <p>Within the fault limit over two-thirds are ready, so the first holds, except where no one is
  * ready yet: at a launch, after a handover, and in a recovery. There the process has a reason of
- * its own to {@linkplain #presumeCurrent presume} its disk current. In any other case it takes an
- * operator's {@linkplain #vouch word}. Neither is written down, or a restore would bring it back.
+ * its own to {@linkplain #presumeCurrent presume} its disk current, or proof that its key is
+ * {@linkplain #onUnvoted yet to vote}. In any other case it takes an operator's {@linkplain #vouch
+ * word}. Neither is written down, or a restore would bring it back.
  */
 final class DiskTrust {
   /** How long silent peers have to show up a disk that is presumed current. */
@@ -43,6 +44,7 @@ final class DiskTrust {
 
   private final BitSet originals = new BitSet();
   private boolean isCopy;
+  private boolean isSurvivor;
   private boolean isUnvoted;
   private boolean isPresumed;
   private boolean isVouchedFor;
@@ -58,6 +60,16 @@ final class DiskTrust {
 
   boolean isCopy() {
     return isCopy;
+  }
+
+  /** A recovery's order names this disk. */
+  void onNamedSurvivor() {
+    isSurvivor = true;
+  }
+
+  /** Whether the lost disks are waiting for an answer that a copy cannot give. */
+  boolean holdsUpRecovery() {
+    return isSurvivor && isCopy && answered.cardinality() >= context.committee().quorum() - 1;
   }
 
   /** See {@link Consensus#presumeDiskCurrent}. */
@@ -80,8 +92,16 @@ final class DiskTrust {
 
   /** See {@link Consensus#vouchForDisk}. */
   boolean vouch() {
-    isVouchedFor = !isUnheardCopy();
-    return isVouchedFor;
+    if (isUnheardCopy()) {
+      return false;
+    }
+    if (holdsUpRecovery()) {
+      // The order was the operators' word for the original, and this renews it for the copy.
+      isCopy = false;
+    } else {
+      isVouchedFor = true;
+    }
+    return true;
   }
 
   void onAnswer(int peer, Standing standing, boolean isFromCopy) {

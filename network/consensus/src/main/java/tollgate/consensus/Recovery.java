@@ -139,6 +139,8 @@ final class Recovery {
       // Whatever the disk says: the operators did not vouch for it.
       standing = Standing.LOST;
       trust.setCopy(false);
+    } else if (isAfterDisaster) {
+      trust.onNamedSurvivor();
     }
   }
 
@@ -162,8 +164,9 @@ final class Recovery {
             && !isTrustingDisk
             && !isUnbroken
             && !hasEpochEnded
-            && isStalled()
-            && context.microsSince(quorumMicros) > STALL_MICROS;
+            && context.microsSince(finalizedMicros) > STALL_MICROS
+            && (trust.holdsUpRecovery()
+                || (hasUnlostQuorum() && context.microsSince(quorumMicros) > STALL_MICROS));
     return isHeldUp ? trust.awaited() : List.of();
   }
 

@@ -12,6 +12,7 @@ import tollgate.host.Network;
 import tollgate.node.config.NodeConfig;
 import tollgate.node.host.CopyWatch;
 import tollgate.schema.BaseUrl;
+import tollgate.schema.NetworkFile;
 import tollgate.validator.Post;
 import tollgate.validator.Validator;
 import tollgate.validator.feed.Following;
@@ -55,7 +56,14 @@ final class FollowerWiring implements Wiring {
   @Override
   public void start(Validator validator, EpochWatch epochWatch) {
     Disk votes = EpochDisk.of(parts.data().disk(), validator.committee());
-    if (!Consensus.remembersVotes(votes, 0)) {
+    if (Consensus.remembersVotes(votes, 0)) {
+      List<URI> members =
+          parts.files().follow().onlySources()
+              ? links.apis()
+              : parts.files().network().validators().stream().map(NetworkFile.Seat::api).toList();
+      validator.challengeMembers(
+          parts.timers(), members.size(), new SourceLinks(parts.timers(), members));
+    } else {
       LOG.log(
           Level.INFO,
           "its folder was not formatted, so it would join the committee as a lost disk");

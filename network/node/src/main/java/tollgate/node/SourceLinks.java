@@ -30,6 +30,7 @@ import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
 import tollgate.schema.Problem;
 import tollgate.validator.answer.Unavailable;
+import tollgate.validator.epoch.Challenge;
 import tollgate.validator.feed.Following;
 import tollgate.validator.feed.HoldRequest;
 import tollgate.validator.peers.Message;
@@ -38,13 +39,15 @@ import tollgate.validator.peers.Message;
  * A follower's network. Each frame is a request to a source's API, and the answer comes back as a
  * frame. So a source needs no other port, and may stand behind any proxy.
  */
-final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
+final class SourceLinks implements Network, Following.Upstream, Detour.Helpers, Challenge.Places {
   private static final System.Logger LOG = System.getLogger(SourceLinks.class.getName());
   private static final int VALIDATORS_MAX = 8;
   private static final int REQUESTS_EACH_MAX = 64;
   private static final Duration FRAME_TIME_MAX = Duration.ofSeconds(30);
   private static final String FEED = "/v1/feed";
   private static final Duration PROMPT_TIME_MAX = Duration.ofSeconds(1);
+  private static final Duration CHALLENGE_TIME_MAX = Duration.ofSeconds(5);
+  private static final int CHALLENGE_BYTES_MAX = 4 << 10;
   private static final int ANSWERS_BYTES_MAX = 1 << 20;
   private static final long RETRY_MICROS_MIN = 250_000;
   private static final long RETRY_MICROS_MAX = 4_000_000;
@@ -195,6 +198,15 @@ final class SourceLinks implements Network, Following.Upstream, Detour.Helpers {
                         new Detour.Help(helper, Bytes.wrap(api.post(FEED, frame, FRAME_BYTES_MAX))),
                     reply),
             () -> reply.accept(Optional.empty()));
+  }
+
+  @Override
+  public void ask(int source, byte[] frame, Consumer<Optional<byte[]>> answer) {
+    post(
+        sources.get(source),
+        CHALLENGE_TIME_MAX,
+        api -> api.post(FEED, frame, CHALLENGE_BYTES_MAX),
+        answer);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import tollgate.host.ScopedLoop;
 import tollgate.protocol.Checkpoint;
 import tollgate.protocol.Handover;
 import tollgate.validator.door.Lane;
+import tollgate.validator.epoch.Challenge;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.Certifier;
 import tollgate.validator.execution.Executor;
@@ -36,6 +38,7 @@ import tollgate.validator.feed.Following;
 import tollgate.validator.feed.Forwarder;
 import tollgate.validator.feed.KeptCuts;
 import tollgate.validator.metrics.Metrics;
+import tollgate.validator.peers.Guest;
 import tollgate.validator.peers.Peers;
 import tollgate.validator.rules.Switcher;
 import tollgate.validator.snapshot.Recovery;
@@ -217,6 +220,21 @@ final class Epoch implements Feeder.Origin {
   Role.Voter voter() {
     Invariant.check(role instanceof Role.Voter, "only a member votes");
     return (Role.Voter) role;
+  }
+
+  /** Anyone may ask, so it signs off the loop, and within the guests' budget. */
+  void answer(Guest guest, Challenge.Request request, Consumer<Optional<byte[]>> reply) {
+    boolean isQueued =
+        post instanceof Post.Member own
+            && succession.isInOffice()
+            && peers.serveGuest(
+                guest,
+                () -> request.answer(committee, own.signer()),
+                frame -> frame.length,
+                frame -> reply.accept(Optional.of(frame)));
+    if (!isQueued) {
+      reply.accept(Optional.empty());
+    }
   }
 
   /** Only one that left with this epoch can have had every height of its time as a member. */

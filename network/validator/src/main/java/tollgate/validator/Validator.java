@@ -41,6 +41,7 @@ import tollgate.validator.door.Admission;
 import tollgate.validator.door.Arrival;
 import tollgate.validator.door.Door;
 import tollgate.validator.door.Lane;
+import tollgate.validator.epoch.Challenge;
 import tollgate.validator.epoch.Succession;
 import tollgate.validator.execution.BlockChecks;
 import tollgate.validator.execution.Certified;
@@ -98,6 +99,9 @@ public final class Validator implements Network.Receiver {
   private Runnable opening = this::openDisk;
 
   private boolean isOutOfNewest;
+
+  /** Of this epoch or an earlier one. */
+  private Optional<Challenge> challenge = Optional.empty();
 
   /** A member in the first epoch. */
   public Validator(
@@ -244,6 +248,18 @@ public final class Validator implements Network.Receiver {
     return lasting.cuts().fillFrom(reaching, sources, committee());
   }
 
+  /** For a follower that may join: see {@link Challenge}. The timers end with the epoch. */
+  public void challengeMembers(Loop timers, int placeCount, Challenge.Places places) {
+    if (!isChallengeMet()) {
+      challenge = Optional.of(new Challenge(timers, host.random(), committee(), places));
+      challenge.get().start(placeCount);
+    }
+  }
+
+  private boolean isChallengeMet() {
+    return challenge.filter(Challenge::hasQuorum).isPresent();
+  }
+
   /** Takes the newest committee that verified handovers show, however many epochs ahead. */
   public void onNewestCommittee(Committee newest) {
     isOutOfNewest = epoch.isMissingFrom(newest.members());
@@ -310,6 +326,10 @@ public final class Validator implements Network.Receiver {
           consensus().enterUnvoted();
         }
       }
+    } else if (!isFollower() && isChallengeMet()) {
+      consensus().enterUnvoted();
+      // A member may meet a twin, after which this would prove nothing.
+      challenge = Optional.empty();
     }
     opening = () -> takeOverFrom(before, keepsLedger);
   }
@@ -358,8 +378,8 @@ public final class Validator implements Network.Receiver {
   }
 
   /**
-   * Answers once a request of a follower's, which anyone may make: for cuts, offers, a snapshot or
-   * history. There may be no frame to answer with.
+   * Answers once a request of a follower's, which anyone may make: for cuts, offers, a snapshot,
+   * history or a challenge. There may be no frame to answer with.
    *
    * @throws MalformedException if it is no such request
    */
@@ -373,6 +393,8 @@ public final class Validator implements Network.Receiver {
     } else if (HoldRequest.isFrame(frame)) {
       lasting.cutHold().onRequest(HoldRequest.fromFrame(frame));
       reply.accept(Optional.empty());
+    } else if (Challenge.Request.isFrame(frame)) {
+      epoch.answer(guest, Challenge.Request.fromFrame(frame), reply);
     } else {
       keeper.onGuestsFrame(guest, frame, reply);
     }

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NewKeyMarkTest {
   @TempDir Path dir;
@@ -26,5 +28,22 @@ class NewKeyMarkTest {
     assertThat(NewKeyMark.spend(backup.resolve("a.key"))).isFalse();
     assertThat(NewKeyMark.spend(key)).isTrue();
     assertThat(NewKeyMark.spend(key)).isFalse();
+  }
+
+  /** As by rsync, which leaves the unchanged key alone. The second has no times of birth. */
+  @ParameterizedTest
+  @ValueSource(strings = {"creationTime", "lastModifiedTime"})
+  void aMarkThatIsRestoredBesideItsKeyCountsForNothing(String birth) throws Exception {
+    Path key = dir.resolve("a.key");
+    Path mark = dir.resolve("a.key.unused");
+    ValidatorKeyFile.create(key);
+    NewKeyMark.issue(key, birth);
+    Files.copy(mark, backup.resolve("mark"), COPY_ATTRIBUTES);
+    // Files' times move in ticks of some milliseconds.
+    Thread.sleep(50);
+    assertThat(NewKeyMark.spend(key, birth)).isTrue();
+
+    Files.copy(backup.resolve("mark"), mark, COPY_ATTRIBUTES);
+    assertThat(NewKeyMark.spend(key, birth)).isFalse();
   }
 }

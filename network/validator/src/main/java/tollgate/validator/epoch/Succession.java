@@ -288,8 +288,17 @@ public final class Succession {
     return hasServed;
   }
 
+  /** Whether this is a ready member whose key has not signed the epoch's last checkpoint. */
+  public boolean isInOffice() {
+    return !incumbent.isFollower() && incumbent.isReady() && knowsOfNoEnd();
+  }
+
+  private boolean knowsOfNoEnd() {
+    return last == null && handover == null && !hasGoneOn;
+  }
+
   private void noteService() {
-    hasServed |= last == null && handover == null && !hasGoneOn && incumbent.mayVote();
+    hasServed |= knowsOfNoEnd() && incumbent.mayVote();
   }
 
   public void tick() {

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tollgate.codec.Hash;
+import tollgate.consensus.Consensus;
 import tollgate.consensus.EpochDisk;
 import tollgate.crypto.Committee;
 import tollgate.crypto.FakeSignatures;
@@ -437,7 +438,33 @@ final class EpochRig {
       started.succession().whenEnded(this::moveOnIfDue);
       traceVotes();
       started.start();
+      challengeMembers();
       loop.after(0, this::watch);
+    }
+
+    private void challengeMembers() {
+      Committee ours = committees.get(epoch);
+      FakeLoop own = loop;
+      if (!sitsIn(ours) && Consensus.remembersVotes(EpochDisk.of(disk, ours), 0)) {
+        validator()
+            .challengeMembers(
+                own,
+                ours.size(),
+                (seat, frame, answer) -> {
+                  List<byte[]> heard = new ArrayList<>();
+                  Machine asked = at(keyOf(ours, seat));
+                  if (!cutOff.get(key) && !cutOff.get(asked.key)) {
+                    asked.serve(frame, heard::add);
+                  }
+                  own.after(100_000, () -> answer.accept(heard.stream().findFirst()));
+                });
+      }
+    }
+
+    private void serve(byte[] request, Consumer<byte[]> deliver) {
+      loop.after(
+          1_000,
+          () -> validator().serveFollower(Guest.STRANGER, request, it -> it.ifPresent(deliver)));
     }
 
     private void traceVotes() {
@@ -499,15 +526,7 @@ final class EpochRig {
       return new Network() {
         @Override
         public void send(int source, byte[] request) {
-          Consumer<byte[]> deliver = it -> own.after(1_000, () -> onReply(source, it));
-          at(source)
-              .loop()
-              .after(
-                  1_000,
-                  () ->
-                      at(source)
-                          .validator()
-                          .serveFollower(Guest.STRANGER, request, it -> it.ifPresent(deliver)));
+          at(source).serve(request, it -> own.after(1_000, () -> onReply(source, it)));
         }
 
         private void onReply(int source, byte[] frame) {
@@ -638,6 +657,7 @@ final class EpochRig {
       validator().succession().whenEnded(this::moveOnIfDue);
       traceVotes();
       validator().start();
+      challengeMembers();
       List<Runnable> waiting = List.copyOf(early);
       early.clear();
       waiting.forEach(Runnable::run);

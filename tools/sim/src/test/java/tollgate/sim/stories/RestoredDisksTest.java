@@ -3,7 +3,9 @@ package tollgate.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tollgate.sim.world.Cluster.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -19,6 +21,8 @@ import tollgate.crypto.Ballot;
 import tollgate.host.Loop.Worker;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.sim.world.Member;
+import tollgate.validator.epoch.Challenge;
+import tollgate.validator.peers.Guest;
 
 /** When a restarted validator votes on its disk's word, under the default settings. */
 class RestoredDisksTest {
@@ -186,15 +190,30 @@ class RestoredDisksTest {
     assertThat(epochs.handovers).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void unlessTheirOperatorsResumeThem(int copies) {
+    EpochRig epochs = new EpochRig(1, 4, 4);
+    var recovery = epochs.change(range(0, 4), 0, 1);
+    epochs.machines.subList(2, 4).forEach(it -> it.wipe(0));
+    epochs.machines.forEach(it -> it.start(recovery));
+    range(0, copies).forEach(it -> epochs.at(it).validator().doubtDisk());
+    for (EpochRig.Machine copy : epochs.machines.subList(0, copies)) {
+      epochs.world.runFor(15 * SECOND);
+      assertThat(epochs.handovers).isEmpty();
+      assertThat(copy.validator().status().warnings().awaited()).isNotEmpty();
+      assertThat(copy.validator().vouchForDisk()).isTrue();
+    }
+    epochs.awaitEpoch(1);
+    epochs.audit();
+  }
+
   @Test
   void oneRestartAtAHandoverWithAMemberDownNeedsNoOperator() {
     restartOneAtAHandover(new EpochRig(1, 4), range(0, 4));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/one-restart-at-a-replacement-needs-resume.md",
-      withExceptions = AssertionError.class)
   void norDoesOneAtAReplacement() {
     EpochRig epochs = new EpochRig(1, 4);
     epochs.at(4).follow();
@@ -207,11 +226,64 @@ class RestoredDisksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/many-joiners-wait-for-an-absent-member.md",
-      withExceptions = AssertionError.class)
   void norDoThreeThatFormattedThemselves() {
     growFromOneToFourWithOneDown(EpochRig.Machine::followUnvouched);
+  }
+
+  /** The founder that missed the end answers their challenges, but is no quorum. */
+  @Test
+  void restoredJoinersWaitThoughAMemberOfTheEndedEpochIsStillInOffice() {
+    EpochRig epochs = new EpochRig(1, 4);
+    List<EpochRig.Machine> joiners = epochs.machines.subList(4, 10);
+    joiners.forEach(EpochRig.Machine::followUnvouched);
+    epochs.world.runFor(5 * SECOND);
+    List<Runnable> restores = joiners.stream().map(EpochRig.Machine::backUp).toList();
+    epochs.cutOff.set(3);
+    epochs.untold.set(3);
+    epochs.propose(0, epochs.change(range(0, 10)));
+    epochs.await("they vote", () -> joiners.stream().allMatch(it -> votedViewOf(it) > 20));
+    epochs.cutOff.clear();
+    joiners.forEach(EpochRig.Machine::losePower);
+    epochs.world.runFor(SECOND);
+    range(0, 3).forEach(it -> epochs.at(it).losePower());
+    restores.forEach(Runnable::run);
+    epochs.world.runFor(10 * SECOND);
+    epochs.untold.clear();
+    epochs.world.runFor(30 * SECOND);
+
+    assertThat(joiners).allMatch(it -> it.epoch() == 1 && votedViewOf(it) == 0);
+  }
+
+  private static long votedViewOf(EpochRig.Machine machine) {
+    var status = machine.validator().status().consensus();
+    return status == null ? 0 : status.votedView();
+  }
+
+  @Test
+  void aMemberAnswersNoChallengeBeforeItIsReadyNorOnceItHasRunTheLastCut() {
+    EpochRig epochs = new EpochRig(1, 4);
+    assertThat(answersChallenge(epochs)).isTrue();
+    epochs.at(0).start();
+    assertThat(answersChallenge(epochs)).isFalse();
+    epochs.awaitEpoch(0);
+
+    for (EpochRig.Machine slow : epochs.machines.subList(1, 4)) {
+      slow.loop().setJobMicros(worker -> worker == Worker.BULK ? 20 * SECOND : 100);
+    }
+    epochs.propose(0, epochs.change(range(0, 4)));
+    epochs.world.runFor(2 * SECOND);
+    assertThat(answersChallenge(epochs)).isFalse();
+    epochs.at(0).start();
+    range(0, 10).forEach(_ -> assertThat(answersChallenge(epochs)).isFalse());
+    assertThat(epochs.handovers).isEmpty();
+  }
+
+  private static boolean answersChallenge(EpochRig epochs) {
+    List<Optional<byte[]>> answers = new ArrayList<>();
+    byte[] request = new Challenge.Request(Hash.ZERO).toFrame();
+    epochs.at(0).validator().serveFollower(Guest.STRANGER, request, answers::add);
+    epochs.world.runFor(SECOND);
+    return answers.getFirst().isPresent();
   }
 
   private static void growFromOneToFourWithOneDown(Consumer<EpochRig.Machine> follow) {
