@@ -14,8 +14,8 @@ Only the last three options were built. The others were judged by reasoning, wit
 | Each listed archive says what it still wants, and a switch holds cuts for anyone | Built second. An archive with default settings still lost its cuts |
 | Any archive says so | Chosen. A stranger can make a start read 1 GiB, which took 1.6 s for a bare log on our disk, and no lost deployment can be replaced |
 
-Every 2 s an archive sends its sources a `HoldRequest`, with the lowest height that it lacks and has not given up.
-While that is not the present, or none comes, `CutHold` stops pruning where it stood. That is a minute below what the archive last had, so it also covers what a power cut took from it.
+Every 2 s an archive sends its sources a `HoldRequest`, with the lowest height that it lacks or has not synced, and has not given up. It syncs every 10 s.
+While that cut is old enough to prune, or no request comes, `CutHold` stops pruning where it stood.
 
 A hold ends after 1 GiB of newer cuts, each charged 8 KiB more for its place in the heap. That is about 18 hours of an idle network, and under two at 20 cuts a second. History is held from the same height, since it has the cuts' proofs. A disk that is nearly short overrides it at once.
 Each hold's height and budget are the name of an empty file, rounded down to 2,048 heights and 16 MiB. So the name seldom changes while the archive keeps up, and restarts cannot prolong a hold.

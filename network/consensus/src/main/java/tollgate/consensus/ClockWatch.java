@@ -51,6 +51,9 @@ final class ClockWatch {
   private final Deque<Integer> turns;
   private final long[] askedMicros;
 
+  /** When each peer was sent the second of the polls that it has not answered. */
+  private final long[] askedAgainMicros;
+
   private long lastAskMicros;
   private long reviewedMicros;
   private long reviewedOwnMs;
@@ -69,6 +72,7 @@ final class ClockWatch {
     roundTrips = new RoundTrips(context);
     askedMicros = new long[context.committee().size()];
     Arrays.fill(askedMicros, NOT_ASKED);
+    askedAgainMicros = askedMicros.clone();
     turns =
         LeaderOrder.scattered(
             IntStream.range(0, askedMicros.length).boxed().toList(), context.self());
@@ -95,10 +99,13 @@ final class ClockWatch {
     return !context.peers().isLinked(peer) || isSilent(peer);
   }
 
-  /** Its last frames may have come after the poll set out. */
+  /**
+   * Its last frames may have come after the poll set out. One that hears nothing may still send.
+   */
   private boolean isSilent(int peer) {
     long sinceMicros = context.nowMicros() - ROUND_MICROS;
-    return askedMicros[peer] < sinceMicros && !context.peers().isHeardSince(peer, sinceMicros);
+    return (peer != context.self() && askedAgainMicros[peer] < sinceMicros)
+        || (askedMicros[peer] < sinceMicros && !context.peers().isHeardSince(peer, sinceMicros));
   }
 
   boolean isCutOff() {
@@ -150,6 +157,7 @@ final class ClockWatch {
     if (askedMicros[peer] != NOT_ASKED) {
       placement.onRoundTrip(peer, context.microsSince(askedMicros[peer]));
       askedMicros[peer] = NOT_ASKED;
+      askedAgainMicros[peer] = NOT_ASKED;
       if (aheadMs(peer) < -PEER_OFF_MS || clocks.readingMs(peer) < clocks.passedMs()) {
         roundTrips.probe(peer);
       }
@@ -206,7 +214,8 @@ final class ClockWatch {
     int peer = turns.remove();
     turns.add(peer);
     if (context.peers().isLinked(peer)) {
-      askedMicros[peer] = Math.min(askedMicros[peer], context.nowMicros());
+      long[] notedMicros = askedMicros[peer] == NOT_ASKED ? askedMicros : askedAgainMicros;
+      notedMicros[peer] = Math.min(notedMicros[peer], context.nowMicros());
       context.peers().send(peer, Message.Ask.POLL);
     }
   }

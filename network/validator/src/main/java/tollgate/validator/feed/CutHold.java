@@ -80,7 +80,7 @@ public final class CutHold {
     return stays.values().stream().mapToLong(Stay::height).min().orElse(Long.MAX_VALUE);
   }
 
-  /** Only an archive that lacks nothing moves its hold, and gets a new budget. */
+  /** Only an archive that has all aged cuts moves its hold, and gets a new budget. */
   public void onRequest(HoldRequest request) {
     onFed();
     if (certifiedHeight == 0) {
@@ -93,9 +93,7 @@ public final class CutHold {
             : stays.remove(Long.toHexString(request.formerRun()));
     Stay fresh = freshStay();
     if (held != null) {
-      boolean hasAll =
-          request.fromHeight() > Math.max(agedHeight, certifiedHeight - FeedPage.CUTS_MAX);
-      stays.put(run, hasAll && agedHeight > 0 ? fresh : held);
+      stays.put(run, request.fromHeight() > agedHeight && agedHeight > 0 ? fresh : held);
     } else if (stays.size() < HOLDS_MAX) {
       stays.put(run, fresh);
     } else if (!isSharedUntil(fresh.untilBytes() - STEP_BYTES)) {

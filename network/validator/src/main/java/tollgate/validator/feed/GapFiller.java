@@ -74,7 +74,7 @@ final class GapFiller {
     if (asked == null && !isBusy && now >= lookMicros) {
       goOn();
     }
-    if (kept.isArchive() && now >= remindMicros) {
+    if (kept.keepsAll() && now >= remindMicros) {
       remindMicros = now + REMIND_MICROS;
       askToHold();
     }

@@ -27,6 +27,9 @@ import tollgate.validator.history.Notes;
 public final class KeptCuts {
   private static final long LOOK_MICROS = 250_000;
 
+  /** Well within the minute for which sources keep cuts anyway, so that its hold keeps moving. */
+  private static final long SAVE_MICROS = 10_000_000;
+
   private final Loop loop;
   private final boolean isArchive;
   private final LongSupplier executedHeight;
@@ -51,6 +54,11 @@ public final class KeptCuts {
   private long run;
   private long formerRun;
   private long lookMicros = Long.MIN_VALUE;
+  private long saveMicros = Long.MIN_VALUE;
+
+  /** The first height above all the cuts that a power cut would leave. */
+  private long savedEndHeight;
+
   private boolean keepsAll;
   private boolean isFed;
   private Optional<GapFiller> votersFiller = Optional.empty();
@@ -115,6 +123,20 @@ public final class KeptCuts {
           },
           () -> lookMicros = loop.nowMicros() + LOOK_MICROS);
     }
+    if (keepsAll && now >= saveMicros) {
+      save();
+    }
+  }
+
+  private void save() {
+    long endHeight = lacks.endHeight();
+    saveMicros = Long.MAX_VALUE;
+    Runnable saved =
+        () -> {
+          savedEndHeight = endHeight;
+          saveMicros = loop.nowMicros() + SAVE_MICROS;
+        };
+    sync(() -> history.sync(saved));
   }
 
   /** Makes every cut that has run durable, if it keeps them. */
@@ -159,9 +181,9 @@ public final class KeptCuts {
     return firstNewGap().isPresent();
   }
 
-  /** Asks for every cut that it may lack, and has not given up. */
+  /** Asks for every cut that it may lack or lose, and has not given up. */
   HoldRequest holdRequest() {
-    long fromHeight = firstNewGap().map(Gap::fromHeight).orElse(lacks.endHeight());
+    long fromHeight = firstNewGap().map(Gap::fromHeight).orElse(savedEndHeight);
     if (run == 0) {
       beginRun();
     }
@@ -200,6 +222,10 @@ public final class KeptCuts {
   /** The greatest height whose receipts it has, from this run or an earlier one. */
   long shownHeight() {
     return history.coverage().high();
+  }
+
+  boolean keepsAll() {
+    return keepsAll;
   }
 
   boolean isArchive() {

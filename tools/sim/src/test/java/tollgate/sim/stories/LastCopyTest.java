@@ -311,6 +311,24 @@ class LastCopyTest {
     assertThat(brief.at(0).status().history().low()).isGreaterThan(returned);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {170, 195})
+  void soDoesOneThatLostPowerInAQuietSpell(int quietSeconds) {
+    Rig usual = new Rig(495, 1, Settings.STANDARD);
+    Settings settings = Settings.STANDARD.withRetention(Retention.ARCHIVE);
+    Follower away = new Follower(usual.cluster, 7, usual.cluster.members(), settings, false);
+    usual.payFor(1);
+    usual.world.runFor(quietSeconds * SECOND);
+    away.losePower();
+    usual.payFor(130);
+
+    away.restart();
+    usual.await("it serves", away::isReady);
+    usual.world.runFor(15 * SECOND);
+
+    assertThat(status(away).cutGaps()).isEmpty();
+  }
+
   @Test
   void soDoesOneWhoseOnlySourceHasSinceSkippedToASnapshot() {
     archive.wipe();

@@ -5,6 +5,7 @@ import static tollgate.sim.world.Cluster.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tollgate.host.Loop;
 
 /** What the metric of validators that are out is made from. */
 class WhoIsOutTest {
@@ -51,6 +52,24 @@ class WhoIsOutTest {
 
     assertThat(rig.at((paused + 1) % 4).status().unlinked()).isEmpty();
     assertThat(rig.at((paused + 1) % 4).status().warnings().out()).containsExactly(paused);
+  }
+
+  @Test
+  void soIsOneWhoseDiskHangsThoughItStillSends() {
+    rig.payFor(1);
+    int hung = rig.leader() == 2 ? 3 : 2;
+    rig.member(hung).loop().setJobMicros(_ -> 50 * SECOND);
+    rig.member(hung).loop().work(Loop.Worker.SYNC, () -> {}, () -> {});
+    rig.member(hung).loop().setJobMicros(_ -> 100);
+    rig.world.runFor(20 * SECOND);
+
+    for (int second = 0; second < 25; second++) {
+      rig.world.runFor(SECOND);
+      assertThat(rig.at(0).status().warnings().out()).containsExactly(hung);
+    }
+
+    rig.world.runFor(20 * SECOND);
+    assertThat(rig.at(0).status().warnings().out()).isEmpty();
   }
 
   /** At some of these moments, its last vote crosses the poll that it never answers. */
