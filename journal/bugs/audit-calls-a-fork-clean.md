@@ -18,3 +18,6 @@
 **Cost.** None.
 
 **The find's script** no longer makes its fork unaided: it starts four copied folders, which [now wait for `resume`](noticed-copy-bears-out-images.md).
+So it gives no answer, and its control passes. It could pass only if four restored copies voted unasked, which is how history forks.
+We ran a copy with three more lines, which give each copied validator its own shared memory and resume it. The audit exited with 1, and named `state-agrees`: "validator 3: it says that it has forked".
+The test is stricter than the script: it demands that exit code and violation, where the script takes anything but `clean`.

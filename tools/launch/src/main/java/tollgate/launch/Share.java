@@ -36,11 +36,14 @@ record Share(int cores, long memoryBytes) {
         coresEach, Math.clamp(memoryBytes / validators, BYTES_MIN, coresEach * BYTES_PER_CORE_MAX));
   }
 
-  List<String> jvmOptions() throws IOException {
+  List<String> jvmOptions(boolean hasTls) throws IOException {
     String stated = System.getenv().getOrDefault(MEMORY_VARIABLE, "");
     List<String> options = new ArrayList<>(optionsIn("validator.options"));
     if (cores >= MANY_CORES) {
       options.addAll(optionsIn("many-cores.options"));
+    }
+    if (hasTls) {
+      options.addAll(optionsIn("tls.options"));
     }
     options.add("-XX:ActiveProcessorCount=" + cores);
     options.add("-XX:MaxRAM=" + (stated.isEmpty() ? (memoryBytes >> 20) + "m" : stated));

@@ -209,9 +209,17 @@ public record ValidatorProcess(Tenure tenure, URI api, Path folder) {
 
   private List<String> jvmOptions(Share share) throws IOException {
     String extra = System.getenv().getOrDefault(OPTIONS_VARIABLE, "").replace("%i", "" + index());
-    return Stream.concat(share.jvmOptions().stream(), Stream.of(extra.split("\\s+")))
+    return Stream.concat(share.jvmOptions(hasTls()).stream(), Stream.of(extra.split("\\s+")))
         .filter(option -> !option.isBlank())
         .toList();
+  }
+
+  private boolean hasTls() {
+    try {
+      return NodeConfig.read(configFile()).listen().apiTls().isPresent();
+    } catch (IOException | MalformedException reportedByTheNode) {
+      return false;
+    }
   }
 
   private static String absoluteClassPath() {

@@ -27,7 +27,7 @@ class ShareTest {
   @ParameterizedTest
   @CsvSource({"1, 100", "3, 100", "4, 325"})
   void onlyAValidatorWithCoresToSpareInlinesFully(int cores, int bytes) throws Exception {
-    assertThat(new Share(cores, GIB).jvmOptions())
+    assertThat(new Share(cores, GIB).jvmOptions(/* hasTls= */ false))
         .filteredOn(option -> option.startsWith("-XX:FreqInlineSize="))
         .last()
         .isEqualTo("-XX:FreqInlineSize=" + bytes);

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LeastMemoryTest {
-  /** A node's heap is three quarters of its memory. The sizes of streams are the README's. */
+  /** A node's heap is at most three quarters of its memory. Streams' sizes are the README's. */
   @ParameterizedTest
   @CsvSource({"false, 3", "true, 11"})
   void streamsAndBuffersTakeUnderAQuarterOfOneGibibyte(boolean hasTls, long streamKiB) {
