@@ -34,6 +34,7 @@ import tollgate.protocol.Lineup;
 import tollgate.schema.NetworkFile;
 import tollgate.validator.Post;
 import tollgate.validator.Validator;
+import tollgate.validator.feed.KeptCuts;
 
 /** A member's links to the others, and the marks that keep it from forgetting a vote. */
 final class MemberWiring implements Wiring {
@@ -131,9 +132,11 @@ final class MemberWiring implements Wiring {
       validator.presumeDiskCurrent();
     }
     detour.ifPresent(it -> it.start(validator));
-    SourceLinks sources = new SourceLinks(timers, files);
-    Host reaching = new Host(timers, sources, data.disk(), new SecureRandom());
-    sources.start(validator.fillCutsFrom(reaching, sources.apis().size()));
+    if (files.config().follow().isPresent() || KeptCuts.areOn(data.disk())) {
+      SourceLinks sources = new SourceLinks(timers, files);
+      Host reaching = new Host(timers, sources, data.disk(), new SecureRandom());
+      sources.start(validator.fillCutsFrom(reaching, sources.apis().size()));
+    }
     validator.start();
     keepMarking(validator, mark, reach);
     mesh.exchange(new Tidings(files.network().handovers(), epochWatch::onTidings));

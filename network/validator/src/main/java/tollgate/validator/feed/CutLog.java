@@ -71,10 +71,6 @@ final class CutLog {
     this.damaged = new DamagedFiles(disk, isCertified);
   }
 
-  static boolean isOn(Disk disk) {
-    return disk.names().stream().anyMatch(it -> it.contains(CutFile.NAMES.kind() + "-v"));
-  }
-
   /** Adds those of the cuts that lie above all that it has. */
   void append(long fromHeight, List<byte[]> cuts) {
     open();

@@ -12,6 +12,7 @@ import tollgate.consensus.Cut;
 import tollgate.consensus.FinalCut;
 import tollgate.consensus.WholeCut;
 import tollgate.crypto.Committee;
+import tollgate.host.Disk;
 import tollgate.host.Host;
 import tollgate.host.Loop;
 import tollgate.host.Network;
@@ -22,7 +23,7 @@ import tollgate.validator.history.Notes;
 
 /**
  * The loop's way to the log of cuts, through all epochs. A follower's feed fills it. An archive
- * that has followed goes on filling it while it votes, with the cuts that it runs.
+ * that has sources fills it too while it votes, with the cuts that it runs.
  */
 public final class KeptCuts {
   private static final long LOOK_MICROS = 250_000;
@@ -73,7 +74,11 @@ public final class KeptCuts {
     this.lastRun = new Notes(host, "holder-");
     this.random = host.random();
     this.scrub = new CutScrub(log);
-    this.keepsAll = isArchive && CutLog.isOn(host.disk());
+    this.keepsAll = isArchive && areOn(host.disk());
+  }
+
+  public static boolean areOn(Disk disk) {
+    return disk.names().stream().anyMatch(it -> it.contains(CutFile.NAMES.kind() + "-v"));
   }
 
   public void onEpochBegun(List<Handover> earlier, boolean isFollower) {
@@ -92,12 +97,14 @@ public final class KeptCuts {
   }
 
   /**
-   * Has a voter, which has no feed, fill its gaps from sources until this epoch ends.
+   * Has a voter, which has no feed, keep every cut if it is an archive, and fill its gaps from
+   * sources until this epoch ends.
    *
    * @param reaching a host whose network reaches so many sources
    * @return what takes their answers
    */
   public Network.Receiver fillFrom(Host reaching, int count, Committee committee) {
+    keepsAll = isArchive;
     Sources sources = new Sources(reaching, count);
     var filler = new GapFiller(reaching, committee, sources, this, (it, _) -> sources.onLie(it));
     votersFiller = Optional.of(filler);
@@ -158,6 +165,7 @@ public final class KeptCuts {
   public boolean isSeeking() {
     return keepsAll
         && (!lacks.isSurveyed()
+            || (lacks.endHeight() == 1 && executedHeight.getAsLong() > 0)
             || ((isFed || votersFiller.isPresent())
                 && !gaps().isEmpty()
                 && findsGivenUp < finds()));

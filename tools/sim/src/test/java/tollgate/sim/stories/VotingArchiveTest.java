@@ -78,6 +78,18 @@ class VotingArchiveTest {
   }
 
   @Test
+  void soDoesOneThatVotesFromAnEmptyDisk() {
+    rig.propose(0, rig.change(List.of(0, 1, 2, 3, 4)));
+    rig.await("the handover", () -> !rig.handovers.isEmpty());
+    archive.wipe(1);
+    archive.start();
+    archive.giveSources();
+    rig.world.runFor(90 * SECOND);
+
+    assertServesEveryCut();
+  }
+
+  @Test
   void aStopOfAllJustAfterAHandoverDoesNotAgeTheEndedEpochsCuts() {
     rig.propose(0, rig.change(List.of(0, 1, 3, 2)));
     rig.awaitEpoch(1);
