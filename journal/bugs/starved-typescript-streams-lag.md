@@ -1,16 +1,28 @@
-# TypeScript streams lagged by 123 s in a starved process
+# A starved TypeScript stream of a busy subject lags, if each cut has other voters
 
 - Ids: K40
 - Status: open
 - Found by: a model, reading the records of 0.6.0
-- Test: none yet
+- Test: [`work.test.ts`](../../clients/typescript/test/work.test.ts). Its page in which each cut has other voters is expected to fail
+- Meanwhile: on a large committee, read a busy subject from `feed`, which needs one pairing a page
 
-**Seen.** TypeScript streams of a subject with 15 receipts a second lagged 123 s in a starved process.
+**Seen.** Streams of a subject with 15 receipts a second [lagged 123 s](../promises-checked.md) in a starved process. A model tester saw over 100 s again on 0.7.0, with no gap. Java lagged by 3 s at most.
 
-**Cause.** Not confirmed. See [journal/promises-checked.md](../promises-checked.md).
+**Cause.** A certificate takes about 30 ms of CPU, and only neighbouring heights share one. In a profile that was 84% of the time. So catching up cost as much for each receipt as keeping up, and the lag grew without end.
 
-**Measured.** One certificate takes about 30 ms of CPU, and only neighbouring heights share one. So 15 receipts a second in scattered cuts need nearly half a core, and a page of 50 takes 1.5 s, which fits what was seen.
+**Fixed for a small committee.** After a page's first two receipts, the rest of its certificates are checked as one sum with random weights, with one pairing for each set of voters (`bls.ts`). If the sum fails, they are checked one by one.
 
-**Lead.** A trial outside the client checked 50 signatures as one sum with random weights. On a busy machine that took 0.3 s with up to five sets of voters, and 0.7 s with 50. It is not in the client. It would raise the rate at which a stream lags, but not bound the lag. The feed needs one pairing a page.
+| | Before | After |
+|---|---|---|
+| CPU for a page of 50 scattered cuts, with one set of voters | 1.5 s | 0.4 s |
+| Lag after 30, 60 and 120 s on four validators | 24, 38 and 71 s | 8, 5 and 3 s |
+| CPU for each receipt in that run | 22 ms | 10 ms |
+| CPU for a first page with 300 validators and 50 sets of voters | 2.8 s | 2.4 s |
 
-**Seen again on 0.7.0,** by a model tester on saturated cores: lags of over 100 s with no gap, and five submissions that took 33 s against a patience of 30. Java lagged by 3 s at most.
+In that run both versions shared one busy core, with four clients each. The subject got up to 15 receipts a second, in 20 cuts.
+
+**Wrong guess.** Starvation alone did not show it. With no other traffic, the receipts fall in neighbouring cuts, and four old clients on one core stayed within a second.
+
+**What the attempt failed to fix.** With hundreds of validators nearly every cut may have other voters, and the sum saves little. To group by voter would take a pairing for each of 300. To chain the page's checkpoints takes those between them, which the API gives only one at a time, or with all their receipts. A route for a range of checkpoints is the next thing to try.
+
+**Cost.** A page whose first two receipts are true can waste one sum before its lie is found. A false certificate passes with a chance of 2^-64.

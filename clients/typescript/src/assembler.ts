@@ -43,12 +43,19 @@ export class Chains {
     this.#byParent.set(certificate.chain[0]?.[0].parent ?? "", certificate);
   }
 
+  /** See {@link Committee.verifyAhead}. */
+  verifyAhead(claims: readonly Claim[], signal: AbortSignal): Promise<void> {
+    const votes = claims.map(({ certificate }) => extended(certificate, this.#byParent).votes);
+    return this.committee.verifyAhead(votes, signal);
+  }
+
   /** Call it just before verifying, so that it can use the votes that have been verified by then. */
   proofOf({ receiptAndPath, certificate }: Claim): Uint8Array {
     const { chain, votes, finality } = extended(certificate, this.#byParent);
+    const height = chain.at(-1)?.[0].height ?? 0;
     const out = new Encoder().u8(finality ? SHORT_VERSION : VERSION).raw(receiptAndPath);
-    out.list(chain, ([, bytes]) => out.raw(bytes)).raw(this.committee.bestVotes(votes));
-    if (finality) out.bytes(finality.cut).raw(this.committee.bestVotes(finality.votes));
+    out.list(chain, ([, bytes]) => out.raw(bytes)).raw(this.committee.bestVotes(votes, height));
+    if (finality) out.bytes(finality.cut).raw(this.committee.bestVotes(finality.votes, height));
     return out.toBytes();
   }
 }

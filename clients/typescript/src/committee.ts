@@ -1,11 +1,11 @@
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { equalBytes } from "@noble/curves/utils.js";
+import { areAllSigned, isSigned, type Signed, type VoteKey } from "./bls.js";
 import { Decoder, demand, Encoder, type Hash, hashOf, MalformedError, toHex } from "./codec.js";
 import { type Network, quorumOf, statement, type Validator } from "./network.js";
 import type { Peer } from "./peer.js";
+import { inTurns } from "./turns.js";
 
-const VOTE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-const VOTE_BYTES = 96;
 const VOTER_BYTES_MAX = 512;
 const FINALIZE_BALLOT = 1;
 const CHECKPOINT_BALLOT = 3;
@@ -14,9 +14,7 @@ const UNSIGNED = "the committee did not sign the checkpoint";
 /** From rules 4 on, a checkpoint's pairing hash begins with this. */
 const RULES_MARK = toHex(new TextEncoder().encode("tollgate rules"));
 
-const { G1, G2, shortSignatures } = bls12_381;
-
-type VoteKey = InstanceType<typeof G2.Point>;
+const { G2 } = bls12_381;
 
 /** The result of all cuts up to a height. Validators sign its hash. */
 export interface Checkpoint {
@@ -76,6 +74,13 @@ export function decodeVotes(from: Decoder) {
   return { fields, ballot, voterBits: from.bytes(), signature: from.bytes() };
 }
 
+type Votes = ReturnType<typeof decodeVotes> & { readonly bytes: Uint8Array };
+
+function readWholeVotes(from: Decoder): Votes {
+  const [votes, bytes] = from.withBytes(decodeVotes);
+  return { ...votes, bytes };
+}
+
 function votersIn(bits: Uint8Array): number[] {
   demand(bits.length <= VOTER_BYTES_MAX, "a voter is not in the committee");
   return [...bits].flatMap((byte, at) =>
@@ -111,6 +116,8 @@ export class Committee {
   /** The validators that are being asked to explain their votes. None of these rejects. */
   readonly #questions = new Map<Peer, Promise<unknown>>();
   #latest: Epoch;
+  /** Sums take turns, since several validators show the same ballots. This never rejects. */
+  #lastSum: Promise<unknown> = Promise.resolve();
 
   constructor(network: Network) {
     this.#latest = new Epoch(network, 0, this.#voteKeys);
@@ -209,9 +216,27 @@ export class Committee {
     return first;
   }
 
-  /** See {@link Epoch.bestVotes}. Only the latest epoch's are asked for often. */
-  bestVotes(claimed: Uint8Array): Uint8Array {
-    return this.#latest.bestVotes(claimed);
+  /** See {@link Epoch.bestVotes}. */
+  bestVotes(claimed: Uint8Array, height = Infinity): Uint8Array {
+    return this.#at(height).bestVotes(claimed);
+  }
+
+  /**
+   * Verifies many checkpoints' votes at once, which is cheaper, so that reading them costs little.
+   * If any is false, it leaves them to be found out as they are read.
+   */
+  verifyAhead(claimed: readonly Uint8Array[], signal: AbortSignal): Promise<void> {
+    const byEpoch = new Map<Epoch, Votes[]>();
+    for (const bytes of claimed) {
+      const votes = Decoder.whole(bytes, readWholeVotes);
+      const epoch = this.#at(votes.fields[1]);
+      if (!byEpoch.get(epoch)?.push(votes)) byEpoch.set(epoch, [votes]);
+    }
+    const done = this.#lastSum.then(async () => {
+      for (const [epoch, all] of byEpoch) await inTurns(epoch.verifyAhead(all), signal);
+    });
+    this.#lastSum = done.catch(() => undefined);
+    return done;
   }
 
   #at(height: number): Epoch {
@@ -279,26 +304,59 @@ class Epoch {
   }
 
   readVotes(from: Decoder, expected: Ballot, votersMin: number): void {
-    const [{ fields, ballot, voterBits, signature }, bytes] = from.withBytes(decodeVotes);
+    const votes = readWholeVotes(from);
+    const { fields, ballot, voterBits, bytes } = votes;
     demand(
       fields.every((field, i) => field === expected[i]),
       "the votes are for something else",
     );
     const known = this.#verified.get(toHex(ballot));
     if (known !== undefined && known.count >= votersMin && equalBytes(known.bytes, bytes)) return;
-    const size = this.network.validators.length;
-    demandOfVotes(voterBits.length <= Math.ceil(size / 8), "a voter is not in the committee");
-    const voters = votersIn(voterBits);
-    demandOfVotes(voters.length >= votersMin, "the voters are not a quorum");
+    demandOfVotes(this.#areMembers(voterBits), "a voter is not in the committee");
+    demandOfVotes(votersIn(voterBits).length >= votersMin, "the voters are not a quorum");
     demandOfVotes(!this.#refuted.has(hashOf(bytes)), UNSIGNED);
-    const key = voters.reduce((sum, voter) => sum.add(this.#voteKey(voter)), G2.Point.ZERO);
-    if (!isSignedBy(key, statement(this.network, "vote", hashOf(ballot)), signature)) {
+    if (!isSigned(this.#signed(votes))) {
       if (this.#refuted.size === REMEMBERED_MAX) this.#refuted.clear();
       this.#refuted.add(hashOf(bytes));
       throw new UncertifiedError(UNSIGNED);
     }
-    if (this.#verified.size === REMEMBERED_MAX) this.#verified.clear();
-    this.#verified.set(toHex(ballot), { bytes: Uint8Array.from(bytes), count: voters.length });
+    this.#remember(votes);
+  }
+
+  *verifyAhead(claimed: readonly Votes[]): Generator<undefined, void> {
+    const byBallot = new Map<string, Votes>();
+    for (const votes of claimed) {
+      const ballot = toHex(votes.ballot);
+      if ((this.#verified.get(ballot)?.count ?? 0) >= this.quorum) continue;
+      if (!this.#areMembers(votes.voterBits) || votersIn(votes.voterBits).length < this.quorum)
+        break;
+      byBallot.set(ballot, votes);
+    }
+    if (byBallot.size < 2) return;
+    const all = [];
+    for (const votes of byBallot.values()) {
+      all.push(this.#signed(votes));
+      yield;
+    }
+    if (yield* areAllSigned(all)) for (const votes of byBallot.values()) this.#remember(votes);
+  }
+
+  #areMembers(voterBits: Uint8Array): boolean {
+    const size = this.network.validators.length;
+    return voterBits.length <= Math.ceil(size / 8) && votersIn(voterBits).every((it) => it < size);
+  }
+
+  #signed({ ballot, voterBits, signature }: Votes): Signed {
+    const key = votersIn(voterBits).reduce((sum, it) => sum.add(this.#voteKey(it)), G2.Point.ZERO);
+    return { key, message: statement(this.network, "vote", hashOf(ballot)), signature };
+  }
+
+  #remember({ ballot, voterBits, bytes }: Votes): void {
+    const count = votersIn(voterBits).length;
+    this.#verified.set(toHex(ballot), { bytes: Uint8Array.from(bytes), count });
+    // Only the oldest goes, since the newest may have yet to be read.
+    const [oldest = ""] = this.#verified.keys();
+    if (this.#verified.size > REMEMBERED_MAX) this.#verified.delete(oldest);
   }
 
   /** Decompressing a key takes milliseconds, so it is done once, and only for those who vote. */
@@ -309,22 +367,5 @@ class Epoch {
     const key = this.voteKeys.get(name) ?? G2.Point.fromBytes(validator.voteKey);
     this.voteKeys.set(name, key);
     return key;
-  }
-}
-
-function isSignedBy(
-  key: InstanceType<typeof G2.Point>,
-  message: Uint8Array,
-  signature: Uint8Array,
-): boolean {
-  const hashed = shortSignatures.hash(message, VOTE_SUITE);
-  try {
-    return (
-      signature.length === VOTE_BYTES &&
-      shortSignatures.verify(G1.Point.fromBytes(signature), hashed, key)
-    );
-  } catch {
-    // The library throws on a point that is not in the group.
-    return false;
   }
 }

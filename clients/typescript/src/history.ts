@@ -13,6 +13,8 @@ import { inTurn } from "./turns.js";
 export const PAGE_ITEMS_MAX = 200;
 const VERSION = 1;
 const REQUESTS_AT_ONCE = 8;
+/** So many of a page are verified one by one, which shows most lies before they have cost much. */
+const FIRST_ITEMS = 2;
 const COUNTING_MS_MAX = 3_000;
 
 /** Receipts about a purse or a name, newest first. */
@@ -84,7 +86,7 @@ export class Pages {
   /**
    * Throws unless the committee issued each receipt, and each is about the subject.
    *
-   * @param check sees each item before the next is verified, so that a lie costs one pairing
+   * @param check sees each item before the next is read
    */
   async unplaced(
     { cursor, isForward }: Leg,
@@ -113,6 +115,7 @@ export class Pages {
       for (const claim of claims) chains.add(claim);
       const seen = new Set<Hash>();
       for (const claim of claims) {
+        if (items.length === FIRST_ITEMS) await chains.verifyAhead(claims, this.signal);
         // Each may cost a pairing, and payments share this thread.
         const item = await inTurn(() => this.#verified(claim, chains, seen));
         check?.(item);

@@ -7,7 +7,7 @@ import type { Place } from "./place.js";
 import { ApiError } from "./problem.js";
 import { leafOf, rootAfter, VERSION } from "./proofs.js";
 import { decodeReceipt, type Receipt, skimReceipt } from "./receipt.js";
-import { inTurn } from "./turns.js";
+import { inTurns } from "./turns.js";
 
 /** About 30 MB. */
 const KEYS_MAX = 150_000;
@@ -117,19 +117,14 @@ type Heights = readonly [first: number, limit: number];
  *
  * @param keep makes what is kept of a cut
  */
-export async function verifyCuts<T>(
+export function verifyCuts<T>(
   bytes: Uint8Array,
   committee: Committee,
   heights: Heights,
   signal: AbortSignal,
   keep: (cut: Cut) => T,
 ): Promise<T[]> {
-  const steps = verify(new Decoder(bytes), committee, heights, keep);
-  for (;;) {
-    const step = await inTurn(() => steps.next());
-    if (step.done) return step.value;
-    signal.throwIfAborted();
-  }
+  return inTurns(verify(new Decoder(bytes), committee, heights, keep), signal);
 }
 
 function* verify<T>(

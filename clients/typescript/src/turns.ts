@@ -27,3 +27,12 @@ export function inTurn<T>(step: () => T): Promise<T> {
   );
   return result;
 }
+
+/** Gives each step of a long job a turn of its own. */
+export async function inTurns<T>(steps: Iterator<unknown, T>, signal: AbortSignal): Promise<T> {
+  for (;;) {
+    const step = await inTurn(() => steps.next());
+    if (step.done) return step.value;
+    signal.throwIfAborted();
+  }
+}

@@ -1,6 +1,7 @@
 // What an answer costs a client stays in proportion, whether it is a busy purse's or a liar's.
 import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
+import { Session } from "node:inspector/promises";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
@@ -9,7 +10,7 @@ import { answersIn } from "../src/batch.js";
 import { Decoder, Encoder, hashOf, toHex } from "../src/codec.js";
 import { decodeCheckpoint } from "../src/committee.js";
 import { Pages } from "../src/history.js";
-import { Committee, verifyReceipt } from "../src/index.js";
+import { Committee, type News, verifyReceipt } from "../src/index.js";
 import { inquire } from "../src/inquiry.js";
 import { Json } from "../src/json.js";
 import { statement } from "../src/network.js";
@@ -22,7 +23,7 @@ import { readState } from "../src/state.js";
 import { Agreement } from "../src/tally.js";
 import { at, network as vectorsNetwork } from "./vectors.js";
 
-const { G2, shortSignatures } = bls12_381;
+const { G1, G2, shortSignatures } = bls12_381;
 const PURSE = "11".repeat(32);
 const ZERO = "00".repeat(32);
 /** Validator `i` votes with the secret `i + 1`. */
@@ -57,7 +58,9 @@ function votesFor(
   const signature = shortSignatures
     .hash(message, "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_")
     .multiply(BigInt(secret));
-  const bits = Uint8Array.of(voters.reduce((all, voter) => all | (1 << voter), 0));
+  const bits = Uint8Array.from({ length: (Math.max(...voters) >> 3) + 1 }, (_, byte) =>
+    voters.reduce((all, voter) => (voter >> 3 === byte ? all | (1 << (voter & 7)) : all), 0),
+  );
   return new Encoder().raw(ballot).bytes(bits).bytes(signature.toBytes(false)).toBytes();
 }
 
@@ -68,20 +71,34 @@ function hashOfCheckpoint(bytes: Uint8Array): string {
 /** One receipt in each of the cuts from height 1, each under its own cut's votes. */
 function pageOf(
   cuts: number,
-  voters: readonly number[],
+  voters: readonly number[] | ((height: number) => number[]),
   receiptAt = (height: number) => receiptOf(0, height),
+  {
+    stride = 1,
+    spoil,
+  }: { stride?: number; spoil?: (votes: Uint8Array, height: number) => void } = {},
 ): Uint8Array {
   const out = new Encoder().u8(1).nat(cuts);
-  for (let [height, parent] = [1, ZERO]; height <= cuts; height++) {
+  for (let [height, parent] = [1, ZERO]; height <= cuts * stride; height += stride) {
     const receipt = receiptAt(height);
     const root = Encoder.tagged("R").raw(receipt).digest();
     const head = new Encoder().u8(1).nat(height).hash(parent).hash(ZERO).nat(1).hash(ZERO);
     const checkpoint = head.hash(root).nat(height).hash(ZERO).raw(new Uint8Array(4)).toBytes();
     out.text(`${height}.0`).u8(1).raw(receipt).nat(0).nat(1).raw(checkpoint);
-    out.raw(votesFor(height, checkpoint, voters));
-    parent = hashOfCheckpoint(checkpoint);
+    const votes = votesFor(
+      height,
+      checkpoint,
+      typeof voters === "function" ? voters(height) : voters,
+    );
+    spoil?.(votes, height);
+    out.raw(votes);
+    parent = stride === 1 ? hashOfCheckpoint(checkpoint) : ZERO;
   }
-  return out.text(`${cuts}`).bool(false).nat(0).toBytes();
+  return out
+    .text(`${cuts * stride}`)
+    .bool(false)
+    .nat(0)
+    .toBytes();
 }
 
 function read(page: Uint8Array, committee: Committee, after = "0") {
@@ -106,6 +123,93 @@ test("two validators' pages of a busy purse take one pairing for 16 cuts, and ea
   assert.equal(new Set(proofs.map((proof) => toHex(proof.subarray(-96)))).size, 3);
   const stranger = new Committee(network);
   for (const proof of proofs) assert.equal(verifyReceipt(proof, stranger).id, ZERO);
+});
+
+/** The library is frozen, so the engine counts its calls. */
+async function pairingsIn(work: () => Promise<unknown>): Promise<number> {
+  const session = new Session();
+  session.connect();
+  try {
+    await session.post("Profiler.enable");
+    await session.post("Profiler.startPreciseCoverage", { callCount: true });
+    await work();
+    const { result } = await session.post("Profiler.takePreciseCoverage");
+    const all = result.flatMap(({ functions }) => functions);
+    return all.find((it) => it.functionName === "pairingBatch")?.ranges[0]?.count ?? 0;
+  } finally {
+    session.disconnect();
+  }
+}
+
+test("two validators' pages of 50 scattered cuts take four pairings, and each proof holds alone", async () => {
+  const committee = new Committee(network);
+  const pages = [
+    [0, 1, 2],
+    [1, 2, 3],
+  ].map((voters) => pageOf(50, voters, undefined, { stride: 3 }));
+  let items: News[] = [];
+  const pairings = await pairingsIn(async () => {
+    const both = await Promise.all(pages.map((it) => read(it, committee)));
+    items = both.flatMap((page) => page.items);
+  });
+  assert.deepEqual([items.length, pairings], [100, 4]);
+  const stranger = new Committee(network);
+  for (const { receipt } of items) assert.equal(verifyReceipt(receipt.proof, stranger).id, ZERO);
+});
+
+const todo = "journal/bugs/starved-typescript-streams-lag.md";
+test("so does a page in which each cut has other voters", { todo }, async () => {
+  const seats = [...Array(64).keys()];
+  const validators = seats.map((seat) => ({
+    api: "",
+    region: "",
+    voteKey: G2.Point.BASE.multiply(BigInt(seat + 1)).toBytes(),
+  }));
+  const page = pageOf(50, (height) => seats.toSpliced(height % 64, 1), undefined, { stride: 3 });
+  assert.equal(await pairingsIn(() => read(page, new Committee({ ...network, validators }))), 4);
+});
+
+test("false votes do not pass among true ones, even if they cancel out", async () => {
+  const adding =
+    (errors: Record<number, typeof G1.Point.BASE>) => (votes: Uint8Array, height: number) => {
+      const signature = votes.subarray(-96);
+      signature.set(
+        G1.Point.fromBytes(signature)
+          .add(errors[height] ?? G1.Point.ZERO)
+          .toBytes(false),
+      );
+    };
+  const claiming = (bits: number) => (votes: Uint8Array, height: number) => {
+    if (height === 10) votes[votes.length - 98] = bits;
+  };
+  const { BASE } = G1.Point;
+  for (const [spoil, why] of [
+    [adding({ 10: BASE }), /did not sign/],
+    [adding({ 10: BASE, 13: BASE.negate() }), /did not sign/],
+    [(votes: Uint8Array, height: number) => height === 10 && votes.fill(1, -96), /did not sign/],
+    [claiming(0b1111), /did not sign/],
+    [claiming(0b11), /not a quorum/],
+    [claiming(0b10011), /not in the committee/],
+  ] as const) {
+    const page = pageOf(6, [0, 1, 2], undefined, { stride: 3, spoil });
+    await assert.rejects(read(page, new Committee(network)), why);
+  }
+});
+
+test("votes of different voters and epochs are verified ahead too", async () => {
+  const committee = new Committee({ ...network, handovers: [handoverPage().subarray(1)] });
+  const all = [0, 1, 2, 3, 4].map((height) => {
+    const [checkpoint, voters] = [checkpointAt(height), [0, 1, 2, 3].toSpliced(height, 1)];
+    const votes = votesFor(height, checkpoint, voters, network.epoch + (height > 1 ? 1 : 0));
+    return { votes, proof: new Encoder().nat(1).raw(checkpoint).raw(votes).toBytes() };
+  });
+  await committee.verifyAhead(
+    all.map(({ votes }) => votes),
+    new AbortController().signal,
+  );
+  const readAll = () =>
+    Promise.resolve(all.map(({ proof }) => committee.readCertified(new Decoder(proof))));
+  assert.equal(await pairingsIn(readAll), 0);
 });
 
 test("a page of old or repeated receipts is refused at the first, and not after them all", async (t) => {
