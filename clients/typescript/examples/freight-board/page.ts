@@ -6,14 +6,21 @@ import {
   formatAddress,
   parseNetwork,
   Purse,
+  type ServiceAnswer,
   type TypedCall,
 } from "@tollgate/client";
 import bindings from "./board.bindings.js";
 import { Outbox } from "./outbox.js";
 import { ownKey } from "./own-key.js";
 
+interface Bid {
+  readonly load: bigint;
+  readonly carrier: `tg1${string}`;
+}
+
 const RETRY_MS = 1_000;
-const ROWS_MAX = 1_000;
+const PAGE_ROWS = 1_000;
+const DOUBLE_CLICK_MS = 1_000;
 const controls = document.getElementById("controls") as HTMLFieldSetElement;
 
 const setup = (await (await fetch("setup.json")).json()) as Record<
@@ -95,10 +102,14 @@ function send(build: () => TypedCall<unknown>, onExecuted?: () => void): void {
   });
 }
 
+let clickedMs = -Infinity;
+
 function button(label: string, build: () => TypedCall<unknown>): HTMLElement {
-  // By a double click's second half the list may have moved, and another button be there.
-  const onclick = ({ detail }: MouseEvent) => {
-    if (detail < 2) send(build);
+  // By a second click or tap the list may have moved, and another button be there.
+  const onclick = ({ detail, timeStamp }: MouseEvent) => {
+    if (detail > 1 || timeStamp - clickedMs < DOUBLE_CLICK_MS) return;
+    clickedMs = timeStamp;
+    send(build);
   };
   return Object.assign(element("button", label), { onclick });
 }
@@ -115,13 +126,22 @@ function onSubmit(id: string, build: (field: (name: string) => string) => TypedC
   };
 }
 
-/** Shows the first rows of each list, and returns a height whose changes all of them include. */
+async function allRows<Key, Row>(
+  read: (after?: Key) => Promise<ServiceAnswer<{ key: Key; row: Row }[]>>,
+) {
+  const pages = [await read()];
+  while (pages.at(-1)?.more) pages.push(await read(pages.at(-1)?.value.at(-1)?.key));
+  const height = Math.min(...pages.map((page) => page.height));
+  return { value: pages.flatMap((page) => page.value), height };
+}
+
+/** Shows each list, and returns a height whose changes all of them include. */
 async function refresh(minHeight: number): Promise<number> {
-  const first = { minHeight, limit: ROWS_MAX };
+  const page = { minHeight, limit: PAGE_ROWS };
   const [loads, bids, mine, purse] = await Promise.all([
-    tables.loads.rows(first),
-    tables.bids.rows(first),
-    tables.bidsBy.rows({ ...first, under: { carrier: me } }),
+    allRows((after?: bigint) => tables.loads.rows({ ...page, after })),
+    allRows((after?: Bid) => tables.bids.rows({ ...page, after })),
+    allRows((after?: Bid) => tables.bidsBy.rows({ ...page, after, under: { carrier: me } })),
     client.assetBalance(me, dollar, minHeight),
   ]);
   const listed = loads.value.map(({ key: load, row }) => {

@@ -172,6 +172,31 @@ test("a double click makes one call, however slow the click or the network is", 
   assert.equal(await calls(), 1);
 });
 
+test("a second tap on Award, 350 ms later, does not pay the next load", async (t) => {
+  const page = await shipperWith(t, 100);
+  for (const route of ["first tapped", "second tapped"]) {
+    await submit(page, "post", { route, budget: "10" }, /^executed/);
+    const [load = ""] = /\d+/.exec(await page.getByText(route).innerText()) ?? [];
+    await submit(page, "bid", { load, price: "5" }, /^executed/);
+  }
+  const awards = page.getByRole("button", { name: "Award" });
+  await awards.nth(1).waitFor();
+  const calls = counting(page);
+  // Each is a click of its own, and bears its time, so that the first has run however slow we are.
+  const tapAt = (value: number) =>
+    awards.first().evaluate((button, value) => {
+      const tap = new MouseEvent("click", { detail: 1 });
+      button.dispatchEvent(Object.defineProperty(tap, "timeStamp", { value }));
+    }, value);
+  await tapAt(0);
+  await page.getByText("first tapped").waitFor({ state: "detached" });
+  await page.locator("#status", { hasText: "executed" }).waitFor();
+  await tapAt(350);
+  assert.equal(await calls(), 1);
+  await tapAt(2_000);
+  await page.getByText("second tapped").waitFor({ state: "detached" });
+});
+
 test("a reload resumes the call that was under way, and takes no other", async (t) => {
   const page = await shipperWith(t, 100);
   const calls = counting(page);
@@ -197,7 +222,27 @@ test("the board shows dollars as they are issued", async (t) => {
   await page.locator("#dollars", { hasText: /^77$/ }).waitFor();
 });
 
-test("the board lists every load, and a phone shows why a bid failed", async (t) => {
+test("a board that could reach no one says so, and then shows the present", async (t) => {
+  const page = await shipperWith(t, 55);
+  await page.route("**/v1/**", (route) => route.abort());
+  await page.reload();
+  assert.doesNotMatch(await page.locator("body").innerText(), /You are ,|with dollars/);
+  await page.getByText("This page may be out of date").waitFor();
+  await page.unrouteAll();
+  await page.locator("#dollars", { hasText: /^55$/ }).waitFor();
+});
+
+test("a board whose refresh has failed tries again", async (t) => {
+  const page = await shipperWith(t, 55);
+  await page.route("**/v1/**/query*", (route) => route.abort());
+  await submit(page, "post", { route: "offline", budget: "10" }, /^executed/);
+  await page.getByText("Failed to fetch").waitFor();
+  await page.unrouteAll();
+  await page.locator("#dollars", { hasText: /^45$/ }).waitFor();
+  await page.getByText("Failed to fetch").waitFor({ state: "detached" });
+});
+
+test("the board lists every load, however many pages they take", async (t) => {
   const shipper = SigningKey.development(4);
   const to = `--arg=to=${formatAddress(Purse.of(shipper).address)}`;
   await asOperator("call", "operator.key", "bank", "issue", to, "--arg=amount=60");
@@ -211,11 +256,31 @@ test("the board lists every load, and a phone shows why a bid failed", async (t)
     ),
   );
   const page = await visitor(t);
-  await page.setViewportSize({ width: 390, height: 700 });
+  await page.route("**/v1/**/query*", (route) => {
+    const postData = route
+      .request()
+      .postData()
+      ?.replace(/"limit":\d+/, '"limit":25');
+    return route.continue({ postData });
+  });
+  await page.reload();
   await addressOf(page);
   assert.equal(await page.getByText("many, up to 1").count(), 60);
+});
+
+test("under a long list, a phone shows why a bid failed", async (t) => {
+  const page = await visitor(t);
+  await page.setViewportSize({ width: 390, height: 700 });
+  await addressOf(page);
+  await page.addStyleTag({ content: "#loads { min-height: 2000px }" });
   await submit(page, "bid", { load: "0", price: "1" }, /^aborted/);
   assert.ok(((await page.locator("#status").boundingBox())?.y ?? -1) >= 0);
+});
+
+test("the board gives an error in words", async (t) => {
+  const page = await visitor(t);
+  await addressOf(page);
+  await submit(page, "post", { route: "x".repeat(65), budget: "1" }, /^(?!\w*Error).*64/);
 });
 
 test("the sponsor pays for nothing but the board", async () => {

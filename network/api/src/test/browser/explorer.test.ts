@@ -369,6 +369,23 @@ visit("the last page does not stand for one that is still loading", async (page)
   assert.equal(await page.locator("#page").innerText(), "Loading…");
 });
 
+visit("a page that is turned away as busy is asked for again", async (page) => {
+  const json = { error: { code: "busy", message: "too many reads wait" } };
+  await page.route(`**/v1/purses/${publisher}`, (route) => route.fulfill({ status: 429, json }), {
+    times: 2,
+  });
+  await page.goto(`${origin}/#/purse/${publisher}`);
+  await page.locator("#page .card").first().waitFor();
+  assert.match(await page.locator("#page").innerText(), /Balance/);
+});
+
+visit("a balance of tokens past 2^53 is exact", async (page) => {
+  const body = `{"address":"${publisher}","balance":9007199254740993,"held":0,"height":1,"holdings":[]}`;
+  await page.route(`**/v1/purses/${publisher}`, (route) => route.fulfill({ body }));
+  await page.goto(`${origin}/#/purse/${publisher}`);
+  await page.locator(".figure", { hasText: "Balance9,007,199,254,740,993" }).waitFor();
+});
+
 visit("the count follows a change of committee, in an open page too", async (page) => {
   const says = (size: number, unlinked: number[]) => {
     const regions = Array.from({ length: size }, () => "here");
@@ -624,17 +641,23 @@ visit("a service's page shows its members, its cells, and who can replace it", a
     .waitFor();
 });
 
-visit("an asset is found by its name, named in terms, and whole on a phone", async (page) => {
-  const [issuer, holder] = [publisher, new Purse(1, [alice], "rich").address].map(
-    formatAddress,
-  ) as [string, string];
+/** Issues 2^60 + 1 doubloons to a new purse. */
+async function openVault(label: string) {
+  const [issuer, holder] = [publisher, new Purse(1, [alice], label).address].map(formatAddress) as [
+    string,
+    string,
+  ];
   const source = `param to: Address
-    service "vault" ends never { asset doubloon; on start { deposit(mint(doubloon, 1152921504606846977), to) } }`;
+    service "${label}" ends never { asset doubloon; on start { deposit(mint(doubloon, 1152921504606846977), to) } }`;
   const { id } = await net.deploy(await net.build("vault", net.write("vault.rho", source)), {
     signers: [alice],
     arguments: { to: holder },
   });
-  const money = assetId(id, "doubloon");
+  return { issuer, holder, id, money: assetId(id, "doubloon") };
+}
+
+visit("an asset is named in terms", async (page) => {
+  const { issuer, money } = await openVault("chest");
   const lot = ["lot=x", `money=${money}`, `closeAt=${Date.now() + 3_600_000}`];
   const deployed = await net.run(
     "deploy",
@@ -645,6 +668,10 @@ visit("an asset is found by its name, named in terms, and whole on a phone", asy
   await search(page, `${issuer}/${/"label": *"([^"]*x)"/.exec(deployed)?.[1] ?? ""}`);
   for (const title of ["Terms", "Service"])
     await cardOf(page, title).getByText("doubloon").first().waitFor();
+});
+
+visit("an asset or a pinned service is found by its name", async (page) => {
+  const { issuer, id, money } = await openVault("vault");
   for (const [query, title] of [
     [`${issuer}/vault/doubloon`, "Issue"],
     [`${issuer}@${id}/vault`, "Service"],
@@ -654,6 +681,10 @@ visit("an asset is found by its name, named in terms, and whole on a phone", asy
     await search(page, query);
     await cardOf(page, title).waitFor();
   }
+});
+
+visit("an asset's amounts are whole on a phone", async (page) => {
+  const { holder, id } = await openVault("hoard");
   await page.setViewportSize({ width: 390, height: 800 });
   for (const [query, title] of [
     [holder, "Assets"],
@@ -669,17 +700,17 @@ visit("an asset is found by its name, named in terms, and whole on a phone", asy
   }
 });
 
-visit("an upgraded service shows the code that runs, and its event names it", async (page) => {
+async function upgradeMeter(user: number) {
   const meter = await net.build("meter", resolve("examples/services/meter.rho"));
-  const admin = SigningKey.development(5);
+  const admin = SigningKey.development(user);
   const { id } = await net.deploy(meter, { signers: [admin], arguments: { noticeMs: 0n } });
   const posted = await net.run(
     "upgrade",
-    "dev:5",
+    `dev:${user}`,
     "meter",
     resolve("examples/services/meter-2.rho"),
     "--from",
-    "dev:5",
+    `dev:${user}`,
     "--json",
   );
   await until("it is upgraded", async () =>
@@ -687,6 +718,11 @@ visit("an upgraded service shows the code that runs, and its event names it", as
       "upgradeProgram",
     ),
   );
+  return { admin, id, upgrade: (JSON.parse(posted) as { id: string }).id };
+}
+
+visit("an upgraded service shows the code that runs", async (page) => {
+  const { admin, id } = await upgradeMeter(5);
   const lines = readFileSync("examples/services/meter-2.rho", "utf8").trimEnd().split("\n");
   for (const [query, title] of [
     [id, "Bound and charge"],
@@ -697,7 +733,10 @@ visit("an upgraded service shows the code that runs, and its event names it", as
     assert.deepEqual(await page.locator(".source").first().locator("li").allTextContents(), lines);
     await cardOf(page, "Replaced source").waitFor();
   }
-  await search(page, (JSON.parse(posted) as { id: string }).id);
+});
+
+visit("an upgrade's event names its service", async (page) => {
+  await search(page, (await upgradeMeter(6)).upgrade);
   await cardOf(page, "Bound and charge").waitFor();
   await cardOf(page, "Events").getByRole("link", { name: "meter" }).first().waitFor();
 });

@@ -53,6 +53,8 @@
  */
 
 export const TIMEOUT_MS = 10_000;
+/** Before each further try of a read that was turned away as `busy`. */
+const PAUSES_MS = [250, 500, 1_000, 2_000, 4_000];
 /** It comes with the committee that its numbers refer to, which a handover changes. */
 const STATUS = "status?regions=1";
 
@@ -85,6 +87,19 @@ export function parse(text) {
  * @returns {Promise<unknown>}
  */
 async function get(path, query) {
+  for (const pauseMs of PAUSES_MS) {
+    try {
+      return await getOnce(path, query);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "busy")) throw error;
+    }
+    await new Promise((resume) => setTimeout(resume, pauseMs));
+  }
+  return getOnce(path, query);
+}
+
+/** @type {typeof get} */
+async function getOnce(path, query) {
   // A browser may hold a 410 that an earlier release let it keep.
   const response = await fetch(`v1/${path}`, {
     cache: "no-store",
@@ -101,7 +116,7 @@ async function get(path, query) {
 const pathOf = (...parts) => parts.map(encodeURIComponent).join("/");
 
 export const api = {
-  status: () => /** @type {Promise<Status>} */ (get(STATUS)),
+  status: () => /** @type {Promise<Status>} */ (getOnce(STATUS)),
   /** @param {string} id */
   receipt: (id) => /** @type {Promise<Receipt>} */ (get(pathOf("deployments", id))),
   /** @param {string} id */
@@ -124,8 +139,10 @@ export const api = {
       get(pathOf("names", publisher, label, "query"), { cells: [] })
     ),
   /** @param {number | string} height */
-  cut: (height) =>
-    /** @type {Promise<Cuts>} */ (get(`cuts?limit=1&from=${encodeURIComponent(height)}`)),
+  cut: (height, isSample = false) =>
+    /** @type {Promise<Cuts>} */ (
+      (isSample ? getOnce : get)(`cuts?limit=1&from=${encodeURIComponent(height)}`)
+    ),
   /**
    * @param {string[]} subject the path of a purse or a name
    * @param {string} [cursor]

@@ -81,7 +81,9 @@ export class Feed {
       fresh.findLast(({ receipts }) => receipts.refused ?? receipts.faulted) ?? fresh.at(-1);
     if (!chosen) return;
     this.#sampledHeight = chosen.height;
-    const receipts = (await api.cut(chosen.height)).cuts.flatMap((cut) => cut.receipts).reverse();
+    const receipts = (await api.cut(chosen.height, true)).cuts
+      .flatMap((cut) => cut.receipts)
+      .reverse();
     const troubled = receipts.filter(({ status }) => status === "refused" || status === "faulted");
     const answers = receipts.filter(({ status }) => status !== "follow-up");
     this.latest = [...answers, ...this.latest].slice(0, SAMPLES_MAX);
