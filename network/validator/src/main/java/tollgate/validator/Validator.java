@@ -552,6 +552,9 @@ public final class Validator implements Network.Receiver {
     if (executor.ledger().isPresent()) {
       epoch.role.tick(executor, epoch.succession.rulesToRecover());
     }
+    if (readiness.whyDoorIsClosed().isEmpty()) {
+      lane.adoptOrphans(door);
+    }
     feeder.tick();
     keeper.snapshots.tick(keeper.history.ration().isShort(), keeper.history.ration().isCramped());
     // Old receipts can wait while the core is needed to reach the present.

@@ -40,7 +40,7 @@ public final class Lane {
 
   private static final int SWEEP_HEIGHTS = 64;
 
-  private static final long PENDING_MICROS_MAX = 1_000 * (Window.BRIEF_MS_MAX + 60_000);
+  static final long PENDING_MICROS_MAX = 1_000 * (Window.BRIEF_MS_MAX + 60_000);
 
   private static final Unavailable OVERDUE =
       new Unavailable(Reason.BUSY, "no cut judged it in time; send it again to learn its fate");
@@ -67,7 +67,11 @@ public final class Lane {
   }
 
   /** Which lane this is, in a network of how many lanes, that began with how many purses. */
-  public record Place(int self, int lanes, int genesisPurses) {}
+  public record Place(int self, int lanes, int genesisPurses) {
+    boolean isMember() {
+      return self < lanes;
+    }
+  }
 
   private record Awaited(long height, long submittedMicros) {}
 
@@ -77,9 +81,11 @@ public final class Lane {
   private final Metrics metrics;
   private final Listener listener;
   private final Mempool mempool;
+  private final Orphans orphans;
   private final Queue<Awaited> awaitingCertificate = new ArrayDeque<>();
 
   // These belong to one epoch.
+  private Place place;
   private int self;
   private LaneConduct conduct;
   private Gate gate;
@@ -93,10 +99,12 @@ public final class Lane {
     this.metrics = metrics;
     this.listener = listener;
     this.mempool = new Mempool(loop, metrics, (id, why) -> listener.onWithdrawn(id, why));
+    this.orphans = new Orphans(loop, executor);
     take(place);
   }
 
   private void take(Place place) {
+    this.place = place;
     self = place.self();
     conduct = new LaneConduct(loop, place.lanes(), metrics);
     gate = new Gate(host, self, place.lanes(), executor::waitedMicros, metrics);
@@ -108,6 +116,13 @@ public final class Lane {
   public void moveTo(Place place) {
     take(place);
     mempool.queueProposedAgain();
+  }
+
+  /** Sends our door what cuts crowded out of other lanes, and those have not brought again. */
+  public void adoptOrphans(Door door) {
+    if (place.isMember()) {
+      orphans.sendDue(door, place.lanes());
+    }
   }
 
   public LaneConduct conduct() {
@@ -157,6 +172,7 @@ public final class Lane {
 
   public void onExecuted(Executed cut) {
     bookkeeper.onExecuted(cut);
+    orphans.onExecuted(cut, place);
     passedOver.onCut(mempool.size() == 0 || cut.hasBlockOf(self), cut.times().finalMicros());
     for (Receipt receipt : cut.applied().receipts()) {
       ifPending(receipt.id(), pending -> onJudged(pending, cut));
