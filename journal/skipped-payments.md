@@ -15,7 +15,8 @@ A branch whose other way alone can pay the token has skipped it. The old checks'
 **What failed.**
 
 - The first version forgot that a call uses its arguments. `UnpaidSalesTest` found that, and later a skip that was forgotten where two branches met. It runs random shops on the ledger, and compares what they sell with what they are paid.
-- Treating a split's `else ()` as a skip refused a tester's sound contract for invoices, which splits `min(count(pay), due)`, and one of our own tests. An `else` that goes on is now taken at its word.
+- Treating a split's `else ()` as a skip refused a tester's sound contract for invoices, which splits `min(count(pay), due)`, and one of our own tests. An `else` that goes on is now [taken at its word](bugs/empty-else-waives-a-price.md).
+- Suspecting every condition after a count [refused sound sources](bugs/optional-payments-refused.md).
 - In a loop the next turn can always pay, which would hide a skip in this one. So each branch is also judged as if its turn were the last.
 
 **The cost.** Of 82 services from the examples, the manual and testers' finds that compiled before with no imports, all still do.

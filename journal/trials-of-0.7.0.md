@@ -62,7 +62,7 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - By reading, held cuts cannot be served once history has pruned their checkpoints (`Feeder.unproved`). Images of one archive's disk still share a hold. Both were true, and [both](bugs/held-cuts-lose-their-proofs.md) are [fixed](bugs/image-takes-an-archives-hold.md).
 - By reading, three joiners of a sole founder that are restored by `rsync -a` after reboots format themselves as originals. They did, and forked. That is [fixed](bugs/restored-mark-passes-for-new.md).
 - A survivor whose folder is moved after `recover` stalls the recovery, and `resume` refuses. That is [fixed](bugs/moved-survivor-stalls-a-recovery.md).
-- A late `now() + x` timer loses its `else` if the service's timers can call `endAt`. Timers that each set two more held `on end` off for 40 s past `ends by`.
-- The analysis of payments refuses some sound sources, such as one that pays `if (n > 0)`, and takes a split's `else ()` at its word.
+- A late `now() + x` timer loses its `else` if the service's timers can call `endAt`. Timers that each set two more held `on end` off for 40 s past `ends by`. Both are true: [the first](bugs/late-timer-loses-its-else.md) is fixed in part, and [the second](bugs/multiplying-timers-hold-off-the-end.md) is open.
+- The analysis of payments refuses some sound sources, such as one that pays `if (n > 0)`, and takes a split's `else ()` at its word. [The first](bugs/optional-payments-refused.md) is fixed, and [the second](bugs/empty-else-waives-a-price.md) is open.
 - After a flipped bit, a validator served a wrong balance before it noticed the drift. Its proof was not checked.
 - A dry run of `upgrade --withdraw` exits with 0 though nothing is posted. That is [fixed](bugs/dry-withdrawal-passes.md). The explorer does not retry a page after `busy`.

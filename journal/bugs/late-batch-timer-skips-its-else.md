@@ -9,6 +9,6 @@
 
 **Cause.** [Letting a late timer set any other](pause-across-the-end-drops-due-periods.md). Its `now()` was past the end, so the new one was set, and then dropped.
 
-**Fix.** `now()` means the present, which stops at the end, as a past time does. A timer for after an end that has passed takes its `else`, unless one of the service's timers may still move the end. In that case it is set, and is dropped if none does, as it would be with no pause.
+**Fix.** `now()` means the present, which stops at the end, as a past time does. A timer for after an end that has passed takes its `else`, unless one of the service's timers may still move the end. That case is [another bug](late-timer-loses-its-else.md).
 
 **Cost.** None.

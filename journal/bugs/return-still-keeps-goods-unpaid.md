@@ -11,4 +11,4 @@
 
 **Fix.** [One analysis of the flow](../skipped-payments.md) replaces those checks. It also refuses the first shop without its `else`, and a sale whose payment goes to a timer that is not set.
 
-**Cost.** Such a path needs a `refund` or an abort. A split's `else ()` still pays nothing and goes on, as it says.
+**Cost.** Such a path needs a `refund` or an abort. A split's `else ()` is [another bug](empty-else-waives-a-price.md).

@@ -3,8 +3,8 @@
 - Ids: `prover/turnover-overflows`, `contracts/K6-turnover-voids-the-payout`, K6
 - Status: open
 - Found by: a model, while it mended [running totals](running-total-overflows.md)
-- Test: [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, and `andByAllThatItPaysOut` for what is open
-- Exposed: a plain contract whose total is lowered by a computed amount that is too small, or on only some ways out of a pot in another message. On 0.6.0 a model tester locked 500,000 that way, for 76,008 of fuel
+- Test: [`LocksTest.tokensThatGoRoundCountEachTimeInATotalThatOnlyGrows`](../../calculus/prover/src/test/java/tollgate/prover/LocksTest.java), `tokensThatGoRoundCountInATotalThatIsLoweredByTooLittle`, `andInOneThatOnlyAnotherWayOutLowers`, `everyWayOutOfAPotMustLowerItsTotal`, `aTotalForEachPartyStaysWithinTheSupplyOnlyIfItsTokensAreKept`, `andByAllThatItPaysOut`, and `alsoIfThePotIsInAnotherMessage` for what is open
+- Exposed: a plain contract whose total is lowered by the count of the wrong stack or by a stored number, or on only some ways out of a pot in another message. On 0.6.0 a model tester locked 500,000 that way, for 76,008 of fuel
 - Meanwhile: put arithmetic on such a total under `try`, or write a service
 
 **Cause.** `deploy` took the tokens that pass through one place in a contract to come to the supply at most. That holds only if none passes twice. It was found by reading, and not run to the fault.
@@ -22,4 +22,6 @@
 **Narrowed in 0.7.0.** Taking off a constant or a fraction that no split pays out no longer counts as lowering a total, so the tester's contract is refused.
 `Passage` also refuses a total, one for each party included, that counts a payment which is not kept, or whose pot others can take from without lowering it. No source in the suite or the examples is newly refused.
 
-**What that attempt left.** It sees whether a way out lowers the total, but not by how much: `n - count(due) / 100 * 99` passes. Demanding exactly `count(due)` would refuse every contract that pays a balance with interest, or less a fee. Nor does it pair a total with a pot in another message.
+Sums, products and differences of such fractions, as in `n - count(due) / 100 * 99`, no longer count either.
+
+**What that attempt left.** It does not compare a whole count, or a stored number, with what is paid. Demanding exactly `count(due)` would refuse every contract that pays a balance with interest, or less a fee. Nor does it pair a total with a pot in another message.

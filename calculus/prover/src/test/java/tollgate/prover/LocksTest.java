@@ -446,12 +446,30 @@ class LocksTest {
     assertThat(withTwoWaysOut("n - count(due) / 2")).isIn("sum", "product");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "count(due) / 100 * 99, false",
+    "count(due) - count(due) / 100, false",
+    "count(due) / 2 + 1, false",
+    "count(due) + 1, true"
+  })
+  void andByAllThatItPaysOut(String amount, boolean deploys) {
+    String verdict = withTwoWaysOut("n - (%s)".formatted(amount));
+    assertThat(verdict).matches(deploys ? "deploys" : "sum|product");
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/turnover-overflows.md",
       withExceptions = AssertionError.class)
-  void andByAllThatItPaysOut() {
-    assertThat(withTwoWaysOut("n - count(due) / 100 * 99")).isNotEqualTo("deploys");
+  void alsoIfThePotIsInAnotherMessage() {
+    String source =
+        """
+        new pay, one, two, total, state in { publish pay | publish one | publish two | total!(0) | state!(draw(payer, 9)) |
+          contract pay(@m: Stack) = { for (@n <- total & @pot <- state) { emit(n * 3) | total!(n + count(m)) | state!(join(pot, m)) } } |
+          contract one() = { for (@n <- total & @pot <- state) { total!(n - count(pot)) | state!(()) | deposit(pot, caller()) } } |
+          contract two() = { for (@pot <- state) { state!(()) | deposit(pot, caller()) } } }""";
+    assertThat(verdict(source)).isNotEqualTo("deploys");
   }
 
   private static String withTwoWaysOut(String afterTheSecond) {

@@ -2,11 +2,13 @@ package tollgate.compiler;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tollgate.compiler.Moves.Origin;
+import tollgate.compiler.Step.Cause;
 import tollgate.kernel.service.Binder;
 import tollgate.kernel.service.Primitive;
 import tollgate.kernel.service.Subterms;
@@ -21,11 +23,13 @@ final class FlowGraph {
   final Step start;
 
   private final Globals globals;
+  private final Counted counted;
   private int lastTemporary = Step.FIRST_TEMPORARY;
   private boolean isInRequirement;
 
   FlowGraph(Globals globals, Term routine) {
     this.globals = globals;
+    counted = new Counted(routine);
     end = pass();
     start = flow(routine, Step.RESULT, end);
     steps.forEach(Step::findUsesInLastTurn);
@@ -56,7 +60,7 @@ final class FlowGraph {
               ? store(it.value(), List.of(slot), next)
               : operands(it, all -> pay(all, next));
       case Term.Fit it ->
-          flow(it.value(), to, fallible(it.at(), next, it.otherwise(), to, next, false));
+          flow(it.value(), to, fallible(it.at(), next, it.otherwise(), to, next, Cause.ANYTHING));
       case Term.If it -> conditional(it, to, pass(next));
       case Term.Each it -> {
         Step again = pass(next);
@@ -76,13 +80,14 @@ final class FlowGraph {
               case GET, HAS -> next;
             };
         yield operands(
-            List.of(it.key()), _ -> fallible(it.at(), found, it.otherwise(), to, next, false));
+            List.of(it.key()),
+            _ -> fallible(it.at(), found, it.otherwise(), to, next, Cause.ANYTHING));
       }
       case Term.Scan it -> {
         Step found = it.mode() == Term.Scan.Mode.TAKE_FIRST ? take(Origin.ROW, to, next) : next;
         yield operands(
             Stream.concat(it.under().stream(), Stream.ofNullable(it.after())).toList(),
-            _ -> fallible(it.at(), found, it.otherwise(), to, next, false));
+            _ -> fallible(it.at(), found, it.otherwise(), to, next, Cause.ANYTHING));
       }
       case Term.Call it -> {
         Step result = step(new Step.Take(Origin.CALL, to), next);
@@ -91,7 +96,7 @@ final class FlowGraph {
       case Term.Invoke it -> operands(it, all -> globals.isView(it) ? next : pay(all, next));
       case Term.Send it -> {
         Step sent = move(it.fields(), Step.PAID, true, change(next));
-        yield fallible(it.at(), sent, it.otherwise(), to, next, false);
+        yield fallible(it.at(), sent, it.otherwise(), to, next, Cause.ANYTHING);
       }
       case Term.Schedule it -> operands(it.arguments(), all -> schedule(it, all, to, next));
       case Term.Select it -> operands(it, _ -> next);
@@ -118,57 +123,66 @@ final class FlowGraph {
                 case COLLECT, END_AT, FREEZE, ESTATE, UPGRADE -> change(next);
                 default -> next;
               };
-          return fallible(it.at(), done, it.otherwise(), to, next, it.op() == Primitive.SPLIT);
+          Cause cause = it.op() == Primitive.SPLIT ? Cause.SHORTFALL : Cause.ANYTHING;
+          return fallible(it.at(), done, it.otherwise(), to, next, cause);
         });
   }
 
   private Step schedule(Term.Schedule it, List<Integer> arguments, int to, Step next) {
     List<Term> fuel = Stream.<Term>ofNullable(it.fuel()).toList();
     Step set = move(fuel, Step.PAID, false, pay(arguments, next));
-    return operand(it.timeMs(), _ -> fallible(it.at(), set, it.otherwise(), to, next, true));
+    return operand(
+        it.timeMs(), _ -> fallible(it.at(), set, it.otherwise(), to, next, Cause.SHORTFALL));
   }
 
   private Step fallible(
-      int at, Step done, @Nullable Term otherwise, int to, Step next, boolean isShortfall) {
+      int at, Step done, @Nullable Term otherwise, int to, Step next, Cause cause) {
     if (otherwise == null) {
       return done;
     }
     Step meeting = pass(next); // The next may be the end, which a return reaches too.
-    Step.Branch failure = new Step.Branch(at, done, meeting, isShortfall, !completes(otherwise));
+    Step.Branch failure =
+        new Step.Branch(at, done, meeting, cause, !completes(otherwise), _ -> false);
     return pass(done, step(failure, flow(otherwise, to, meeting)));
   }
 
   private Step conditional(Term.If it, int to, Step meeting) {
     Step then = flow(it.then(), to, meeting);
     Step otherwise = flow(it.otherwise(), to, meeting);
-    Step yes =
-        branch(it.at(), then, otherwise, completes(it.otherwise()) ? meeting : null, it.then());
-    Step no =
-        branch(it.at(), otherwise, then, completes(it.then()) ? meeting : null, it.otherwise());
+    Step yes = step(branch(it, true, otherwise, meeting), then);
+    Step no = step(branch(it, false, then, meeting), otherwise);
     boolean wasInRequirement = isInRequirement;
     isInRequirement = (aborts(it.then()) || aborts(it.otherwise())) && isPlain(it.condition());
     isInRequirement |= wasInRequirement;
-    Step first = test(it.condition(), yes, no);
+    Step first =
+        ZeroCheck.of(it.condition())
+            .map(check -> test(check, yes, no))
+            .orElseGet(() -> operand(it.condition(), _ -> pass(yes, no)));
     isInRequirement = wasInRequirement;
     return first;
   }
 
-  private Step branch(int at, Step own, Step other, @Nullable Step meeting, Term code) {
-    return step(new Step.Branch(at, other, meeting, false, !completes(code)), own);
+  /** The way for one value of the condition. */
+  private Step.Branch branch(Term.If it, boolean value, Step other, Step meeting) {
+    Term passed = value ? it.otherwise() : it.then();
+    Optional<ZeroCheck> zero =
+        ZeroCheck.of(it.condition()).filter(check -> check.valueAtZero() == value);
+    return new Step.Branch(
+        it.at(),
+        other,
+        completes(passed) ? meeting : null,
+        counted.mayDecide(it.condition()) ? Cause.ANYTHING : Cause.CONDITION,
+        !completes(value ? it.then() : it.otherwise()),
+        place -> place >= 0 && zero.isPresent() && zero.get().scalesAllThatIsTaken(place, passed));
   }
 
-  private Step test(Term condition, Step yes, Step no) {
-    if (!(condition instanceof Term.Apply it)
-        || !List.of(Primitive.EQUAL, Primitive.NOT_EQUAL, Primitive.GREATER).contains(it.op())
-        || !it.operands().getLast().equals(Value.of(0).term())) {
-      return operand(condition, _ -> pass(yes, no));
-    }
+  private Step test(ZeroCheck check, Step yes, Step no) {
     IntFunction<Step> fork =
         number ->
-            it.op() == Primitive.EQUAL
+            check.valueAtZero()
                 ? pass(step(new Step.Zero(number), yes), no)
                 : pass(yes, step(new Step.Zero(number), no));
-    Term number = it.operands().getFirst();
+    Term number = check.number();
     return number instanceof Term.Local(int slot) ? fork.apply(slot) : operand(number, fork);
   }
 
@@ -200,7 +214,7 @@ final class FlowGraph {
         });
   }
 
-  private static Stream<Integer> slotsOf(Binder binder) {
+  static Stream<Integer> slotsOf(Binder binder) {
     return switch (binder) {
       case Binder.Skip _ -> Stream.empty();
       case Binder.Bind it -> Stream.of(it.slot());

@@ -112,15 +112,19 @@ final class Payments {
       }
     }
     sources.removeIf(it -> it.step().use(it.token().place(), false).equals(Step.Use.NONE));
-    follow(graph, sources).forEach(this::judge);
+    follow(graph, sources, false).forEach(this::judge);
   }
 
   private FlowGraph graphOf(Term routine) {
     return graphs.computeIfAbsent(routine, it -> new FlowGraph(globals, it));
   }
 
-  /** The states in which some tokens can reach a routine's end, neither paid nor refunded. */
-  private List<Token> follow(FlowGraph graph, List<Visit> sources) {
+  /**
+   * The states in which some tokens can reach a routine's end, neither paid nor refunded.
+   *
+   * @param wasCounted whether the routine's arguments and the state may tell of their amount
+   */
+  private List<Token> follow(FlowGraph graph, List<Visit> sources, boolean wasCounted) {
     Set<Visit> seen = new HashSet<>(sources);
     Queue<Visit> open = new ArrayDeque<>(sources);
     List<Token> left = new ArrayList<>();
@@ -136,7 +140,7 @@ final class Payments {
       if (step.equals(graph.end)) {
         left.add(token);
       }
-      after(step, token)
+      after(step, token, wasCounted)
           .flatMap(it -> step.next.stream().map(next -> new Visit(next, it)))
           .filter(seen::add)
           .forEach(open::add);
@@ -144,7 +148,7 @@ final class Payments {
     return left;
   }
 
-  private Stream<Token> after(Step step, Token token) {
+  private Stream<Token> after(Step step, Token token, boolean wasCounted) {
     Skip skip = token.skip();
     return switch (step.action) {
       case Step.Change _ -> Stream.of(token.changed());
@@ -164,14 +168,20 @@ final class Payments {
       case Step.Zero it when it.number() == token.count() ->
           token.isCallers() ? Stream.of(token.seen(Amount.NONE)) : Stream.empty();
       case Step.Call it -> call(it, token);
-      case Step.Branch it when skip == null -> Stream.of(branch(step, it, token));
+      case Step.Branch it when skip == null -> Stream.of(branch(step, it, token, wasCounted));
       case Step.Return it when skip != null && skip.returnAt() == 0 ->
           Stream.of(token.with(new Skip(skip.branch(), skip.name(), skip.isOptional(), it.at())));
       default -> Stream.of(token);
     };
   }
 
-  private static Token branch(Step own, Step.Branch branch, Token token) {
+  private static Token branch(Step own, Step.Branch branch, Token token, boolean wasCounted) {
+    boolean isByAmount =
+        switch (branch.cause()) {
+          case CONDITION -> wasCounted;
+          case ANYTHING -> token.amount() != Amount.UNSEEN;
+          case SHORTFALL -> false;
+        };
     // That the service's own stack has too few for a split skips only the payments after it.
     Step other =
         branch.isShortfall() && !token.isCallers()
@@ -180,10 +190,10 @@ final class Payments {
     for (boolean isLastTurn : List.of(true, false)) {
       Step.Use here = own.use(token.place(), isLastTurn);
       Step.Use there = other.use(token.place(), isLastTurn);
-      if (skips(branch, token, here, there)) {
+      if (skips(branch, token, isByAmount, here, there)) {
         boolean isOptional =
-            branch.isShortfall()
-                || token.amount() == Amount.UNSEEN
+            !isByAmount
+                || branch.owesNothing().test(token.place())
                 || (token.amount() == Amount.NONE && there.share() == Step.Share.ALL);
         return token.with(new Skip(branch, there.name(), isOptional, 0));
       }
@@ -194,14 +204,15 @@ final class Payments {
   /**
    * A caller may be charged either of two prices, unless it gets out of the later by giving less.
    */
-  private static boolean skips(Step.Branch branch, Token token, Step.Use here, Step.Use there) {
+  private static boolean skips(
+      Step.Branch branch, Token token, boolean isByAmount, Step.Use here, Step.Use there) {
     if (!token.isCallers() || here.share() != Step.Share.PART) {
       return there.exceeds(here);
     }
     return branch.exits()
         && branch.meeting() != null
         && there.share() != Step.Share.NONE
-        && (branch.isShortfall() || token.amount() != Amount.UNSEEN);
+        && (branch.isShortfall() || isByAmount);
   }
 
   private Stream<Token> call(Step.Call call, Token token) {
@@ -212,7 +223,7 @@ final class Payments {
     Visit entry = new Visit(graph.start, given);
     List<Token> left = outcomes.get(entry);
     if (left == null) {
-      left = follow(graph, List.of(entry));
+      left = follow(graph, List.of(entry), given.amount() != Amount.UNSEEN);
       outcomes.put(entry, left);
     }
     return left.stream()

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A point of a {@link FlowGraph}. A place is a local's slot, or one of the negative numbers. */
@@ -46,11 +47,31 @@ final class Step {
    * Starts one of two ways.
    *
    * @param meeting where the other way joins this one, if it can
-   * @param isShortfall whether this is the {@code else} of a split or a timer, which cannot be made
    * @param exits whether this way never comes to the meeting
+   * @param owesNothing the places of which the other way would take 0 tokens
    */
-  record Branch(int at, Step other, @Nullable Step meeting, boolean isShortfall, boolean exits)
-      implements Action {}
+  record Branch(
+      int at,
+      Step other,
+      @Nullable Step meeting,
+      Cause cause,
+      boolean exits,
+      IntPredicate owesNothing)
+      implements Action {
+    boolean isShortfall() {
+      return cause == Cause.SHORTFALL;
+    }
+  }
+
+  /** What chooses a branch's way. */
+  enum Cause {
+    /** A condition that no stack in this routine can sway. */
+    CONDITION,
+    /** Any other condition, or a failure. */
+    ANYTHING,
+    /** A split or a timer cannot be made. */
+    SHORTFALL
+  }
 
   record Return(int at) implements Action {}
 

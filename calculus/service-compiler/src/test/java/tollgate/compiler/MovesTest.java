@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens that have left a row or a cell do not go home unless the code says so. */
 class MovesTest {
@@ -132,12 +133,57 @@ class MovesTest {
           true | if (count(pay) > 100) { PRICE } else { deposit(pay, owner) }
           """)
   void aCallerGetsOutOfNoPriceByGivingLess(boolean isSound, String code) {
+    assertSale(isSound, code);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true | if (count(pay) >= 1) { deposit(pay, owner) }
+          true | if (0 < count(pay)) { deposit(pay, owner) }
+          true | let n = count(pay); if (n > 0) { deposit(pay.split(n) else (), owner) }
+          true | let n = count(pay) / 100; if (n != 0) { deposit(pay.split(100 * n) else (), owner) }
+          true | let n = count(pay) / 100; if (n < 1) { emit(0) } else { deposit(pay.split(n) else (), owner) }
+          true | emit(count(pay)); if (time > 0) { PRICE }
+          true | let n = count(pay); require n >= 100 else "no"; let late = now() > time; if (late) { PRICE }
+          true | sold += count(pay); if (caller() != owner) { deposit(pay, owner) }
+          false | if (count(pay) > 1) { deposit(pay, owner) }
+          false | let n = count(pay) / 100; if (n > 0) { PRICE }
+          false | let n = count(pay) / 100; if (n > 0) { deposit(pay, owner) }
+          false | let n = count(pay) / 100; if (n > 0) { deposit(pay.split(n + 99) else (), owner) }
+          false | let n = count(pay) / 100; if (n > 0) { deposit(pay.split(n) else (), owner); PRICE }
+          false | var n = count(pay); if (n > 0) { n = 100; deposit(pay.split(n) else abort "no", owner) }
+          false | var has = false; if (count(pay) > 99) { has = true }; let it = has; if (it) { PRICE }
+          false | each n in [count(pay)] { let it = n; if (it > 99) { PRICE } }
+          false | sold = count(pay); if (sold > 99) { PRICE }
+          false | seen.put(1, count(pay)); if ((seen.get(1) else 0) > 99) { PRICE }
+          false | note(count(pay)); if (sold > 99) { PRICE }
+          false | charge(count(pay), pay)
+          """)
+  void aPaymentIsOptionalIfItIsOfNothingOrNoAmountDecides(boolean isSound, String code) {
+    assertSale(isSound, code);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/empty-else-waives-a-price.md",
+      withExceptions = AssertionError.class)
+  void aSplitsEmptyElseWaivesNoPrice() {
+    assertSale(false, "deposit(pay.split(100) else (), owner)");
+  }
+
+  private static void assertSale(boolean isSound, String code) {
     String source =
         """
         purse owner
         service "s" ends by 9000 to owner {
           cell sold: Nat
+          table seen: Nat -> Nat
           private method settle(pay: Stack) { deposit(pay, owner) }
+          private method note(n: Nat) { sold = n }
+          private method charge(n: Nat, pay: Stack) { if (n > 99) { PRICE } }
           method buy(time: Int, pay: Stack) { sold += 1; %s }
         }"""
             .formatted(code)

@@ -139,6 +139,13 @@ final class ServiceState {
     }
   }
 
+  /** Whether the end has come, and no timer is left that could move it. */
+  boolean isOver() {
+    OrderedMap.Entry first = Layout.firstTimer(map);
+    return transaction.cut.timeMs >= endMs()
+        && (first == null || new Decoder(first.value()).nat() > endMs());
+  }
+
   void commit() {
     for (int i = 0; i < cells.length; i++) {
       Cell cell = cells[i];

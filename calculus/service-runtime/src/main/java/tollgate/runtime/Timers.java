@@ -47,6 +47,7 @@ record Timers(Transaction transaction, Scope scope) {
       if (!fuel.asset().equals(Stack.TOKEN) || fuel.count() < tokens) {
         return "the stack has too few tokens to pay for the timer";
       }
+      transaction.hasSetLateTimer |= transaction.cut.timeMs >= service.endMs();
       payer = fuel.home();
       transaction.accounts.handovers.useUp(fuel.split(tokens));
       transaction.accounts.holdFuel(payer, held.steps(), service.id());

@@ -45,8 +45,11 @@ final class Transaction {
   /** When it should have run, which for a timer may be before this cut. */
   long dueMs;
 
-  /** Whether no stack may pay for a timer, since the ledger is full. */
+  /** Whether no stack may pay for a timer, for want of room in the ledger or before the end. */
   boolean isOutOfRoom;
+
+  /** Whether a stack has paid for a timer once the time of the end had come. */
+  boolean hasSetLateTimer;
 
   /** How many terms are being evaluated, in all services. A fault leaves it behind. */
   int nesting;

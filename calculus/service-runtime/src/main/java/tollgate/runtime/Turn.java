@@ -14,6 +14,7 @@ import tollgate.kernel.service.Routine;
 import tollgate.kernel.service.Type;
 import tollgate.machine.Progress;
 import tollgate.machine.edition.Gate;
+import tollgate.machine.value.Fault;
 import tollgate.runtime.storage.OrderedMap;
 import tollgate.runtime.value.Stack;
 import tollgate.runtime.value.Value;
@@ -103,7 +104,8 @@ final class Turn {
 
   /**
    * A timer has held its own room, and takes more only by setting others from a stack. If the
-   * ledger is too full for that, it runs again and each of those takes its {@code else}.
+   * ledger is too full for that, or the end is sure to drop them, it runs again and each of those
+   * takes its {@code else}.
    */
   private Result fire(OrderedMap.Entry timer) {
     Transaction firing = attempt(timer, false);
@@ -140,7 +142,11 @@ final class Turn {
     Value[] given = ((Value.Items) arguments).items();
     transaction.attempt(
         () -> {
-          Evaluator.call(transaction, transaction.visit(service), routine, given, null);
+          Scope scope = transaction.visit(service);
+          Evaluator.call(transaction, scope, routine, given, null);
+          if (transaction.hasSetLateTimer && scope.state().isOver()) {
+            throw new Fault(Fault.Reason.NO_ROOM, "the end would drop every timer that it set");
+          }
           return Value.Items.UNIT;
         },
         growthUnitsMax);

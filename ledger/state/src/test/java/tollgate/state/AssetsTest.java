@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
 import tollgate.kernel.Tariff;
@@ -299,6 +300,19 @@ class AssetsTest {
     story.run(block(0, false));
     story.call(5, claim);
     assertThat(dollars(0, 5)).containsExactly(14L, 0L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/ended-service-keeps-stray-assets.md",
+      withExceptions = AssertionError.class)
+  void anAssetThatAServiceDoesNotNameGoesToItsHeirToo() {
+    Published shop =
+        new ServiceStory(exchange).deploy("shop", "ends by 1010000 to owner { cell sold: Nat }");
+    var standing = exchange.ledger.published(shop.name()).orElseThrow().service().orElseThrow();
+    story.call(0, "bank.issue(%s, 7)".formatted(text(standing.address())), bank);
+    exchange.runOut();
+    assertThat(dollars(0)).containsExactly(7L);
   }
 
   @Test

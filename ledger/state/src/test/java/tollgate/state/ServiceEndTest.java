@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Encoder;
 import tollgate.codec.Hash;
 import tollgate.codec.TextForm;
@@ -239,12 +240,61 @@ class ServiceEndTest {
     }
   }
 
+  @Test
+  void soItDoesThoughATimerCouldHaveMovedTheEnd() {
+    assertThat(elsesOfALatePayroll("batch() at 1_007_000")).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/late-timer-loses-its-else.md",
+      withExceptions = AssertionError.class)
+  void andThoughAnotherIsLateBesideIt() {
+    assertThat(elsesOfALatePayroll("batch() at 1_007_000; batch() at 1_008_000")).isEqualTo(2);
+  }
+
+  private static long elsesOfALatePayroll(String timers) {
+    return eventsAfterAPause(
+        """
+        ends by 2_000_000 to owner {
+          cell fuel: Stack = draw(owner, 900)
+          cell isRenewed: Bool
+          on start { endAt(1_010_000); %s }
+          private method batch() {
+            batch() at now() + 1000 from fuel else emit("the rest")
+            if (isRenewed) { endAt(1_100_000) }
+          }
+        }"""
+            .formatted(timers),
+        1_011_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/multiplying-timers-hold-off-the-end.md",
+      withExceptions = AssertionError.class)
+  void timersThatEachSetTwoMoreDoNotHoldOffTheEnd() {
+    exchange.withoutChecks();
+    story.deploy(
+        "swarm",
+        """
+        ends by 1_010_000 to owner {
+          cell fuel: Stack = draw(owner, %d)
+          on start { tick(1_009_000) at 1_009_000 }
+          private method tick(t: Int) {
+            each _ in [1, 2] { tick(toInt(t + 1) else 0) at t + 1 from fuel else () }
+          }
+          on end { emit("end") }
+        }"""
+            .formatted(MONEY));
+    exchange.nowMs = 1_010_000;
+    IntStream.range(0, 3).forEach(_ -> exchange.cut());
+    assertThat(events()).containsExactly("\"end\"");
+  }
+
   private static long periodsOfALease(String nearTheEnd, long resumedMs) {
-    Exchange own = new Exchange(Budget.DEFAULT);
-    new ServiceStory(own)
-        .deploy(
-            "lease",
-            """
+    return eventsAfterAPause(
+        """
             ends by 2_000_000 to owner {
               cell fuel: Stack = draw(owner, 900)
               on start { endAt(1_010_000); tick(1_001_000) at 1_001_000 }
@@ -254,7 +304,13 @@ class ServiceEndTest {
                 if (t < 1_019_000) { tick(toInt(t + 2000) else 0) at t + 2000 from fuel else () }
               }
             }"""
-                .formatted(nearTheEnd));
+            .formatted(nearTheEnd),
+        resumedMs);
+  }
+
+  private static long eventsAfterAPause(String service, long resumedMs) {
+    Exchange own = new Exchange(Budget.DEFAULT);
+    new ServiceStory(own).deploy("late", service);
     own.nowMs = resumedMs;
     own.cut();
     own.runOut();

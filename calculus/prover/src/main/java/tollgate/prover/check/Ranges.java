@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tollgate.kernel.Data;
@@ -36,6 +37,9 @@ import tollgate.prover.flow.Value;
  * {@link Hazards}.
  */
 final class Ranges {
+  /** How far the arithmetic behind a payout is followed. A stored number may come round. */
+  private static final int PART_DEPTH_MAX = 4;
+
   static final String PRODUCT_ADVICE =
       "Divide first, or keep the other factor small with a test such as `if (now() < end)`. A total of tokens must fall by what is paid out.";
 
@@ -144,23 +148,33 @@ final class Ranges {
   /** A sum, or a difference that takes off a constant or a fraction which no split pays out. */
   private boolean mayOutgrowPayouts(Site term) {
     Op op = ((Expr.Apply) term.expr()).op();
-    return op == Op.ADD
-        || (op == Op.SUBTRACT
-            && origins.behind(term.operand(1)).stream().allMatch(this::isUnpaidPart));
+    return op == Op.ADD || (op == Op.SUBTRACT && isUnpaidPart(term.operand(1), PART_DEPTH_MAX));
   }
 
-  private boolean isUnpaidPart(Site amount) {
-    boolean isPart =
-        isKnown(amount.expr())
-            || (amount.expr() instanceof Expr.Apply it
-                && (it.op() == Op.DIVIDE || it.op() == Op.REMAINDER));
-    return isPart
-        && flow.procs.stream()
-            .noneMatch(
-                it ->
-                    it instanceof Proc.Split split
-                        && origins.behind(new Site(split.amount(), split)).stream()
-                            .anyMatch(amount::isSameTerm));
+  private boolean isUnpaidPart(Site amount, int depth) {
+    return depth > 0
+        && origins.behind(amount).stream().allMatch(it -> isPart(it, depth) && !isSplitOff(it));
+  }
+
+  private boolean isPart(Site amount, int depth) {
+    Predicate<Site> isPart = it -> isUnpaidPart(it, depth - 1);
+    return isKnown(amount.expr())
+        || (amount.expr() instanceof Expr.Apply it
+            && switch (it.op()) {
+              case DIVIDE, REMAINDER -> true;
+              case ADD, MULTIPLY -> amount.operands().stream().allMatch(isPart);
+              case SUBTRACT -> amount.operands().stream().anyMatch(isPart);
+              default -> false;
+            });
+  }
+
+  private boolean isSplitOff(Site amount) {
+    return flow.procs.stream()
+        .anyMatch(
+            it ->
+                it instanceof Proc.Split split
+                    && origins.behind(new Site(split.amount(), split)).stream()
+                        .anyMatch(amount::isSameTerm));
   }
 
   /** Of a value where it is used, after the tests that it passed on each way there. */

@@ -147,7 +147,8 @@ final class Orphans {
     Orphan orphan = kept.get(entry.id());
     if (orphan == null) {
       long size = entry.bytes() + OVERHEAD_BYTES;
-      boolean isInShare = bytesByLane.getOrDefault(lane, 0L) + size <= BYTES_MAX / 2 / place.lanes();
+      boolean isInShare =
+          bytesByLane.getOrDefault(lane, 0L) + size <= BYTES_MAX / 2 / place.lanes();
       if (bytes + size > (isInShare ? BYTES_MAX : BYTES_MAX / 2)) {
         return;
       }

@@ -94,6 +94,17 @@ class LaneTest {
     assertThat(exchange.outputOf(claim(ANN))).containsExactly("(\"claimed\", \"steel\", 700)");
   }
 
+  @Test
+  void aNameMeansOneLoad() {
+    exchange.after(1, post("steel", 1), post("steel", 700), claim(ANN));
+    assertThat(exchange.outputOf(post("steel", 700)))
+        .containsExactly("(\"that name is in use\", \"steel\")");
+    assertThat(exchange.gain(SHIPPER)).isEqualTo(-1);
+
+    exchange.after(10_000);
+    exchange.assertNothingLeftOf(lane);
+  }
+
   private Invocation confirm(int user, String load, int carrier) {
     return by(user, Example.CONFIRM_LOAD)
         .arguments("A1", load, wallet(carrier).address())

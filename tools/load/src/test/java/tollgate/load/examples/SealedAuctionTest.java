@@ -7,6 +7,9 @@ import static tollgate.load.examples.Exchange.nameOf;
 import static tollgate.load.examples.Exchange.output;
 import static tollgate.load.examples.Exchange.wallet;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -14,7 +17,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tollgate.codec.Hash;
 import tollgate.load.workload.Example;
+import tollgate.load.workload.Invocation;
+import tollgate.protocol.DevelopmentPurses;
 import tollgate.protocol.Receipt;
+import tollgate.prover.Imports;
+import tollgate.prover.Options;
+import tollgate.prover.Prover;
 
 class SealedAuctionTest {
   private static final int SELLER = 0;
@@ -23,13 +31,16 @@ class SealedAuctionTest {
   private static final int CAT = 3;
 
   private final Exchange exchange = new Exchange();
-  private final Receipt auction = open("7", 65_000);
+  private Receipt auction = open("7", 5_000, 65_000);
 
-  private Receipt open(String lot, long closeInMs) {
+  private Receipt open(String lot, long revealInMs, long closeInMs) {
     return exchange.run(
         by(SELLER, Example.SEALED_AUCTION)
             .arguments(
-                lot, wallet(SELLER).address(), exchange.inMs(5_000), exchange.inMs(closeInMs)));
+                lot,
+                wallet(SELLER).address(),
+                exchange.inMs(revealInMs),
+                exchange.inMs(closeInMs)));
   }
 
   @Test
@@ -50,7 +61,7 @@ class SealedAuctionTest {
   @ParameterizedTest
   @ValueSource(longs = {2_000, 5_000, 5_001, 64_999})
   void anAuctionWithNoTimeToOpenABidTakesNone(long closeInMs) {
-    Receipt hasty = open("8", closeInMs);
+    Receipt hasty = open("8", 5_000, closeInMs);
     assertThat(
             exchange.outputOf(
                 by(ANN, Example.COMMIT)
@@ -105,6 +116,50 @@ class SealedAuctionTest {
     exchange.assertNothingLeftOf(auction);
   }
 
+  @Test
+  void aBidThatIsOpenedAsTheAuctionClosesStillForfeits() throws IOException {
+    exchange.after(70_000);
+    long closeMs = exchange.inMs(120_000);
+    auction = open("7", 60_000, 120_000);
+    exchange.run(looping(20_000, "commit!(\"%s\".hexToBytes(), one)".formatted("00".repeat(32))));
+    runUntil(closeMs - 60_200);
+    commit(CAT, digest(CAT, 900), 900);
+    runUntil(closeMs - 15_000);
+    exchange.run(looping(2_000, "reveal!(1, \"x\")"));
+    runUntil(closeMs - 300);
+    exchange.run(opening(CAT, 900));
+    runUntil(closeMs + 100_000);
+
+    assertThat(exchange.gain(SELLER)).as("the forfeit, or the bid").isIn(90L, 900L);
+  }
+
+  private void runUntil(long timeMs) {
+    while (exchange.inMs(100) <= timeMs) {
+      exchange.after(100);
+    }
+  }
+
+  /** One long run of calls, behind which its payer's next call waits. */
+  private Invocation looping(int calls, String call) throws IOException {
+    String auctions =
+        Files.readString(
+            Path.of(System.getProperty("tollgate.root"), "examples/sealed-auction.rho"));
+    String source =
+        """
+        purse wallet
+        import commit = "commit/7" from "sealed-auction.rho"
+        import reveal = "reveal/7" from "sealed-auction.rho"
+        new loop in { loop!(%1$d, draw(wallet, %1$d)) | contract loop(@n, @left: Stack) = { if (n > 0) {
+          split left at 1 into one, rest { %2$s | loop!(n - 1, rest) } else { Nil } } } }"""
+            .formatted(calls, call);
+    Options options = Options.DEFAULT.withImports(Imports.fromSources(_ -> auctions));
+    return new Invocation(
+            Prover.prove(source, options).orThrow().program(), DevelopmentPurses.key(CAT))
+        .purse(wallet(CAT))
+        .importing(nameOf(auction, "commit/7"))
+        .importing(nameOf(auction, "reveal/7"));
+  }
+
   private static Hash digest(int user, long amount) {
     return Hash.ofText("7 " + identity(user) + " " + amount + " pepper");
   }
@@ -118,9 +173,12 @@ class SealedAuctionTest {
   }
 
   private List<String> reveal(int user, long amount) {
-    return exchange.outputOf(
-        by(user, Example.REVEAL)
-            .arguments("7", amount, "pepper")
-            .importing(nameOf(auction, "reveal/7")));
+    return exchange.outputOf(opening(user, amount));
+  }
+
+  private Invocation opening(int user, long amount) {
+    return by(user, Example.REVEAL)
+        .arguments("7", amount, "pepper")
+        .importing(nameOf(auction, "reveal/7"));
   }
 }
