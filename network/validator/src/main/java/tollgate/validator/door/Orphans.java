@@ -29,7 +29,7 @@ final class Orphans {
   /** Any lane may use half of this. The other half is shared out, so that no liar takes all. */
   private static final long BYTES_MAX = 8 << 20;
 
-  private static final int OVERHEAD_BYTES = 160;
+  private static final long OVERHEAD_BYTES = 160;
 
   /** Its own lane gets so long, and so many cuts. */
   private static final long WAIT_MICROS = 5_000_000;
@@ -46,6 +46,7 @@ final class Orphans {
     final Hash id;
     final int lane;
     final byte[] bytes;
+    final long untilMs;
     final long keptMicros;
     long dueMicros;
     long dueHeight;
@@ -55,6 +56,7 @@ final class Orphans {
       this.id = entry.id();
       this.lane = lane;
       this.bytes = entry.authorized().deployment().toBytes();
+      this.untilMs = entry.authorized().deployment().window().untilMs();
       this.keptMicros = keptMicros;
     }
 
@@ -102,7 +104,8 @@ final class Orphans {
     nextSweepMicros = nowMicros + SWEEP_MICROS;
     List<Orphan> due = new ArrayList<>();
     for (Orphan orphan : List.copyOf(kept.values())) {
-      if (nowMicros - orphan.keptMicros > Lane.PENDING_MICROS_MAX) {
+      if (orphan.untilMs < executor.executedTimeMs()
+          || nowMicros - orphan.keptMicros > Lane.PENDING_MICROS_MAX) {
         forget(orphan.id);
       } else if (executor.executedHeight() < orphan.dueHeight) {
         orphan.dueMicros = Math.max(orphan.dueMicros, nowMicros + orphan.turnMicros);
