@@ -111,6 +111,9 @@ class AuditTest {
   void aBuiltFileIsClearedForTypeScriptOnlyIfItsImportsShowItSound() throws IOException {
     passes("build front.json --out blind.json");
     assertThat(folder.resolve("blind.json")).content().contains("caller-lost", "--import");
+    Call offline =
+        Call.of("build", folder.resolve("front.json"), "--out", folder.resolve("blind.json"));
+    assertThat(offline.err()).containsPattern("unchecked .* may refuse it as caller-lost");
 
     Files.writeString(
         folder.resolve("guard.rho"), FRONT.formatted("if (caller() == deployer()) { pay!(to) }"));
