@@ -11,4 +11,4 @@
 
 **Fix.** It closes its links and port all the same. It serves history by its API.
 
-**Cost.** None. As before, a start refuses a port that is taken, so to restart such a leaver takes another peer address in its config.
+**Cost.** None. [Its restart](restarted-leaver-takes-its-port-back.md) needed a second fix.

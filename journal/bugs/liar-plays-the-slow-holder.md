@@ -16,4 +16,6 @@ It is promised that replacing disks in turn, waiting for `ready`, loses no recei
 
 **A first argument fell short.** It said that junk cannot be told from a large record before its last part. A model reviewer found that certified sizes, or hashes of parts, could tell. They would only make the liar keep its receipts.
 
-**Kept open,** since a model reader found that a fix is not ruled out. The argument covers a liar who sends true bytes, and the test sends junk.
+**What failed.** We gave a batch only 10 s once the others' denials showed its height to be pruned. The expected failure still failed, and [`BackfillTest.aLargeRecordStillComesFromASlowSoleHolderThatHasGivenWay`](../../network/validator/src/test/java/tollgate/validator/history/BackfillTest.java) gave up receipts that an honest peer was sending. So it was undone.
+
+**Kept open,** since the argument covers a liar who sends true bytes, and the test sends junk. Certified hashes of parts would stop that one, but need new checkpoints, and would not lower the worst wait.

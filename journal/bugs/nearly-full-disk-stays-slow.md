@@ -3,7 +3,7 @@
 - Ids: K25
 - Status: open
 - Found by: a model, reading the records of 0.6.0
-- Test: [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed
+- Test: [`SmallDiskTest.theRateFallsByNoMoreThanHalfInASecond`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) covers the part that is fixed. [`SmallDiskTest.theRateComesBackWithNoOperator`](../../tools/sim/src/test/java/tollgate/sim/stories/SmallDiskTest.java) is expected to fail
 - Meanwhile: make room when the log says that deployments are rationed
 
 **Seen.** On a nearly full disk the rate falls abruptly to a few a second, and may stay there until an operator makes room.
@@ -25,6 +25,17 @@ That test once failed on 4 followed by 1, and now ends in 3, 1, 3, 1, which pass
 
 **Why the low rate has no fix.** Receipts are promised for an hour, so a disk with S bytes to spare can admit only S bytes of them in that hour, under any rule. The rate comes back as they age: with 48 MiB and five minutes' retention, it went from 1 a second to over 200.
 It stays low for good if the disk cannot hold the reserve and a new base of the state, since the old base cannot go before the new one is whole. [Two versions](../small-disks.md#on-real-processes) let the base use the reserve, and both stopped all cuts.
-We did not try to tell an unshared disk from a shared one, which could let a base finish in some such cases.
 
-**Kept open,** since a model reader found that a fix is not ruled out. To detect a disk that nothing else shares is untried.
+**What failed: detecting an unshared disk.** A validator took its disk for unshared while the free space and its own files kept their sum. Its base could then use the reserve, up to just short of the debt that stops cuts.
+In the simulator, one validator with a state of 4.5 MiB, segments of 128 KiB and 5 s of receipts was offered 100 payments a second for six minutes. Its cuts and votes took no room.
+
+| Room, in MiB | Rate at the end, by both rules | Cuts nearly stop after | With the attempt |
+|---|---|---|---|
+| 5 | 0 | 240 s | 150 s |
+| 8 | 0 | 270 s | 240 s |
+| 10 | 0 | Not in the run | 300 s |
+| 12 | 0 or 1 | Not in the run | 330 s |
+
+It won nothing at any of eight sizes, and was undone. Our guess that a finished base gives the room back was wrong: by reading, the log is freed only from its start, and untouched nodes are moved from there only once it is 2.5 times the state's weight (`Cleaner.lengthMax`).
+
+**Left to try.** A short disk could clean sooner. That must first write the state again, so it would only move the size below which this happens.

@@ -75,7 +75,9 @@ final class MemberWiring implements Wiring {
             .orElse(network.fingerprint());
     mesh = new Mesh(loop, new Roster(committee, fingerprint, peers), files.key(), kept);
     peerAddress = files.config().listen().peersOf(files.seat());
-    mesh.bind(peerAddress);
+    if (!files.hasLeftByFile()) {
+      mesh.bind(peerAddress, files::inheritsPeerAddress);
+    }
 
     Network links = shaped(mesh, timers, files);
     detour =

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import tollgate.consensus.EpochDisk;
 import tollgate.crypto.PublicKey;
 import tollgate.crypto.ValidatorKey;
@@ -107,6 +108,20 @@ public record NodeFiles(
 
   public boolean hasHadSeat() {
     return Tenure.of(key.identity(), network).isPresent();
+  }
+
+  /** Whether the network file shows a later epoch without it. Its peer port may be another's. */
+  public boolean hasLeftByFile() {
+    return file.currentEpoch() > network.currentEpoch() && file.indexOf(key.identity()).isEmpty();
+  }
+
+  /** Whether another key had its peer address in an earlier epoch. */
+  public boolean inheritsPeerAddress() {
+    return IntStream.range(0, network.handovers().size())
+        .mapToObj(count -> network.withHandovers(network.handovers().subList(0, count)))
+        .flatMap(then -> then.validators().stream())
+        .anyMatch(
+            it -> it.peer().equals(seat.peer()) && !it.member().identity().equals(key.identity()));
   }
 
   /** Refuses a network whose rules this release does not have. */

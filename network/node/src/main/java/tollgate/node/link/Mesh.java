@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -123,6 +124,11 @@ public final class Mesh implements Network {
    * #start}. On the loop it keeps trying, since a leaver on this machine may still hold it.
    */
   public void bind(InetSocketAddress address) {
+    bind(address, () -> false);
+  }
+
+  /** The same, but a start keeps trying too if the port was a leaver's. */
+  public void bind(InetSocketAddress address, BooleanSupplier isInherited) {
     kept.mesh = this;
     if (kept.port != null && kept.port.address().equals(address)) {
       return;
@@ -133,9 +139,13 @@ public final class Mesh implements Network {
       return;
     }
     ChannelFuture bound = listen(address).awaitUninterruptibly();
-    if (!bound.isSuccess()) {
+    if (bound.isSuccess()) {
+      return;
+    }
+    if (!isInherited.getAsBoolean()) {
       throw new SetupException("cannot-listen", complaintOf(bound, address));
     }
+    loop.after(0, () -> onTried(bound, address));
   }
 
   private ChannelFuture listen(InetSocketAddress address) {

@@ -7,7 +7,9 @@ import static tollgate.cli.network.DevnetCommandTest.ok;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -226,6 +228,52 @@ class RunbooksTest {
             })
         .isInstanceOf(ConnectException.class);
     assertThat(leaver.isRunning()).isTrue();
+
+    leaver.kill();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      devnet.start(3);
+      awaitApi(leaver);
+    }
+  }
+
+  @Test
+  void aSuccessorStartsWhileItsLeaverStillHoldsThePeerPort() throws Exception {
+    Devnet devnet = Devnet.openOrCreate(dir, new Devnet.Shape(4, 8, false));
+    devnet.up(_ -> {});
+    String peer = devnet.network().validators().get(3).peer();
+    Path heir = dir.resolve("joiner");
+    String api = "http://127.0.0.1:" + FoundingCommandsTest.freePortPair();
+    ok("validator-key", "--dir", heir, "--region", "local", "--peer", peer, "--api", api);
+    Path change = approved(3, "--remove=3", "--add=" + heir.resolve("card.json"));
+    devnet.validator(3).pause();
+    ok("committee", "submit", change, "--network", dir);
+
+    String listen = URI.create(api).getAuthority();
+    Process follow = FollowCommandTest.spawn(dir, "follow", "--dir", heir, "--listen", listen);
+    try {
+      while (!Files.readString(dir.resolve("follow.log")).contains("cannot listen")
+          && follow.isAlive()) {
+        Thread.sleep(100);
+      }
+      devnet.validator(3).kill();
+      while (!Call.of("status", "--network", dir).out().startsWith("4 of 4")) {
+        assertThat(follow.isAlive()).isTrue();
+        Thread.sleep(200);
+      }
+    } finally {
+      follow.destroyForcibly().waitFor();
+    }
+  }
+
+  private static void awaitApi(ValidatorProcess process) throws InterruptedException {
+    while (true) {
+      assertThat(process.isRunning()).isTrue();
+      try (var _ = new Socket(InetAddress.getLoopbackAddress(), process.api().getPort())) {
+        return;
+      } catch (IOException _) {
+        Thread.sleep(100);
+      }
+    }
   }
 
   @Test
@@ -259,6 +307,9 @@ class RunbooksTest {
       devnet.up(_ -> {});
       while (!FollowCommandTest.textAt("http://" + api + "/v1/ready").contains("\"ok\":true")) {
         assertThat(follow.isAlive()).isTrue();
+        Thread.sleep(100);
+      }
+      while (!Files.readString(dir.resolve("follow.log")).contains("can join at once")) {
         Thread.sleep(100);
       }
       Thread.sleep(1_000);

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.codec.Bytes;
 import tollgate.host.fake.MemoryDisk;
 import tollgate.protocol.Deployment;
@@ -219,6 +220,30 @@ class SmallDiskTest {
       rate = next;
       second += seconds;
     }
+  }
+
+  /** Receipts are kept for 5 s here, so it is the logs that use the room up. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/nearly-full-disk-stays-slow.md",
+      withExceptions = AssertionError.class)
+  void theRateComesBackWithNoOperator() {
+    Settings brief = Rig.SETTINGS.withRetention(new Retention(5_000, 400_000));
+    Rig lone = new Rig(1, 1, brief, Rig.genesisOf(100_000));
+    lone.payFor(5);
+    MemoryDisk disk = lone.member(0).disk();
+    disk.setCapacityBytes(disk.sizeBytes() + (8 << 20));
+    int admitted = 0;
+    for (int part = 0; part < 12; part++) {
+      int before = lone.admittedCount;
+      for (int i = 0; i < 1_000; i++) {
+        lone.pay();
+        lone.world.runFor(SECOND / 100);
+      }
+      admitted = lone.admittedCount - before;
+    }
+
+    assertThat(admitted).as("of the last thousand").isGreaterThan(100);
   }
 
   /** Offers 100 payments a second to doors that share a small disk. */
