@@ -1,17 +1,16 @@
 package tollgate.api.http;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.net.SocketAddress;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import tollgate.validator.pace.FairQueue;
 import tollgate.validator.pace.TokenBucket;
 
 /**
  * A share of the core, handed out in turns. Cheap turns overtake dear ones, but not for ever. A
- * quarter goes to the latest newcomers, who would otherwise wait out a whole crowd of their own
- * price.
+ * quarter goes to {@link Newcomers}, who would otherwise wait out a whole crowd of their own price.
  */
 final class Budget {
   /** A quiet budget saves up this much of its share. */
@@ -31,7 +30,7 @@ final class Budget {
   private final ScheduledExecutorService loop;
   private final LongSupplier clockMicros;
   private final FairQueue<Long, Turn> waiting = new FairQueue<>(Long.MAX_VALUE);
-  private final SequencedMap<Long, Newcomer> newcomers = new LinkedHashMap<>();
+  private final Newcomers<Newcomer> newcomers = new Newcomers<>();
 
   private long newcomersMicros;
   private long turns;
@@ -68,11 +67,11 @@ final class Budget {
   }
 
   /** The same, for one of whom nothing bad is known. */
-  Runnable awaitAsNewcomer(long costMicros, Runnable proceed) {
+  Runnable awaitAsNewcomer(@Nullable SocketAddress client, long costMicros, Runnable proceed) {
     Turn turn = new Turn(turns++, costMicros, proceed);
     Runnable leaveLine = join(turn, 0);
     if (costMicros <= NEWCOMERS_MICROS_MAX) {
-      newcomers.put(turn.number(), new Newcomer(turn, leaveLine));
+      newcomers.add(turn.number(), client, new Newcomer(turn, leaveLine));
     }
     return () -> {
       leaveLine.run();
@@ -103,9 +102,9 @@ final class Budget {
   }
 
   private Turn nextTurn() {
-    var latest = newcomers.lastEntry();
-    if (latest != null && latest.getValue().turn().costMicros() <= newcomersMicros) {
-      Newcomer newcomer = newcomers.pollLastEntry().getValue();
+    Newcomer newcomer =
+        newcomers.takeNextIf(it -> it.turn().costMicros() <= newcomersMicros).orElse(null);
+    if (newcomer != null) {
       newcomer.leaveLine().run();
       newcomersMicros -= newcomer.turn().costMicros();
       return newcomer.turn();

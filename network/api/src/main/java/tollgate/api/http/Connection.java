@@ -178,7 +178,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         proceed,
         onTurn ->
             isNewcomer
-                ? reads.awaitAsNewcomer(dueMicros, onTurn)
+                ? reads.awaitAsNewcomer(channel.remoteAddress(), dueMicros, onTurn)
                 : reads.await(dueMicros, handicapMicros, onTurn));
   }
 

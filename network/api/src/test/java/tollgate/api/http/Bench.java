@@ -12,6 +12,9 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.MockTicker;
 import io.netty.util.concurrent.Ticker;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -118,7 +121,20 @@ final class Bench {
   }
 
   static final class Socket {
-    final EmbeddedChannel channel = new EmbeddedChannel();
+    private SocketAddress client = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+
+    final EmbeddedChannel channel =
+        new EmbeddedChannel() {
+          @Override
+          public SocketAddress remoteAddress() {
+            return client;
+          }
+        };
+
+    Socket from(String address) {
+      client = new InetSocketAddress(InetAddress.ofLiteral(address), 1);
+      return this;
+    }
 
     Socket send(String text) {
       if (channel.isOpen()) {

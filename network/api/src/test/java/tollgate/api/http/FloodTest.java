@@ -174,6 +174,17 @@ class FloodTest {
     assertThat(reader.received()).contains("200 OK");
   }
 
+  @ParameterizedTest
+  @CsvSource({"192.0.2.1, 192.0.2.2", "2001:db8::%x, 2001:db8:0:1::1"})
+  void aSearchOvertakesACrowdThatKeepsComingFromElsewhere(String crowd, String own) {
+    IntStream.range(0, 1_000).forEach(i -> bench.connect().from(crowd.formatted(i)).get("/wait"));
+    Socket reader = bench.connect().from(own).get("/wait");
+    IntStream.range(0, 1_000).forEach(i -> bench.connect().from(crowd.formatted(i)).get("/wait"));
+    search(exchange -> exchange.replyJson("found"));
+    keepFlooding(List.of(), 1_000);
+    assertThat(reader.received()).contains("200 OK");
+  }
+
   @Test
   void piecesThatOverrunTheirPriceDoNotAlwaysComeFirst() {
     Budget reads = bench.server.crowd().reads();
