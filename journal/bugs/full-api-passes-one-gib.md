@@ -13,7 +13,7 @@
 
 **That failed to end it.** With 34,414 streams the same load peaked at 1,093 and 1,040 MiB, since the heap still grows to its limit.
 
-**Fix.** With `apiTls`, the launchers give the heap five eighths of the memory. In 640 MiB the same load, with 28,679 streams, peaked at 960 MiB over five minutes, and the follower kept up.
+**Fix.** With `apiTls`, the launchers give the heap five eighths of the memory. In 640 MiB the same load, with 28,679 streams, peaked at 960 and 953 MiB, and the follower kept up.
 
 **Rejected.** A smaller heap for every node of 1 GiB. Those without TLS already fit, and would lose cache for nothing.
 
