@@ -121,8 +121,11 @@ class Inquiry<T> {
 
   #mayYetAnswer(peer: Peer, last: ApiError["code"]): boolean {
     const isNamed = peer.standing === "follower";
+    // A proxy may have garbled it.
+    if (last === "false-answer") return isNamed;
     // One that has left is never ready again.
-    if (["not-ready", "internal", "behind"].includes(last)) return isNamed || peer.hasSeat;
+    if (["not-ready", "internal", "behind"].includes(last))
+      return isNamed || peer.hasSeat;
     const isAwaited = isNamed || (peer.hasSeat && this.question.awaitsEveryone === true);
     return last === "busy" || (last === "unreachable" && (isAwaited || peer.hasAnsweredLately));
   }
@@ -243,6 +246,8 @@ class Inquiry<T> {
     if (isDenial) {
       this.#denials.hear(identity, problem);
       if (this.#needsOneOnly) this.#itinerary.scatter();
+      // It may have the height before a silent follower's request has timed out.
+      if (problem.code === "behind" && this.#mayAFollowerProveIt) this.#toAskAgain.push(peer);
     } else if (problem.needsArchive && this.roster.isWitness(peer)) {
       this.#prunings.hear(identity, problem);
       this.#tally.hearOfLack?.(problem, identity);
@@ -254,12 +259,16 @@ class Inquiry<T> {
   }
 
   /** A client of followers alone takes one's word, but not while another may have a proof. */
-  get #isDenied(): boolean {
-    const mayAFollowerProveIt =
+  get #mayAFollowerProveIt(): boolean {
+    return (
       this.roster.onlyFollowers &&
       this.question.isProved === true &&
-      (this.#unheard.size < this.roster.peers.length || this.#awaited.size > 0);
-    return this.#isBorneOut(this.#denials.commonest) && !mayAFollowerProveIt;
+      (this.#unheard.size < this.roster.peers.length || this.#open.size > 0)
+    );
+  }
+
+  get #isDenied(): boolean {
+    return this.#isBorneOut(this.#denials.commonest) && !this.#mayAFollowerProveIt;
   }
 
   /** It takes as many as an answer does, and they cannot end a search for an archive. */

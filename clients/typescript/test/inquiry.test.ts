@@ -21,6 +21,9 @@ function scriptsIn(cell: string): string[][] {
 
 function say(words: string[] = []): Promise<string> {
   const word = (words.length > 1 ? words.shift() : words[0]) ?? "";
+  if (word === "silent") return new Promise(() => undefined);
+  if (word.startsWith("~"))
+    return new Promise((resolve) => setTimeout(() => resolve(word.slice(1)), 2_000));
   if (/^[A-Z]/.test(word)) return Promise.resolve(word);
   const [code, reason = "", message = ""] = word.replace("stale", "behind").split("/");
   return Promise.reject(new ApiError(code as ErrorCode, message, reason));

@@ -259,6 +259,10 @@ final class Inquiry<T> implements Dispatch.Job {
       if (needsOneOnly) {
         itinerary.scatter();
       }
+      // It may have the height before a silent follower's request has timed out.
+      if (problem.code() == ErrorCode.BEHIND && mayAFollowerProveIt()) {
+        toAskAgain.add(peer);
+      }
     } else if (needsArchive) {
       itinerary.preferArchives();
       if (dispatch.isWitness(peer)) {
@@ -280,7 +284,7 @@ final class Inquiry<T> implements Dispatch.Job {
   private boolean mayAFollowerProveIt() {
     return dispatch.options().onlyFollowers()
         && tally.isProved()
-        && (unheard.size() < dispatch.usableCount() || !awaited.isEmpty());
+        && (unheard.size() < dispatch.usableCount() || !open.isEmpty());
   }
 
   /** It takes as many as an answer does, and they cannot end a search for an archive. */
@@ -311,6 +315,8 @@ final class Inquiry<T> implements Dispatch.Job {
       case UNREACHABLE ->
           isNamed || (isInService && tally.awaitsEveryone()) || peer.api().hasAnsweredLately();
       case NOT_READY, INTERNAL, BEHIND -> isInService;
+      // A proxy may have garbled it.
+      case FALSE_ANSWER -> isNamed;
       default -> false;
     };
   }

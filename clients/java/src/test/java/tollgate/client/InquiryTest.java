@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.NetworkFile;
@@ -54,19 +55,28 @@ class InquiryTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/garbled-voting-archive-passes-for-pruned.md",
+      withExceptions = AssertionError.class)
+  void oneGarbledAnswerOfAVotingArchiveIsNoPruned() {
+    aReadEndsAsTheTableSays("cuts | 3*pruned false-answer,A | | A");
+  }
+
   private CompletableFuture<String> read(Client client, String kind) {
     Dispatch dispatch = client.dispatch();
     return switch (kind) {
-      case "proved" -> client.proved(0, this::answer);
+      case "proved" -> client.proved(0, it -> answer(it, dispatch));
       case "cuts" ->
-          dispatch.read(dispatch.withFollowers(List.of()), 0, this::answer, Agreement.ofCuts());
+          dispatch.read(
+              dispatch.withFollowers(List.of()), 0, it -> answer(it, dispatch), Agreement.ofCuts());
       case "polled" -> polled(dispatch, 30);
-      default -> client.borneOut(this::answer, identity());
+      default -> client.borneOut(it -> answer(it, dispatch), identity());
     };
   }
 
   private CompletableFuture<String> polled(Dispatch dispatch, int tries) {
-    var read = dispatch.read(List.of(0, 1, 2), 0, this::answer, Agreement.ofCuts());
+    var read = dispatch.read(List.of(0, 1, 2), 0, it -> answer(it, dispatch), Agreement.ofCuts());
     return tries == 1 ? read : read.exceptionallyCompose(_ -> polled(dispatch, tries - 1));
   }
 
@@ -119,9 +129,19 @@ class InquiryTest {
     return apis;
   }
 
-  private CompletableFuture<String> answer(ValidatorApi asked) {
+  private CompletableFuture<String> answer(ValidatorApi asked, Dispatch dispatch) {
     Queue<String> words = scripts.getOrDefault(asked.base(), new ArrayDeque<>());
     String word = words.size() > 1 ? words.remove() : words.element();
+    if (word.equals("silent")) {
+      return new CompletableFuture<>();
+    }
+    if (word.startsWith("~")) {
+      CompletableFuture<String> late = new CompletableFuture<>();
+      dispatch
+          .threads()
+          .onLoop(() -> dispatch.after(2_000, () -> late.complete(word.substring(1))));
+      return late;
+    }
     if (Character.isUpperCase(word.charAt(0))) {
       return CompletableFuture.completedFuture(word);
     }
