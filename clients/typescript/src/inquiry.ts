@@ -124,8 +124,7 @@ class Inquiry<T> {
     // A proxy may have garbled it.
     if (last === "false-answer") return isNamed;
     // One that has left is never ready again.
-    if (["not-ready", "internal", "behind"].includes(last))
-      return isNamed || peer.hasSeat;
+    if (["not-ready", "internal", "behind"].includes(last)) return isNamed || peer.hasSeat;
     const isAwaited = isNamed || (peer.hasSeat && this.question.awaitsEveryone === true);
     return last === "busy" || (last === "unreachable" && (isAwaited || peer.hasAnsweredLately));
   }
