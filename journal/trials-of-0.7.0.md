@@ -50,7 +50,7 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - After a handover, a follower that restarted an epoch behind accused four honest sources of a bad snapshot, and recovered in 27 s (`Head.beginRestoring`). That is [fixed](bugs/honest-sources-accused-after-a-handover.md).
 - Nodes do not retry on a dead pooled connection. An https leaver whose proxy closes in mid-handshake may be given up after ten minutes. Tests showed both, and [both](bugs/dead-kept-connection-fails-a-source.md) are [fixed](bugs/leaver-that-closes-in-a-handshake.md).
 - In seven of 24,000 receipts, `charge.held` passed the purse's net change. Two were a long window's deposit. We repeated that case, and the charge is true: the unit is held, while the same call released the purse's older money. The other five were not traced.
-- `call` accepts an argument that the method lacks ([fixed](bugs/call-drops-a-false-limit.md)), `upgrade` refuses `PUBLISHER@ID` ([fixed](bugs/upgrade-takes-no-pin.md)), and Java's `news` fails with a wait of `Long.MAX_VALUE`.
+- `call` accepts an argument that the method lacks ([fixed](bugs/call-drops-a-false-limit.md)), `upgrade` refuses `PUBLISHER@ID` ([fixed](bugs/upgrade-takes-no-pin.md)), and Java's `news` fails with a wait of `Long.MAX_VALUE`. The wait is [fixed](bugs/java-news-fails-with-a-long-wait.md).
 - After a jar's time changed, the JVM's warnings broke `--json`. Those of `replay` could, which is [fixed](bugs/jvm-warnings-break-json.md).
 - We thought that nothing stops 0.6.0 on data of rules 7. Started 10 s and 150 s after a switch, it exited with its reason, changed no file's size, and lost none of 582 receipts.
 - A validator that was restarted 2 s after a kill did not stay up, once. A devnet on a half-built tree died under heavy load, once.
@@ -64,5 +64,5 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - A survivor whose folder is moved after `recover` stalls the recovery, and `resume` refuses. That is [fixed](bugs/moved-survivor-stalls-a-recovery.md).
 - A late `now() + x` timer loses its `else` if the service's timers can call `endAt`. Timers that each set two more held `on end` off for 40 s past `ends by`. Both are true: [the first](bugs/late-timer-loses-its-else.md) is fixed in part, and [the second](bugs/multiplying-timers-hold-off-the-end.md) is open.
 - The analysis of payments refuses some sound sources, such as one that pays `if (n > 0)`, and takes a split's `else ()` at its word. [The first](bugs/optional-payments-refused.md) is fixed, and [the second](bugs/empty-else-waives-a-price.md) is open.
-- After a flipped bit, a validator served a wrong balance before it noticed the drift. Its proof was not checked.
-- A dry run of `upgrade --withdraw` exits with 0 though nothing is posted. That is [fixed](bugs/dry-withdrawal-passes.md). The explorer does not retry a page after `busy`.
+- After a flipped bit, a validator served a wrong balance before it noticed the drift. We repeated that in a real validator's memory. Its proof fails: both clients called it a `false-answer` and got the true balance from another, and `tollgate balance` was right 16 times of 16. Plain HTTP, and so the explorer, gives that validator's word.
+- A dry run of `upgrade --withdraw` exits with 0 though nothing is posted. That is [fixed](bugs/dry-withdrawal-passes.md). The explorer does not retry a page after `busy`. It [now does](bugs/explorer-gives-up-on-busy.md).
