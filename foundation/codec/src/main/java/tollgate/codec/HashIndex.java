@@ -87,10 +87,6 @@ public final class HashIndex extends AbstractList<Hash> implements RandomAccess 
     return cells[cellFor(key, spread(key))] != 0;
   }
 
-  public void prefetchCell(Hash key, Prefetch prefetch) {
-    prefetch.add(cells, spread(key) & (cells.length - 1));
-  }
-
   @Override
   public Hash get(int number) {
     return Hash.read(words, 4 * number);
