@@ -29,6 +29,7 @@ public enum Example {
   POST_LOAD,
   CLAIM_LOAD,
   CONFIRM_LOAD,
+  REFUSE_CARRIER,
   CANCEL_LOAD,
   ESCROW,
   CONFIRM,

@@ -105,6 +105,25 @@ class LaneTest {
     exchange.assertNothingLeftOf(lane);
   }
 
+  @Test
+  void aShipperRefusesAClaimThatWouldLockItsPay() {
+    exchange.run(post("steel", 700));
+    exchange.run(claim(ANN));
+    exchange.after(1, refuse(BOB, "steel", ANN), refuse(SHIPPER, "steel", BOB));
+    exchange.after(1);
+    assertThat(exchange.gain(SHIPPER)).isEqualTo(-700);
+
+    exchange.run(refuse(SHIPPER, "steel", ANN));
+    exchange.run(confirm(SHIPPER, "steel", ANN));
+    assertThat(List.of(exchange.gain(ANN), exchange.gain(SHIPPER))).containsOnly(0L);
+  }
+
+  private Invocation refuse(int user, String load, int carrier) {
+    return by(user, Example.REFUSE_CARRIER)
+        .arguments("A1", load, wallet(carrier).address())
+        .importing(nameOf(lane, "refuse-carrier/A1"));
+  }
+
   private Invocation confirm(int user, String load, int carrier) {
     return by(user, Example.CONFIRM_LOAD)
         .arguments("A1", load, wallet(carrier).address())

@@ -70,6 +70,12 @@ class LargeContractsTest {
             .by(1, "large/confirm-haul.rho", "A1", 501, crowd.address(2))
             .importing(nameOf(book, "confirm-haul/A1")));
     assertThat(crowd.gain(2) - before).isGreaterThanOrEqualTo(5000);
+    long held = crowd.held();
+    crowd.run(
+        crowd
+            .by(1, "large/refuse-haul.rho", "A1", 500, crowd.address(2))
+            .importing(nameOf(book, "refuse-haul/A1")));
+    assertThat(held - crowd.held()).isGreaterThanOrEqualTo(5000);
     crowd.waitUntil(CLOSE_MS);
     assertThat(crowd.held()).isZero();
   }
