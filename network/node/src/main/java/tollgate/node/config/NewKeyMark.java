@@ -54,7 +54,13 @@ public final class NewKeyMark {
     try {
       boolean isNew = Files.readString(mark).equals(stampOf(key, birth));
       boolean hasBirth = birthOf(mark, birth).isPresent();
-      Files.delete(mark);
+      try {
+        // A backup may hold a hard link to it.
+        Files.writeString(
+            mark, "spent\n", StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+      } finally {
+        Files.delete(mark);
+      }
       new FileDisk(mark.toAbsolutePath().resolveSibling(".")).syncNames();
       if (!hasBirth) {
         Files.setLastModifiedTime(key, Files.getLastModifiedTime(key));

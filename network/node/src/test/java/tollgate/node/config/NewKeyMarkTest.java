@@ -30,6 +30,19 @@ class NewKeyMarkTest {
     assertThat(NewKeyMark.spend(key)).isFalse();
   }
 
+  @Test
+  void norIsABackupOfHardLinks() throws IOException {
+    Path key = dir.resolve("a.key");
+    ValidatorKeyFile.create(key);
+    NewKeyMark.issue(key);
+    for (String name : List.of("a.key", "a.key.unused")) {
+      Files.createLink(backup.resolve(name), dir.resolve(name));
+    }
+
+    assertThat(NewKeyMark.spend(key)).isTrue();
+    assertThat(NewKeyMark.spend(backup.resolve("a.key"))).isFalse();
+  }
+
   /** As by rsync, which leaves the unchanged key alone. The second has no times of birth. */
   @ParameterizedTest
   @ValueSource(strings = {"creationTime", "lastModifiedTime"})
