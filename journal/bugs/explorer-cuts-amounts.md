@@ -16,3 +16,5 @@
 **Fix.** On a phone each cell has a line of its own, with its heading.
 
 **Cost.** Those tables are taller on a phone.
+
+**Without the fix.** Against 0.6.0's pages this fails its tests: the table of assets is wider than its card.

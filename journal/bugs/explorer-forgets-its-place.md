@@ -16,3 +16,5 @@
 **Fix.** Each entry of the browser's history remembers its number of pages and its scroll. They are read again, so newer receipts push the rows down.
 
 **Cost.** Back asks the node again for each page that was open.
+
+**Without the fix.** Against 0.6.0's pages this fails its tests: Back shows 25 rows of 30.

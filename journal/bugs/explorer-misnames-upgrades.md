@@ -16,3 +16,5 @@
 **Fix.** A topic that is one of the receipt's names links to that. Arguments, cells and methods' stacks name their assets.
 
 **Cost.** None known. The change is in the page.
+
+**Without the fix.** Against 0.6.0's pages this fails its tests: the terms never name the asset, and the event has no link to the service.

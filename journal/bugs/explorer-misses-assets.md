@@ -16,3 +16,5 @@
 **Fix.** It takes a pin, and works out an asset's id from its name. That takes a SHA-256 of its own, since a page on plain HTTP has none.
 
 **Cost.** The page carries its own SHA-256.
+
+**Without the fix.** Against 0.6.0's pages this fails its tests: the asset's page never comes.

@@ -16,3 +16,5 @@
 **Fix.** They show the code that runs, and then the first, marked as replaced.
 
 **Cost.** An upgraded service's pages load two programs.
+
+**Without the fix.** Against 0.6.0's pages this fails its tests: the first source is not the new one.

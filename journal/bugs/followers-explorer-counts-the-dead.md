@@ -10,3 +10,5 @@
 **Fix.** It says that it cannot tell. A page that is loading no longer shows the last one. The test gives the page a made-up status.
 
 **Cost.** A follower's explorer gives no count of live validators.
+
+**Without the fix.** Against 0.6.0's pages this fails its tests: it says "Validator -1", and the last purse stays while a page loads.
