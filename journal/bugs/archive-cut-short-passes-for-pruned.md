@@ -12,3 +12,5 @@
 **Fix.** A named follower still counts, so the read ends as `not-ready`, and a feed asks again. The node is unchanged: without keep-alive its large answers have no length. [An archive that votes](garbled-voting-archive-passes-for-pruned.md) is a bug of its own.
 
 **Cost.** A named follower that always lies holds off `pruned`, as one that is down does.
+
+**Not rerun.** The script of the find stopped twice in its set-up, since the validators had not pruned. So only the table shows the fix.
