@@ -4,7 +4,7 @@
 - Status: no fix
 - Found by: a model, reading the records of 0.6.0
 - Test: [`RestoredDisksTest.imagesOfEveryDiskBeginNoSecondHistory`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) and [`RestoredDisksTest.norDoesOneThatHearsNothing`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) are expected to fail. [`RestoredDisksTest.norDoTheyOnMachinesThatStayedUp`](../../tools/sim/src/test/java/tollgate/sim/stories/RestoredDisksTest.java) holds what was mended
-- Exposed: over half of a present or past committee, restored from images on rebooted or other machines, while all who saw more are silent. A third, if operators `resume` them or set `outwaitSilence`, or if the images hold a recovery order that names them
+- Exposed: over half of a present or past committee, restored from images on rebooted or other machines, while all who saw more are silent. A third, if operators `resume` them or set `outwaitSilence`, or if the images hold a recovery order that names them. [A few other restores](../../network/node/README.md#old-and-copied-disks), such as of a renamed folder, keep all births and count as images
 - Meanwhile: never restore a validator's disk. Keep its key on another volume than its data
 
 **Why there is no fix.** A process acts only on its files, its machine's memory, its clock and the messages that reach it. Take a quorum Q of the committee at a moment t, and two runs:
