@@ -11,4 +11,4 @@
 
 **Fix.** A reveal takes the bid and `leading` in one join.
 
-**Cost.** None.
+**Cost.** With those 40,000 bids the auction took 141 s to clear, and under 105 s before, in one run each on a busy machine. The tester's script gives up sooner, so we ran a copy that waits longer.

@@ -25,3 +25,5 @@
 Sums, products and differences of such fractions, as in `n - count(due) / 100 * 99`, no longer count either.
 
 **What that attempt left.** It does not compare a whole count, or a stored number, with what is paid. Demanding exactly `count(due)` would refuse every contract that pays a balance with interest, or less a fee. Nor does it pair a total with a pot in another message.
+
+**Tried, and undone.** Letting every total of payments come to any size refuses the open case too. But it refused six sound sources in `LocksTest`, among them a pot whose total falls by exactly what it pays, and a map of balances that is multiplied by 3.
