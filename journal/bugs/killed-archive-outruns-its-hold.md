@@ -10,6 +10,5 @@
 **Cause.** It told its sources how far it had cuts in memory. We had thought that [the hold](../holding-cuts.md), a minute lower, covered whatever a crash could take. But an idle node syncs only every 100 s.
 
 **Fix.** An archive syncs its cuts and receipts every 10 s, and tells only of what is synced. A source never moves a hold past that.
-A validator that archives only receipts no longer asks for a hold, which it never used or moved.
 
 **Cost.** Those syncs, and smaller chunks of idle cuts, which compress less well.
