@@ -16,3 +16,7 @@
 **Fix.** Fetched cuts are durable before they count.
 
 **Cost.** One sync for each fetched page.
+
+**The find's script** gives no answer, because its set-up needs two other losses that are now fixed. It waits for a validator to [prune what a dead archive lacks](lone-archive-loses-cuts.md).
+Both it and its control then wait for an archive to [say `ready` while the only copy is down](archive-gives-up-on-a-named-source.md).
+The test is stricter: it cuts the power where the script sends SIGTERM, and demands the same gaps where the script asks only for the first cut.

@@ -27,7 +27,10 @@ The later seconds are probably spent behind pieces, which still go first. Pricin
 
 **Built for 0.7.0.** A quarter of the reads' time goes to the newest cheap read whose connection never gave up a turn. So a page passes a crowd that has come, whatever subjects that asks for, and those who ask again after `busy`. To serve only the newest would starve honest readers in a plain crowd.
 
-**Still open.** A crowd that keeps coming on new connections, faster than about 60 a second, looks just like so many honest readers until its searches have run. Credit for earlier small pages would not help a newcomer, and a flooder can earn it.
-Turns by address would need to know the proxies in front. `aSearchOvertakesACrowdThatKeepsComing` is marked as expected to fail.
+**Addresses take turns at that quarter** ([`FloodTest.aSearchOvertakesACrowdThatKeepsComingFromElsewhere`](../../network/api/src/test/java/tollgate/api/http/FloodTest.java)). We had thought that this would need to know the proxies in front. It does not: behind one, it changes nothing.
+On a real validator, beside 400 new flooding connections a second from one address, 20 small pages were asked for from another. Before, 18 got `busy` after 5 s. Now all came within 0.24 s.
+
+**Still open.** A crowd that shares the reader's address or proxy, or has thousands of addresses, and keeps coming on new connections, faster than about 60 a second, looks just like so many honest readers until its searches have run. Credit for earlier small pages would not help a newcomer, and a flooder can earn it.
+`aSearchOvertakesACrowdThatKeepsComing` is marked as expected to fail. No order can pass it but by luck: its reader is one of 2,001 alike, and a second pays for about 250.
 
 **Cost.** `CrowdedStreamsTest` expected the newest of 100 streams to be crowded out, and now looks among all. Under such a flood, `busy` for a large answer can take over a minute to come.
