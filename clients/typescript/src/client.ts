@@ -1,3 +1,4 @@
+import { Absence } from "./absence.js";
 import { ProofAssembler } from "./assembler.js";
 import {
   type Asset,
@@ -53,7 +54,7 @@ import {
 } from "./service.js";
 import { demandCurrentOrPast } from "./staleness.js";
 import { type ContractState, queryText, readState, type StateQuery } from "./state.js";
-import { Agreement, type Tally } from "./tally.js";
+import { Agreement, type Moment, type Tally } from "./tally.js";
 import { gistOfTerms, readTerms, type Terms } from "./terms.js";
 import { Testimony } from "./testimony.js";
 import { toAddress } from "./text.js";
@@ -132,6 +133,7 @@ export class Client {
   readonly #committee: Committee;
   readonly #roster: Roster;
   readonly #present: Present;
+  readonly #absence: Absence;
   readonly #histories: Histories;
   readonly #followers: Followers;
   readonly #batchers = new Map<Peer, Partial<Record<Kind, Batcher>>>();
@@ -149,6 +151,9 @@ export class Client {
     this.#roster = new Roster(this.#committee, prefer, followers, onlyFollowers);
     this.#assembler = new ProofAssembler(this.#committee);
     this.#present = new Present(this.#roster, this.#options);
+    this.#absence = new Absence(
+      cutReader(this.#roster, this.#options, new AbortController().signal),
+    );
     this.#histories = new Histories(this.#roster, this.#present, this.#options);
     this.#followers = new Followers(this.#histories, this.#roster, this.#options);
   }
@@ -162,6 +167,7 @@ export class Client {
       this.network,
       this.#roster,
       this.#present,
+      this.#absence,
       this.#options,
     );
     let [refusalsOfRoom, isRetry] = [0, false];
@@ -522,15 +528,11 @@ export class Client {
     return receipt;
   }
 
-  /**
-   * Validators may be at different heights, so they must agree on all else. The lowest is given, so
-   * that whoever follows the events from there misses none.
-   */
-  async #borneOut<T extends { readonly height: number }>(ask: Read<T>): Promise<T> {
+  /** Validators may be at different heights, so they must agree on all else. */
+  async #borneOut<T extends Moment>(ask: Read<T>): Promise<T> {
     await this.#present.recent();
     const gistOf = (answer: T) => JSON.stringify({ ...answer, height: 0, timeMs: 0 }, tagged);
-    const lower = (a: T, b: T) => (a.height < b.height ? a : b);
-    return this.#read(ask, new Agreement(this.#roster.sample(), gistOf, lower));
+    return this.#read(ask, new Agreement(this.#roster.sample(), gistOf, (answer) => answer));
   }
 
   #proved<T>(ask: Read<T>): Promise<T> {

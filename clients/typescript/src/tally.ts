@@ -19,41 +19,72 @@ export interface Tally<T> {
   verdict(haveOthersPruned: boolean): { readonly result: T } | undefined;
 }
 
-/** Takes the first answer that enough validators give with the same gist. */
+/** When an answer is said to have held. */
+export interface Moment {
+  readonly height: number;
+  readonly timeMs?: number;
+}
+
+interface Claim<T> extends Required<Moment> {
+  readonly result: T;
+  readonly sayers: Set<string>;
+}
+
+/**
+ * Takes the first answer that enough validators give with the same gist. They may give it of
+ * different moments. Then enough must have given it at or before the one that is taken, and enough at
+ * or after, so that it lies between two honest validators' moments.
+ */
 export class Agreement<T> implements Tally<T> {
-  readonly #sayers = new Map<string, Set<string>>();
-  readonly #chosen = new Map<string, T>();
-  #leading: { result: T; sayers: ReadonlySet<string> } | undefined;
+  /** By gist, and then by moment. */
+  readonly #claims = new Map<string, Map<string, Claim<T>>>();
+  #leaders: ReadonlySet<string> = new Set();
+  #agreed: Claim<T> | undefined;
 
   /** By default one is enough: the answer proves itself, or is known to be one validator's word. */
   constructor(
     readonly witnesses = new Witnesses(() => 1),
     private readonly gistOf: (answer: T) => string = () => "",
-    /** Which of two answers that are alike is given. */
-    private readonly choose: (earlier: T, later: T) => T = (_, later) => later,
+    private readonly momentOf: (answer: T) => Moment = () => ({ height: 0 }),
   ) {}
 
   get asksAgain(): boolean {
-    return this.#sayers.size > 1;
+    return [...this.#claims.values()].reduce((sum, alike) => sum + alike.size, 0) > 1;
   }
 
   get wanted(): number {
-    const missing = this.witnesses.missing(this.#leading?.sayers ?? new Set());
+    if (this.#agreed) return 0;
+    const missing = this.witnesses.missing(this.#leaders);
     // An answer that changes with each cut is alike only from those who are asked together.
-    return missing > 0 && this.asksAgain ? missing + this.witnesses.fewest + 1 : missing;
+    return missing === 0 || this.#claims.size > 1 ? missing + this.witnesses.fewest + 1 : missing;
   }
 
-  hear(answer: T, validator: string): void {
-    const gist = this.gistOf(answer);
-    const result = this.choose(this.#chosen.get(gist) ?? answer, answer);
-    this.#chosen.set(gist, result);
-    const alike = (this.#sayers.get(gist) ?? new Set<string>()).add(validator);
-    this.#sayers.set(gist, alike);
-    if (alike.size > (this.#leading?.sayers.size ?? 0) || this.witnesses.missing(alike) === 0)
-      this.#leading = { result, sayers: new Set(alike) };
+  hear(result: T, validator: string): void {
+    const { height, timeMs = 0 } = this.momentOf(result);
+    const [gist, moment] = [this.gistOf(result), `${height} ${timeMs}`];
+    const byMoment = this.#claims.get(gist) ?? new Map<string, Claim<T>>();
+    const sayers = (byMoment.get(moment)?.sayers ?? new Set<string>()).add(validator);
+    this.#claims.set(gist, byMoment.set(moment, { height, timeMs, result, sayers }));
+
+    const alike = [...byMoment.values()];
+    const all = sayersOf(alike);
+    if (all.size > this.#leaders.size) this.#leaders = all;
+    const areEnough = (counts: (claim: Claim<T>) => boolean) =>
+      this.witnesses.missing(sayersOf(alike.filter(counts))) === 0;
+    this.#agreed ??= alike.find(
+      (claim) => areEnough((it) => isUpTo(it, claim)) && areEnough((it) => isUpTo(claim, it)),
+    );
   }
 
   verdict(): { readonly result: T } | undefined {
-    return this.wanted === 0 ? this.#leading : undefined;
+    return this.#agreed;
   }
+}
+
+function sayersOf(claims: readonly Claim<unknown>[]): Set<string> {
+  return new Set(claims.flatMap(({ sayers }) => [...sayers]));
+}
+
+function isUpTo(a: Required<Moment>, b: Required<Moment>): boolean {
+  return a.height <= b.height && a.timeMs <= b.timeMs;
 }

@@ -1,7 +1,6 @@
-import { isAbsent } from "./absence.js";
+import type { Absence } from "./absence.js";
 import type { Deployment } from "./deployment.js";
 import type { Timing } from "./failover.js";
-import { cutReader } from "./feed.js";
 import type { Domain } from "./network.js";
 import type { Peer } from "./peer.js";
 import type { Present } from "./present.js";
@@ -27,6 +26,7 @@ export class Testimony {
     private readonly network: Domain,
     private readonly roster: Roster,
     private readonly present: Present,
+    private readonly absence: Absence,
     private readonly timing: Timing,
   ) {}
 
@@ -72,8 +72,8 @@ export class Testimony {
   async #proveExpiry(): Promise<boolean> {
     const { id, intent } = this.deployment;
     const { height, timeMs } = await this.present.confirm();
-    const read = cutReader(this.roster, this.timing, AbortSignal.timeout(this.timing.patienceMs));
-    return timeMs > intent.untilMs && isAbsent(id, intent, height, read);
+    const signal = AbortSignal.timeout(this.timing.patienceMs);
+    return timeMs > intent.untilMs && this.absence.isProved(id, intent, height, signal);
   }
 
   /** Notes an error that settled nothing, and says whether it has a new witness. */

@@ -823,6 +823,7 @@ test("nor is a contract's state, or what a dry run foretells", async (t) => {
   });
   const lowered = await clientOf(net.network, t, [behind]);
   assert.ok((await lowered.client.state(name, { minHeight })).height >= minHeight);
+  assert.ok((await lowered.client.state(name)).height >= minHeight);
   const tried = payment();
   assert.equal((await client.dryRun(tried)).id, tried.id);
 });

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { isAbsent } from "../src/absence.js";
+import { Absence } from "../src/absence.js";
 import { baseUrl } from "../src/base-url.js";
 import { ApiError } from "../src/problem.js";
 import type { Receipt } from "../src/receipt.js";
@@ -11,7 +11,14 @@ import { at } from "./vectors.js";
 for (const fault of ["busy", "not-ready", "unreachable"] as const) {
   test(`an archive that was ${fault} has not been heard`, () => {
     const { roster } = rosterOf(4);
-    const testimony = new Testimony({} as never, {} as never, roster, {} as never, {} as never);
+    const testimony = new Testimony(
+      {} as never,
+      {} as never,
+      roster,
+      {} as never,
+      {} as never,
+      {} as never,
+    );
     for (const [i, peer] of roster.peers.entries())
       testimony.hear(new ApiError(i === 0 ? fault : "pruned", ""), peer);
     assert.equal(testimony.isSweepOver, false);
@@ -28,13 +35,37 @@ test("a password does not make an address another", async () => {
   assert.ok(roster.includesAnHonestOne(roster.peers.slice(0, 2)));
 });
 
-test("absence takes every cut of the window", async () => {
+test("absence takes every cut of the window", async (t) => {
   const proves = (ranAt: number, keptFrom: number) =>
-    isAbsent("id", { fromMs: 40, untilMs: 60 }, 100, (height) => {
+    new Absence((height) => {
       if (height < keptFrom) return Promise.reject(new ApiError("pruned", ""));
       const receipts = height === ranAt ? [{ id: "id" } as Receipt] : [];
       return Promise.resolve([{ height, timeMs: height, receipts }]);
-    }).catch(() => false);
+    })
+      .isProved("id", { fromMs: 40, untilMs: 60 }, 100, t.signal)
+      .catch(() => false);
   for (const ranAt of [40, 50, 60]) assert.equal(await proves(ranAt, 1), false);
   for (const keptFrom of [1, 39, 40, 55]) assert.equal(await proves(0, keptFrom), keptFrom < 40);
+});
+
+test("many that expire together read each cut once", async (t) => {
+  const served: number[] = [];
+  const absence = new Absence((first, limit) => {
+    if (first < 10) return Promise.reject(new ApiError("pruned", ""));
+    const heights = Array.from({ length: Math.min(limit, 7) }, (_, i) => first + i);
+    served.push(...heights);
+    const receiptsAt = (height: number) => (height === 50 ? [{ id: "id" } as Receipt] : []);
+    return Promise.resolve(
+      heights.map((height) => ({ height, timeMs: height, receipts: receiptsAt(height) })),
+    );
+  });
+  const starts = Array.from({ length: 80 }, (_, i) => i + 1);
+  const proofs = starts.map((fromMs) =>
+    absence.isProved("id", { fromMs, untilMs: fromMs + 15 }, 100, t.signal).catch(() => false),
+  );
+  assert.deepEqual(
+    await Promise.all(proofs),
+    starts.map((fromMs) => fromMs > 10 && (fromMs < 35 || fromMs > 50)),
+  );
+  assert.equal(served.length, new Set(served).size);
 });

@@ -1,5 +1,7 @@
 package tollgate.client;
 
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,14 +12,31 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tollgate.crypto.PublicKey;
 
-/** Takes the first answer that enough validators give alike. */
+/**
+ * Takes the first answer that enough validators give alike. They may give it of different moments.
+ * Then enough must have given it at or before the one that is taken, and enough at or after, so that
+ * it lies between two honest validators' moments.
+ */
 final class Agreement<T> implements Tally<T> {
+  /** When an answer is said to have held. */
+  record Moment(long height, long timeMs) {
+    Moment(long height) {
+      this(height, 0);
+    }
+
+    boolean isUpTo(Moment other) {
+      return height <= other.height && timeMs <= other.timeMs;
+    }
+  }
+
+  private record Claim<T>(T answer, Set<PublicKey> sayers) {}
+
   private final Witnesses witnesses;
   private final Function<T, ?> gist;
   private final BinaryOperator<T> choose;
-  private final Map<Object, Set<PublicKey>> sayers = new HashMap<>();
-  private final Map<Object, T> chosen = new HashMap<>();
-  private @Nullable T leading;
+  private final Map<Object, Map<Moment, Claim<T>>> claims = new HashMap<>();
+  private Function<T, Moment> momentOf = _ -> new Moment(0);
+  private @Nullable T agreed;
   private Set<PublicKey> leaders = Set.of();
   private boolean awaitsEveryone;
   private boolean isProved;
@@ -32,6 +51,14 @@ final class Agreement<T> implements Tally<T> {
     this.witnesses = witnesses;
     this.gist = gist;
     this.choose = choose;
+  }
+
+  /** For answers that name a moment, and do not prove it. */
+  static <T> Agreement<T> dated(
+      Witnesses witnesses, Function<T, ?> gist, Function<T, Moment> momentOf) {
+    Agreement<T> dated = new Agreement<>(witnesses, gist);
+    dated.momentOf = momentOf;
+    return dated;
   }
 
   static <T> Agreement<T> ofProof() {
@@ -69,30 +96,51 @@ final class Agreement<T> implements Tally<T> {
 
   @Override
   public boolean asksAgain() {
-    return sayers.size() > 1;
+    return claims.values().stream().mapToInt(Map::size).sum() > 1;
   }
 
   @Override
   public void hear(PublicKey validator, T answer) {
-    Object said = gist.apply(answer);
-    T best = chosen.merge(said, answer, choose);
-    Set<PublicKey> alike = sayers.computeIfAbsent(said, _ -> new HashSet<>());
-    alike.add(validator);
-    if (alike.size() > leaders.size() || witnesses.missing(alike) == 0) {
-      leading = best;
-      leaders = Set.copyOf(alike);
+    Map<Moment, Claim<T>> alike = claims.computeIfAbsent(gist.apply(answer), _ -> new HashMap<>());
+    alike
+        .merge(
+            momentOf.apply(answer),
+            new Claim<>(answer, new HashSet<>()),
+            (old, _) -> new Claim<>(choose.apply(old.answer(), answer), old.sayers()))
+        .sayers()
+        .add(validator);
+    Set<PublicKey> all = sayersAmong(alike, _ -> true);
+    if (all.size() > leaders.size()) {
+      leaders = all;
     }
+    alike.forEach(
+        (moment, claim) -> {
+          if (witnesses.missing(sayersAmong(alike, it -> it.isUpTo(moment))) == 0
+              && witnesses.missing(sayersAmong(alike, moment::isUpTo)) == 0) {
+            agreed = claim.answer();
+          }
+        });
+  }
+
+  private Set<PublicKey> sayersAmong(Map<Moment, Claim<T>> alike, Predicate<Moment> counts) {
+    return alike.entrySet().stream()
+        .filter(it -> counts.test(it.getKey()))
+        .flatMap(it -> it.getValue().sayers().stream())
+        .collect(Collectors.toSet());
   }
 
   @Override
   public int wanted() {
+    if (agreed != null) {
+      return 0;
+    }
     int missing = witnesses.missing(leaders);
     // An answer that changes with each cut is alike only from those who are asked together.
-    return missing > 0 && asksAgain() ? missing + witnesses.fewest() + 1 : missing;
+    return missing == 0 || claims.size() > 1 ? missing + witnesses.fewest() + 1 : missing;
   }
 
   @Override
   public Optional<T> verdict(boolean haveOthersPruned) {
-    return Optional.ofNullable(wanted() == 0 ? leading : null);
+    return Optional.ofNullable(agreed);
   }
 }

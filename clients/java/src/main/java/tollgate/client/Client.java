@@ -192,10 +192,10 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<Asset> asset(Hash id, long minHeight) {
     return readUntil(
         validator -> validator.asset(id, minHeight),
-        new Agreement<>(
+        Agreement.dated(
             dispatch.sample(),
             it -> List.of(it.identity(), it.supply(), it.held()),
-            BinaryOperator.minBy(Comparator.comparingLong(Asset::height))));
+            it -> new Agreement.Moment(it.height())));
   }
 
   /**
@@ -227,34 +227,34 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * A page that enough validators give alike. Pass a receipt's height to see its effects. It has
-   * the lowest of their heights, so that whoever follows the news from there misses none.
+   * A page that enough validators give alike. Pass a receipt's height to see its effects. Its
+   * height lies between two at which honest validators gave it, so the news can be followed from there.
    */
   public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
     return readUntil(
         validator -> validator.state(query, minHeight),
-        new Agreement<>(
+        Agreement.dated(
             dispatch.sample(),
             it -> List.of(it.deployment(), it.messages(), it.cursor()),
-            BinaryOperator.minBy(Comparator.comparingLong(ContractState::height))));
+            it -> new Agreement.Moment(it.height())));
   }
 
   /**
-   * A service's answer, as enough validators give it, with the lowest of their heights. If a view
+   * A service's answer, as enough validators give it, with a height as for {@link #state}. If a view
    * aborts, the problem has that as its reason, and the service's text.
    */
   public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, long minHeight) {
     return readUntil(
         validator -> validator.query(service, query, minHeight),
-        new Agreement<>(
+        Agreement.dated(
             dispatch.sample(),
             it -> List.of(it.deployment(), it.value(), it.more()),
-            BinaryOperator.minBy(Comparator.comparingLong(ServiceAnswer::height))));
+            it -> new Agreement.Moment(it.height())));
   }
 
   /** See {@link ValidatorApi#dryRun}. Enough validators must foretell the same. */
   public CompletableFuture<Receipt> dryRun(Deployment deployment) {
-    return borneOut(validator -> validator.dryRun(deployment), Client::apartFromItsCut);
+    return readUntil(validator -> validator.dryRun(deployment), Agreement.dated(dispatch.sample(), Client::apartFromItsCut, it -> new Agreement.Moment(it.height(), it.timeMs())));
   }
 
   /**

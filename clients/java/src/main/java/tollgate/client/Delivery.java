@@ -192,8 +192,7 @@ final class Delivery implements Dispatch.Job {
       default -> onTurnedAway(peer, problem);
     }
     if (!result.isDone() && expiryNeedsProof()) {
-      Absence absence = new Absence(dispatch, id, deployment.window(), () -> !result.isDone());
-      confirm(absence::isProved, deployment.window().untilMs(), new Fate.Expired());
+      confirm(height -> dispatch.absence().isProved(id, deployment.window(), height, () -> !result.isDone()), deployment.window().untilMs(), new Fate.Expired());
     }
   }
 

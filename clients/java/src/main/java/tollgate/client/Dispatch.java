@@ -54,6 +54,7 @@ final class Dispatch {
 
   private final Roster roster;
   private final Present present;
+  private final Absence absence = new Absence(this);
   private final Domain domain;
   private final Options options;
   private final Threads threads;
@@ -78,6 +79,10 @@ final class Dispatch {
 
   Roster roster() {
     return roster;
+  }
+
+  Absence absence() {
+    return absence;
   }
 
   Present present() {

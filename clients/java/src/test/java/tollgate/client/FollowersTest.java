@@ -3,6 +3,9 @@ package tollgate.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -85,10 +88,39 @@ class FollowersTest {
       Fate fate = client.submit(network.deployment().window(window).build()).join().fate();
       assertThat(fate).isInstanceOf(isProved ? Fate.Expired.class : Fate.Unknown.class);
       for (String ran : Set.of("4.0", "6.0")) {
-        Absence absence = new Absence(client.dispatch(), Hash.ofText(ran), window, () -> true);
-        assertThat(absence.isProved(8).exceptionally(_ -> false).join()).isFalse();
+        var proof = client.dispatch().absence().isProved(Hash.ofText(ran), window, 8, () -> true);
+        assertThat(proof.exceptionally(_ -> false).join()).isFalse();
       }
     }
+  }
+
+  @Test
+  void manyThatExpireTogetherReadEachCutOnce() {
+    followers.all(MockNetwork.says(ErrorCode.EXPIRED));
+    MockLedger ledger = new MockLedger(network, new int[40]);
+    ledger.cutsMax = 7;
+    List<String> firstHeights = new CopyOnWriteArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      ledger.serveFrom(followers.get(i), 1);
+      var routes = followers.get(i).routes;
+      followers.get(i).routes =
+          uri -> {
+            if (uri.getPath().equals("/v1/cuts")) {
+              firstHeights.add(uri.getQuery().replaceAll("&.*", ""));
+            }
+            return routes.apply(uri);
+          };
+    }
+    try (Client client = network.open(following.withOnlyFollowers())) {
+      var results =
+          IntStream.range(5, 25)
+              .mapToObj(ms -> network.deployment().window(new Window(ms, ms + 10)).build())
+              .map(client::submit)
+              .toList();
+      assertThat(results).allMatch(it -> it.join().fate() instanceof Fate.Expired);
+    }
+    // A slow answer is asked of the next follower too.
+    assertThat(firstHeights).allMatch(it -> Collections.frequency(firstHeights, it) <= 4);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.client.MockNetwork.says;
 
+import tollgate.schema.ServiceQuery;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -201,6 +202,40 @@ class OneValidatorsWordTest {
         Json.toBytes(Json.object("height", 0, "deployment", TRUE_PIN, "messages", List.of()));
     assertThat(IntStream.range(0, 100).mapToObj(_ -> client.state(StateQuery.of(NAME), 1).join()))
         .allMatch(state -> state.height() == 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "999"})
+  void anAgreedHeightLiesBetweenHonestOnes(int lie) {
+    for (int i = 0; i < 4; i++) {
+      network.get(i).onRead = answerAt(i == 0 ? lie : 50 + i);
+    }
+    for (int i = 0; i < 32; i++) {
+      assertThat(client.state(StateQuery.of(NAME), 0).join().height()).isBetween(51L, 53L);
+      assertThat(client.query(NAME, new ServiceQuery.Cells(List.of()), 0).join().height())
+          .isBetween(51L, 53L);
+    }
+  }
+
+  @Test
+  void twoThatAreNeverAtOneHeightStillAgree() {
+    reopen(Options.DEFAULT.withOnly(List.of(0, 1)));
+    AtomicInteger height = new AtomicInteger(50);
+    for (int i = 0; i < 2; i++) {
+      network.get(i).routes =
+          uri ->
+              Optional.of(uri)
+                  .filter(_ -> uri.getPath().endsWith("/state"))
+                  .map(_ -> answerAt(height.incrementAndGet()));
+    }
+    assertThat(client.state(StateQuery.of(NAME), 0).join().height()).isBetween(51L, 53L);
+  }
+
+  /** It reads as a page of state, and as a service's answer. */
+  private static byte[] answerAt(int height) {
+    return Json.toBytes(
+        Json.object(
+            "height", height, "deployment", TRUE_PIN, "messages", List.of(), "value", true, "more", false));
   }
 
   @Test

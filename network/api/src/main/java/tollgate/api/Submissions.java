@@ -1,5 +1,6 @@
 package tollgate.api;
 
+import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +48,11 @@ final class Submissions {
       new Problem(
           ErrorCode.BUSY,
           "it has a receipt, which does not fit beside this batch's others; send it again");
+
+  private static final Problem STILL_SOUGHT =
+      new Problem(
+          ErrorCode.BUSY,
+          "it may have a receipt, for which this validator is still looking; send it again");
 
   /** Of the receipts that one request has yet to send. It may always hold one. */
   private static final long UNSENT_BYTES_MAX = 12 << 20;
@@ -137,6 +143,10 @@ final class Submissions {
     private final List<Hash> ids;
     private final Waits waits = validator.newWaits(this);
     private final Deque<Unsent> unsent = new ArrayDeque<>();
+
+    /** The positions whose last answer is {@code pending}. */
+    private final BitSet pending = new BitSet();
+
     private long unsentBytes;
     private int atDoor;
 
@@ -253,7 +263,16 @@ final class Submissions {
       isWaiting = false;
     }
 
+    /** To leave one as pending says that it has no receipt, which this validator may not know. */
     private void onTimeUp() {
+      Optional<Unavailable> behind = validator.phase().whyClosed();
+      for (int index : pending.stream().toArray()) {
+        if (behind.isPresent()) {
+          turnAway(index, behind.get());
+        } else if (validator.isSought(ids.get(index))) {
+          reject(index, STILL_SOUGHT);
+        }
+      }
       stopWaiting();
       reportSoon();
     }
@@ -267,6 +286,7 @@ final class Submissions {
     }
 
     private void note(Answer answer, Weight weight) {
+      pending.set(answer.index(), answer instanceof Answer.Pending);
       unsent.add(new Unsent(answer, weight));
       unsentBytes += weight.bytes();
     }

@@ -147,6 +147,11 @@ final class ValidatorProxy {
         answer);
   }
 
+  /** See {@link Receipts#isSought}. */
+  boolean isSought(Hash id) {
+    return validator.receipts().isSought(id);
+  }
+
   /** See {@link Validator#whyNoRetries}. It is as old as the status. */
   Optional<Unavailable> whyNoRetries() {
     return copy.whyNoRetries();

@@ -53,6 +53,7 @@ final class LoneValidator implements AutoCloseable {
   private final ApiServer server;
   private volatile long frozenForMicros;
   private volatile long hungAtMs;
+  private volatile boolean isHistoryHung;
   private volatile LongSupplier stopwatchMicros = this::clockMicros;
 
   /** It listens, but is not ready until it is started. */
@@ -124,6 +125,11 @@ final class LoneValidator implements AutoCloseable {
    */
   void hangDisk() {
     hungAtMs = System.currentTimeMillis();
+  }
+
+  /** No read or write of history ends from now on. */
+  void hangHistory() {
+    isHistoryHung = true;
   }
 
   /** Skips ahead and then measures no time, so its budgets do not refill. Its timers still run. */
@@ -219,7 +225,7 @@ final class LoneValidator implements AutoCloseable {
 
     @Override
     public <T> void work(Worker worker, Supplier<T> job, Consumer<T> done) {
-      if (worker != Worker.SYNC || hungAtMs == 0) {
+      if ((worker != Worker.SYNC || hungAtMs == 0) && (worker != Worker.BULK || !isHistoryHung)) {
         loop.execute(() -> done.accept(job.get()));
       }
     }

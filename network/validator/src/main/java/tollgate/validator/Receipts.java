@@ -1,5 +1,9 @@
 package tollgate.validator;
 
+import tollgate.validator.door.Door;
+import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -66,6 +70,7 @@ public final class Receipts {
   private final Map<Hash, List<Consumer<CertifiedReceipt>>> shortWaiters = new HashMap<>();
   private final SequencedSet<Held> held = new LinkedHashSet<>();
   private final SequencedSet<Hash> unsearched = new LinkedHashSet<>();
+  private final Set<Hash> sought = ConcurrentHashMap.newKeySet();
   private final RecentRows recent = new RecentRows(RECENT_IDS_MIN, 2);
   private final Map<Long, CertifiedCut> fresh = new HashMap<>();
   private int searches;
@@ -90,7 +95,8 @@ public final class Receipts {
 
   /** The same, for a caller who may take the short form. */
   public Subscription await(Hash id, ReceiptForm form, Consumer<CertifiedReceipt> waiter) {
-    return await(id, form, waiter, /* mayBePast= */ !isInMempool.test(id));
+    // A copy that ran while the door checked it is in the mempool too.
+    return await(id, form, waiter, /* mayBePast= */ !isInMempool.test(id) || isRecent(id));
   }
 
   /**
@@ -106,6 +112,11 @@ public final class Receipts {
     return recent.find(id) != RecentRows.ABSENT;
   }
 
+  /** Whether history has yet to say if an awaited id has a receipt. Any thread may ask. */
+  public boolean isSought(Hash id) {
+    return sought.contains(id);
+  }
+
   private Subscription await(
       Hash id, ReceiptForm form, Consumer<CertifiedReceipt> waiter, boolean mayBePast) {
     var waiters = form == ReceiptForm.SHORT ? shortWaiters : fullWaiters;
@@ -117,6 +128,7 @@ public final class Receipts {
       waiters.computeIfPresent(id, (_, all) -> all.remove(waiter) && all.isEmpty() ? null : all);
       if (!isAwaited(id)) {
         unsearched.remove(id);
+        sought.remove(id);
       }
     };
   }
@@ -187,6 +199,15 @@ public final class Receipts {
     }
   }
 
+  /** A snapshot may pass over the cut of any receipt that is awaited. */
+  void onLedgerDropped() {
+    Stream.concat(fullWaiters.keySet().stream(), shortWaiters.keySet().stream())
+        .distinct()
+        .sorted()
+        .toList()
+        .forEach(id -> onWithdrawn(id, Door.REBUILDING));
+  }
+
   void onCertified(CertifiedCut cut) {
     long height = cut.record().height();
     List<Receipt> receipts = cut.record().receipts();
@@ -209,10 +230,14 @@ public final class Receipts {
   void searchHistoryFor(Hash id) {
     Optional<CertifiedReceipt> atHand = freshReceiptOf(id);
     if (atHand.isPresent()) {
+      sought.remove(id);
       loop.after(0, () -> deliverIfFinal(atHand.get()));
     } else if (isAwaited(id) && !certifier.hasUncertified(id)) {
       unsearched.add(id);
+      sought.add(id);
       searchOn();
+    } else {
+      sought.remove(id);
     }
   }
 
@@ -236,6 +261,7 @@ public final class Receipts {
   private void onSearched(Hash id, Answer<List<CertifiedReceipt>> found) {
     if (found instanceof Answer.Given<List<CertifiedReceipt>>(var receipts)) {
       receipts.forEach(this::deliverIfFinal);
+      sought.remove(id);
       searches--;
       searchOn();
     } else {

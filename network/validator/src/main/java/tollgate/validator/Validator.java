@@ -791,6 +791,7 @@ public final class Validator implements Network.Receiver {
       certifier.restartFrom(executor.executedHeight());
       freshness.forget();
       lane.clear();
+      receipts.onLedgerDropped();
     }
 
     @Override

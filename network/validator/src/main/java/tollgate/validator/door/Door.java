@@ -37,7 +37,7 @@ public final class Door {
       new Unavailable(Unavailable.Reason.TOO_EARLY, "the validity window has yet to open");
   static final Unavailable HANDED_OVER =
       new Unavailable(Unavailable.Reason.BEHIND, "the committee has changed; send it again");
-  static final Unavailable REBUILDING =
+  public static final Unavailable REBUILDING =
       new Unavailable(Unavailable.Reason.BEHIND, "this validator is rebuilding its state");
 
   /** Unlike the other answers of a validator that is behind, this takes a search of history. */
