@@ -66,3 +66,4 @@ No one has tried a real limit on memory, a lying member on real processes, a lon
 - The analysis of payments refuses some sound sources, such as one that pays `if (n > 0)`, and takes a split's `else ()` at its word. [The first](bugs/optional-payments-refused.md) is fixed, and [the second](bugs/empty-else-waives-a-price.md) is open.
 - After a flipped bit, a validator served a wrong balance before it noticed the drift. We repeated that in a real validator's memory. Its proof fails: both clients called it a `false-answer` and got the true balance from another, and `tollgate balance` was right 16 times of 16. Plain HTTP, and so the explorer, gives that validator's word.
 - A dry run of `upgrade --withdraw` exits with 0 though nothing is posted. That is [fixed](bugs/dry-withdrawal-passes.md). The explorer does not retry a page after `busy`. It [now does](bugs/explorer-gives-up-on-busy.md).
+- Two former liars logged `TWIN` with no twin running. By reading, the alarm was right: `--may-lie` signs votes behind the voter's back, and a certificate then holds one that it did not cast. We found no way to accuse an honest validator so. `Voter.cast` records each vote before it signs, a nomination is a ballot of view 0, a process keeps one TLS certificate, and peers' word takes more than can lie.

@@ -7,4 +7,4 @@
 
 **Cause.** Validators must agree on a page but for its height, and the client gave the one that it heard last. A program that reads the state and then follows events from that height would have skipped some.
 
-**Fix.** It gives the lowest of the heights. A liar can still lower it, and the program then hears of events that the page already shows. No height is exact without a proof of state.
+**Fix.** It gives the lowest of the heights. A liar can still lower it, and the program then hears of events that the page already shows. That was [mended later](liar-lowers-an-agreed-height.md).

@@ -8,3 +8,4 @@
 **Cause.** A page has the lowest height of those who agree on it, and that had no floor.
 
 **Fix.** A page below `minHeight` is a false answer. Above it the height is still only a lower bound, so that a follower misses nothing; the first events from there may already be in the page.
+Since [a later fix](liar-lowers-an-agreed-height.md), a liar cannot lower it past an honest validator's.

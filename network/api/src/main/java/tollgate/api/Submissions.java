@@ -265,7 +265,7 @@ final class Submissions {
 
     /** To leave one as pending says that it has no receipt, which this validator may not know. */
     private void onTimeUp() {
-      Optional<Unavailable> behind = validator.phase().whyClosed();
+      Optional<Unavailable> behind = validator.whyBehind();
       for (int index : pending.stream().toArray()) {
         if (behind.isPresent()) {
           turnAway(index, behind.get());

@@ -115,8 +115,16 @@ final class ValidatorProxy {
   /** The status's phase, unless the validator has been too busy to renew it. */
   Phase phase() {
     Copy last = copy;
-    boolean isStuck = nowNanos() - last.takenNanos() > STUCK_NANOS;
-    return isStuck && last.status().phase() == Phase.READY ? Phase.STALE : last.status().phase();
+    return isStuck(last) && last.status().phase() == Phase.READY ? Phase.STALE : last.status().phase();
+  }
+
+  /** Present if there may be receipts that the validator has not heard of. */
+  Optional<Unavailable> whyBehind() {
+    return (isStuck(copy) ? Phase.STALE : phase()).whyClosed();
+  }
+
+  private boolean isStuck(Copy last) {
+    return nowNanos() - last.takenNanos() > STUCK_NANOS;
   }
 
   /** Counters that another thread is raising, so they may be a moment out of step. */
