@@ -1,18 +1,18 @@
 package tollgate.client;
 
-import tollgate.protocol.Receipt;
-import tollgate.codec.Recent;
-import java.util.stream.LongStream;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Map;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import tollgate.codec.Hash;
+import tollgate.codec.Recent;
+import tollgate.protocol.Receipt;
 import tollgate.protocol.Window;
 import tollgate.schema.Cuts;
 
@@ -92,7 +92,10 @@ final class Absence {
 
   private CompletableFuture<List<Ids>> fromOnLoop(long first, int limit) {
     List<Ids> atHand =
-        LongStream.range(first, first + limit).mapToObj(known::get).takeWhile(Objects::nonNull).toList();
+        LongStream.range(first, first + limit)
+            .mapToObj(known::get)
+            .takeWhile(Objects::nonNull)
+            .toList();
     if (!atHand.isEmpty()) {
       return CompletableFuture.completedFuture(atHand);
     }
@@ -103,7 +106,8 @@ final class Absence {
     return read.cuts()
         .exceptionally(_ -> List.of())
         .thenApply(cuts -> cuts.stream().skip(first - read.first()).toList())
-        .thenCompose(own -> own.isEmpty() ? from(first, limit) : CompletableFuture.completedFuture(own));
+        .thenCompose(
+            own -> own.isEmpty() ? from(first, limit) : CompletableFuture.completedFuture(own));
   }
 
   private Read start(long first, int limit) {
@@ -118,7 +122,8 @@ final class Absence {
             dispatch
                 .cuts(first, heights.size())
                 .thenApply(cuts -> noted(cuts, first))
-                .whenCompleteAsync((_, _) -> heights.forEach(reads::remove), dispatch.threads()::onLoop));
+                .whenCompleteAsync(
+                    (_, _) -> heights.forEach(reads::remove), dispatch.threads()::onLoop));
     heights.forEach(height -> reads.put(height, read));
     return read;
   }

@@ -1,7 +1,5 @@
 package tollgate.client;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -9,13 +7,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tollgate.crypto.PublicKey;
 
 /**
  * Takes the first answer that enough validators give alike. They may give it of different moments.
- * Then enough must have given it at or before the one that is taken, and enough at or after, so that
- * it lies between two honest validators' moments.
+ * Then enough must have given it at or before the one that is taken, and enough at or after, so
+ * that it lies between two honest validators' moments.
  */
 final class Agreement<T> implements Tally<T> {
   /** When an answer is said to have held. */

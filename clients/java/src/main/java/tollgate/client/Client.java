@@ -228,7 +228,8 @@ public final class Client implements AutoCloseable {
 
   /**
    * A page that enough validators give alike. Pass a receipt's height to see its effects. Its
-   * height lies between two at which honest validators gave it, so the news can be followed from there.
+   * height lies between two at which honest validators gave it, so the news can be followed from
+   * there.
    */
   public CompletableFuture<ContractState> state(StateQuery query, long minHeight) {
     return readUntil(
@@ -240,8 +241,8 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * A service's answer, as enough validators give it, with a height as for {@link #state}. If a view
-   * aborts, the problem has that as its reason, and the service's text.
+   * A service's answer, as enough validators give it, with a height as for {@link #state}. If a
+   * view aborts, the problem has that as its reason, and the service's text.
    */
   public CompletableFuture<ServiceAnswer> query(Name service, ServiceQuery query, long minHeight) {
     return readUntil(
@@ -254,7 +255,12 @@ public final class Client implements AutoCloseable {
 
   /** See {@link ValidatorApi#dryRun}. Enough validators must foretell the same. */
   public CompletableFuture<Receipt> dryRun(Deployment deployment) {
-    return readUntil(validator -> validator.dryRun(deployment), Agreement.dated(dispatch.sample(), Client::apartFromItsCut, it -> new Agreement.Moment(it.height(), it.timeMs())));
+    return readUntil(
+        validator -> validator.dryRun(deployment),
+        Agreement.dated(
+            dispatch.sample(),
+            Client::apartFromItsCut,
+            it -> new Agreement.Moment(it.height(), it.timeMs())));
   }
 
   /**

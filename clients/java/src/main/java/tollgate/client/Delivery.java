@@ -192,7 +192,11 @@ final class Delivery implements Dispatch.Job {
       default -> onTurnedAway(peer, problem);
     }
     if (!result.isDone() && expiryNeedsProof()) {
-      confirm(height -> dispatch.absence().isProved(id, deployment.window(), height, () -> !result.isDone()), deployment.window().untilMs(), new Fate.Expired());
+      confirm(
+          height ->
+              dispatch.absence().isProved(id, deployment.window(), height, () -> !result.isDone()),
+          deployment.window().untilMs(),
+          new Fate.Expired());
     }
   }
 

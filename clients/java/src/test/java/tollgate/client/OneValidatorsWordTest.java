@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tollgate.client.MockNetwork.says;
 
-import tollgate.schema.ServiceQuery;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +32,7 @@ import tollgate.schema.Answer;
 import tollgate.schema.ErrorCode;
 import tollgate.schema.Json;
 import tollgate.schema.Problem;
+import tollgate.schema.ServiceQuery;
 
 /** What a client hands to one validator, and what it takes from one. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -235,7 +235,16 @@ class OneValidatorsWordTest {
   private static byte[] answerAt(int height) {
     return Json.toBytes(
         Json.object(
-            "height", height, "deployment", TRUE_PIN, "messages", List.of(), "value", true, "more", false));
+            "height",
+            height,
+            "deployment",
+            TRUE_PIN,
+            "messages",
+            List.of(),
+            "value",
+            true,
+            "more",
+            false));
   }
 
   @Test

@@ -1,8 +1,8 @@
 package tollgate.api;
 
-import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;

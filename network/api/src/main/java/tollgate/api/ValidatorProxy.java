@@ -115,7 +115,9 @@ final class ValidatorProxy {
   /** The status's phase, unless the validator has been too busy to renew it. */
   Phase phase() {
     Copy last = copy;
-    return isStuck(last) && last.status().phase() == Phase.READY ? Phase.STALE : last.status().phase();
+    return isStuck(last) && last.status().phase() == Phase.READY
+        ? Phase.STALE
+        : last.status().phase();
   }
 
   /** Present if there may be receipts that the validator has not heard of. */

@@ -21,7 +21,8 @@ class LateCopiesTest {
     rig.member(0).loop().setJobMicros(worker -> worker == Loop.Worker.DOOR ? SECOND : 100);
     Deployment payment = rig.payment();
     List<CertifiedReceipt> shown = new ArrayList<>();
-    rig.at(0).submit(0, payment.toBytes(), _ -> rig.at(0).receipts().await(payment.id(), shown::add));
+    rig.at(0)
+        .submit(0, payment.toBytes(), _ -> rig.at(0).receipts().await(payment.id(), shown::add));
     rig.deploy(1, payment);
     rig.receipt(0, payment.id());
     rig.kill(2);
