@@ -65,7 +65,8 @@ test("many that expire together read each cut once", async (t) => {
   );
   assert.deepEqual(
     await Promise.all(proofs),
-    starts.map((fromMs) => fromMs > 10 && (fromMs < 35 || fromMs > 50)),
+    // The cut on each side of the window is read too.
+    starts.map((fromMs) => fromMs > 10 && (fromMs < 34 || fromMs > 51)),
   );
   assert.equal(served.length, new Set(served).size);
 });
